@@ -1,0 +1,1 @@
+"""Approved SQL across many private datasets, with one combined, noised answer."""

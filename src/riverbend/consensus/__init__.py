@@ -1,0 +1,1 @@
+"""Raft core, durable storage and driver."""

@@ -1,0 +1,1 @@
+"""Certificate authority, provisioning and the local cluster."""

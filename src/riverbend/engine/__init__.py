@@ -1,0 +1,1 @@
+"""Import, snapshots and execution of checked plans."""

@@ -1,0 +1,1 @@
+"""Accountants, sensitivity and noise."""

@@ -1,0 +1,33 @@
+"""The errors that callers handle. Each crosses the wire under its class name."""
+
+
+class RiverbendError(Exception):
+    """Base class of every error that Riverbend raises for a caller."""
+
+
+class InvalidRequestError(RiverbendError):
+    """The input is malformed, unsupported or past a limit. Nothing was spent."""
+
+
+class NotFoundError(RiverbendError):
+    """No request, run or dataset has the given identifier."""
+
+
+class PermissionDeniedError(RiverbendError):
+    """The caller's certificate or signature does not authorize the operation."""
+
+
+class ConflictError(RiverbendError):
+    """The operation contradicts committed state, such as a decision that lost a race."""
+
+
+class UnavailableError(RiverbendError):
+    """The outcome is unknown. Repeating the call is safe."""
+
+
+class OverloadedError(UnavailableError):
+    """The call was refused without effect. Repeat it after retry_after_seconds."""
+
+    def __init__(self, message: str, retry_after_seconds: float = 1.0) -> None:
+        super().__init__(message)
+        self.retry_after_seconds = retry_after_seconds

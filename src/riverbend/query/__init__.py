@@ -1,0 +1,1 @@
+"""Compilation of SQL to a checked, patient-local plan."""

@@ -1,0 +1,1 @@
+"""Identities, signatures, mutual TLS and remote calls."""
