@@ -1,0 +1,378 @@
+"""The consortium's offline certificate authority, and the keys and requests that members make.
+
+An authority is a directory:
+
+    ca.pem            the public root certificate
+    ca.key            its private key
+    issued/NAME.pem   every certificate issued to the member NAME, oldest first
+    revocations.crl   the numbered list of revoked certificates
+"""
+
+import datetime
+import re
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from riverbend.deploy.files import read_file, replace_file, sync_path, write_private_file
+from riverbend.protocol.config import HUB_GROUP, IdentityFiles
+from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+
+CONSORTIUM_GROUP = "consortium"
+NODE_ROLES = ("hub", "owner")
+ROLES = (*NODE_ROLES, "data_owner", "operator", "researcher", "admin")
+DEFAULT_VALIDITY_DAYS = 730
+
+_FIXED_GROUPS = {"hub": HUB_GROUP, "researcher": CONSORTIUM_GROUP, "admin": CONSORTIUM_GROUP}
+_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
+_ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
+# Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
+_BACKDATING = datetime.timedelta(days=1)
+_PEM = serialization.Encoding.PEM
+
+
+class Subject(msgspec.Struct, frozen=True):
+    """The member that a certificate names: CN, OU and O."""
+
+    name: str
+    role: str
+    group: str
+
+
+def create_subject(name: str, role: str, group: str = "") -> Subject:
+    """Validate a subject. group may be empty for a role that has only one possible group."""
+    if role not in ROLES:
+        raise InvalidRequestError(f"role {role!r} is not one of {', '.join(ROLES)}")
+    fixed_group = _FIXED_GROUPS.get(role)
+    group = group or fixed_group or ""
+    if fixed_group and group != fixed_group:
+        raise InvalidRequestError(f"role {role} requires group {fixed_group!r}, not {group!r}")
+    reserved_groups = {"", CONSORTIUM_GROUP} | (set() if role == "operator" else {HUB_GROUP})
+    if not fixed_group and group in reserved_groups:
+        raise InvalidRequestError(f"role {role} requires a hospital as its group, not {group!r}")
+    for field, value in (("name", name), ("group", group)):
+        if not _NAME_PATTERN.fullmatch(value):
+            raise InvalidRequestError(
+                f"{field} {value!r} must be 1 to 64 lowercase letters, digits, '.', '_' or '-', "
+                "starting with a letter or digit"
+            )
+    return Subject(name, role, group)
+
+
+def get_subject(document: x509.Certificate | x509.CertificateSigningRequest) -> Subject:
+    """Return the validated subject of a certificate or signing request."""
+    values = []
+    for oid in (NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.ORGANIZATION_NAME):
+        attributes = document.subject.get_attributes_for_oid(oid)
+        if len(attributes) != 1:
+            raise InvalidRequestError(
+                f"subject {document.subject.rfc4514_string()!r} must have one CN, one OU and one O"
+            )
+        values.append(str(attributes[0].value))
+    return create_subject(*values)
+
+
+def load_certificate(path: Path) -> x509.Certificate:
+    """Read a PEM certificate."""
+    try:
+        return x509.load_pem_x509_certificate(read_file(path))
+    except ValueError:
+        raise InvalidRequestError(f"{path} is not a PEM certificate") from None
+
+
+def load_private_key(path: Path) -> Ed25519PrivateKey:
+    """Read an unencrypted PEM Ed25519 private key."""
+    try:
+        private_key = serialization.load_pem_private_key(read_file(path), password=None)
+    except (ValueError, TypeError):
+        raise InvalidRequestError(f"{path} is not an unencrypted PEM private key") from None
+    if not isinstance(private_key, Ed25519PrivateKey):
+        raise InvalidRequestError(f"{path} is not an Ed25519 private key")
+    return private_key
+
+
+def load_signing_request(path: Path) -> x509.CertificateSigningRequest:
+    """Read a PEM signing request, and check that its author holds the private key."""
+    try:
+        request = x509.load_pem_x509_csr(read_file(path))
+    except ValueError:
+        raise InvalidRequestError(f"{path} is not a PEM certificate signing request") from None
+    if not request.is_signature_valid:
+        raise InvalidRequestError(f"the signature of {path} is invalid")
+    return request
+
+
+def check_issuer(certificate: x509.Certificate, ca_certificate: x509.Certificate) -> None:
+    """Raise InvalidRequestError unless ca_certificate signed certificate."""
+    try:
+        certificate.verify_directly_issued_by(ca_certificate)
+    except (ValueError, TypeError, InvalidSignature):
+        raise InvalidRequestError(
+            f"the certificate of {certificate.subject.rfc4514_string()!r} was not issued by "
+            "this certificate authority"
+        ) from None
+
+
+def write_certificate(path: Path, certificate: x509.Certificate) -> None:
+    """Write a PEM certificate, atomically because a running node may reload it."""
+    replace_file(path, certificate.public_bytes(_PEM))
+
+
+def get_partial_key_path(private_key_path: Path) -> Path:
+    """Return where a researcher's key for opening partials is stored, beside the signing key."""
+    return private_key_path.with_suffix(".partial-key")
+
+
+def create_signing_request(subject: Subject, output_directory: Path) -> Path:
+    """Create the subject's keys and NAME.csr, the only file that leaves the site."""
+    private_key = _create_keys(subject, output_directory)
+    builder = x509.CertificateSigningRequestBuilder().subject_name(_encode_subject(subject))
+    request_path = output_directory / f"{subject.name}.csr"
+    replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
+    return request_path
+
+
+class CertificateAuthority:
+    """Signs, renews and revokes the certificates of one consortium."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        self.certificate_path = self.directory / "ca.pem"
+        self.revocation_list_path = self.directory / "revocations.crl"
+        self._certificate = load_certificate(self.certificate_path)
+        self._private_key = load_private_key(self.directory / "ca.key")
+        self._key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(
+            self._private_key.public_key()
+        )
+
+    @classmethod
+    def create(cls, directory: Path, name: str = "Riverbend consortium CA") -> Self:
+        """Create a new authority, with an empty revocation list, in directory."""
+        if not 0 < len(name.encode()) <= 64:
+            raise InvalidRequestError(f"the authority's name {name!r} must have 1 to 64 bytes")
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        private_key = Ed25519PrivateKey.generate()
+        write_private_file(directory / "ca.key", _encode_private_key(private_key))
+        sync_path(directory / "ca.key")
+        (directory / "issued").mkdir()
+        subject_name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+        certificate = (
+            _start_certificate(subject_name, subject_name, private_key.public_key(), _ROOT_VALIDITY)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(_create_key_usage(is_authority=True), critical=True)
+            .sign(private_key, None)
+        )
+        write_certificate(directory / "ca.pem", certificate)
+        authority = cls(directory)
+        authority._write_revocation_list(0, [])
+        return authority
+
+    def issue_identity(
+        self,
+        name: str,
+        role: str,
+        group: str,
+        output_directory: Path,
+        validity_days: int = DEFAULT_VALIDITY_DAYS,
+    ) -> IdentityFiles:
+        """Create NAME.key and NAME.pem in one step, for a deployment with a single custodian."""
+        subject = create_subject(name, role, group)
+        output_directory = output_directory.absolute()
+        private_key = _create_keys(subject, output_directory)
+        certificate = self._issue_certificate(subject, private_key.public_key(), validity_days)
+        certificate_path = output_directory / f"{name}.pem"
+        certificate_path.write_bytes(certificate.public_bytes(_PEM))
+        return IdentityFiles(
+            ca_certificate=str(self.certificate_path),
+            certificate=str(certificate_path),
+            private_key=str(output_directory / f"{name}.key"),
+        )
+
+    def sign_request(
+        self,
+        request: x509.CertificateSigningRequest,
+        validity_days: int = DEFAULT_VALIDITY_DAYS,
+        allow_new_key: bool = False,
+    ) -> x509.Certificate:
+        """Certify a request's subject and key. None of its extensions is copied.
+
+        A name identifies one member, so a second key for it requires allow_new_key.
+        """
+        subject, public_key = get_subject(request), request.public_key()
+        if not isinstance(public_key, Ed25519PublicKey):
+            raise InvalidRequestError(f"the key of {subject.name!r} is not an Ed25519 key")
+        issued = self.list_certificates(subject.name)
+        if issued and get_subject(issued[0]) != subject:
+            raise ConflictError(
+                f"name {subject.name!r} is already issued as {issued[0].subject.rfc4514_string()}"
+            )
+        if issued and issued[-1].public_key() != public_key and not allow_new_key:
+            raise ConflictError(
+                f"name {subject.name!r} is already issued with another key; "
+                "pass --new-key if the same member is replacing it"
+            )
+        self._check_key_is_not_revoked(subject.name, public_key)
+        return self._issue_certificate(subject, public_key, validity_days)
+
+    def renew_certificate(
+        self, certificate: x509.Certificate, validity_days: int = DEFAULT_VALIDITY_DAYS
+    ) -> x509.Certificate:
+        """Certify the same subject and key for a new period. The old certificate stays valid."""
+        check_issuer(certificate, self._certificate)
+        subject, public_key = get_subject(certificate), certificate.public_key()
+        assert isinstance(public_key, Ed25519PublicKey)
+        self._check_key_is_not_revoked(subject.name, public_key)
+        return self._issue_certificate(subject, public_key, validity_days)
+
+    def revoke_certificates(self, name: str, keep_newest_key: bool = False) -> int:
+        """Revoke the member's certificates, renewals included, and return how many were added.
+
+        keep_newest_key spares the certificates of the latest key, to complete a key rotation.
+        """
+        issued = self.list_certificates(name)
+        if not issued:
+            raise NotFoundError(f"no certificate was issued to {name!r}")
+        revocation_list = self._load_revocation_list()
+        now = datetime.datetime.now(datetime.UTC)
+        additions = [
+            x509.RevokedCertificateBuilder(certificate.serial_number, now).build()
+            for certificate in issued
+            if not _is_revoked(certificate, revocation_list)
+            and not (keep_newest_key and certificate.public_key() == issued[-1].public_key())
+        ]
+        if additions:
+            number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
+            self._write_revocation_list(number.crl_number + 1, [*revocation_list, *additions])
+        return len(additions)
+
+    def list_certificates(self, name: str) -> list[x509.Certificate]:
+        """Return every certificate issued to name, oldest first."""
+        path = self._get_record_path(name)
+        if not _NAME_PATTERN.fullmatch(name) or not path.exists():
+            return []
+        return x509.load_pem_x509_certificates(read_file(path))
+
+    def _get_record_path(self, name: str) -> Path:
+        return self.directory / "issued" / f"{name}.pem"
+
+    def _check_key_is_not_revoked(self, name: str, public_key: Ed25519PublicKey) -> None:
+        revocation_list = self._load_revocation_list()
+        for certificate in self.list_certificates(name):
+            if certificate.public_key() == public_key and _is_revoked(certificate, revocation_list):
+                raise ConflictError(f"this key of {name!r} is revoked; request a new one")
+
+    def _issue_certificate(
+        self, subject: Subject, public_key: Ed25519PublicKey, validity_days: int
+    ) -> x509.Certificate:
+        if not 0 < validity_days <= _ROOT_VALIDITY.days:
+            raise InvalidRequestError(
+                f"validity_days is {validity_days}; it must be 1 to {_ROOT_VALIDITY.days}"
+            )
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if subject.role in NODE_ROLES:
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        validity = datetime.timedelta(days=validity_days)
+        certificate = (
+            _start_certificate(
+                _encode_subject(subject), self._certificate.subject, public_key, validity
+            )
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(_create_key_usage(is_authority=False), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(self._key_identifier, critical=False)
+            .sign(self._private_key, None)
+        )
+        with self._get_record_path(subject.name).open("ab") as record:
+            record.write(certificate.public_bytes(_PEM))
+        return certificate
+
+    def _load_revocation_list(self) -> x509.CertificateRevocationList:
+        return x509.load_pem_x509_crl(read_file(self.revocation_list_path))
+
+    def _write_revocation_list(self, number: int, entries: list[x509.RevokedCertificate]) -> None:
+        # The number orders the lists. None expires, because the authority is offline.
+        revocation_list = (
+            x509.CertificateRevocationListBuilder(revoked_certificates=entries)
+            .issuer_name(self._certificate.subject)
+            .last_update(datetime.datetime.now(datetime.UTC) - _BACKDATING)
+            .next_update(self._certificate.not_valid_after_utc)
+            .add_extension(x509.CRLNumber(number), critical=False)
+            .add_extension(self._key_identifier, critical=False)
+            .sign(self._private_key, None)
+        )
+        replace_file(self.revocation_list_path, revocation_list.public_bytes(_PEM))
+
+
+def _is_revoked(
+    certificate: x509.Certificate, revocation_list: x509.CertificateRevocationList
+) -> bool:
+    entry = revocation_list.get_revoked_certificate_by_serial_number(certificate.serial_number)
+    return entry is not None
+
+
+def _create_keys(subject: Subject, output_directory: Path) -> Ed25519PrivateKey:
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    private_key = Ed25519PrivateKey.generate()
+    private_key_path = output_directory / f"{subject.name}.key"
+    write_private_file(private_key_path, _encode_private_key(private_key))
+    partial_key_path = get_partial_key_path(private_key_path)
+    # An existing partial key outlives a key rotation, because it opens the earlier results.
+    if subject.role == "researcher" and not partial_key_path.exists():
+        write_private_file(partial_key_path, _encode_private_key(X25519PrivateKey.generate()))
+    return private_key
+
+
+def _encode_private_key(private_key: Ed25519PrivateKey | X25519PrivateKey) -> bytes:
+    return private_key.private_bytes(
+        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def _encode_subject(subject: Subject) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATION_NAME, subject.group),
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, subject.role),
+            x509.NameAttribute(NameOID.COMMON_NAME, subject.name),
+        ]
+    )
+
+
+def _start_certificate(
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: Ed25519PublicKey,
+    validity: datetime.timedelta,
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _BACKDATING)
+        .not_valid_after(now + validity)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+    )
+
+
+def _create_key_usage(is_authority: bool) -> x509.KeyUsage:
+    return x509.KeyUsage(
+        digital_signature=not is_authority,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
