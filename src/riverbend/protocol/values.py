@@ -1,0 +1,27 @@
+"""The byte encoding of a partial's noised integers.
+
+Every value takes eight bytes. A variable-length encoding would be smaller, but the length of a
+sealed partial would then tell the hub the magnitude of values that may never be charged for.
+"""
+
+import struct
+from collections.abc import Sequence
+
+from riverbend.protocol.errors import InvalidRequestError
+
+_FORMAT_VERSION = 1
+_VALUE_BYTES = 8
+
+
+def pack_values(values: Sequence[int]) -> bytes:
+    """Return a version byte followed by each value as a little-endian signed 64-bit integer."""
+    return struct.pack(f"<B{len(values)}q", _FORMAT_VERSION, *values)
+
+
+def unpack_values(data: bytes) -> list[int]:
+    """Return the values that pack_values encoded."""
+    if len(data) % _VALUE_BYTES != 1 or data[0] != _FORMAT_VERSION:
+        raise InvalidRequestError(
+            f"a partial of {len(data)} bytes is not in value format {_FORMAT_VERSION}"
+        )
+    return list(struct.unpack_from(f"<{len(data) // _VALUE_BYTES}q", data, 1))
