@@ -53,8 +53,9 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     worker_count: int = 0
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
-    # The hub refuses new runs while this many partials are outstanding at responsive owners.
-    max_outstanding_partials: int = 20_000
+    # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
+    max_open_runs_per_owner: int = 2000
+    max_open_runs_per_researcher: int = 1000
 
     def get_own_member(self) -> Member:
         """Return the entry of members that describes this replica."""

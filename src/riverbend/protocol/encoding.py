@@ -1,0 +1,44 @@
+"""The canonical MessagePack encoding, and the bounded field types that documents share."""
+
+import functools
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+
+from riverbend.protocol.errors import InvalidRequestError
+
+T = TypeVar("T")
+
+# Every decoded integer and name is bounded, so that SQLite can store whatever a decoder accepts.
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+Reason = Annotated[str, msgspec.Meta(max_length=2000)]
+
+encode = msgspec.msgpack.Encoder(order="deterministic").encode
+
+
+@functools.cache
+def _get_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
+    return msgspec.msgpack.Decoder(value_type)
+
+
+def decode(data: bytes, value_type: type[T]) -> T:
+    """Decode data as value_type, or raise InvalidRequestError."""
+    value: T = decode_union(data, value_type)
+    return value
+
+
+def decode_union(data: bytes, value_type: Any) -> Any:
+    """Decode data as a type expression that is not a class, such as a tagged union."""
+    try:
+        return _get_decoder(value_type).decode(data)
+    except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"malformed message: {error}") from None
+
+
+class Signed(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded document, its signer's DER certificate and the Ed25519 signature."""
+
+    payload: bytes
+    certificate: bytes
+    signature: bytes

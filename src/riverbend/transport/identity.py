@@ -1,0 +1,189 @@
+"""Certificates as identities, TLS contexts and document signatures.
+
+A certificate is signed directly by the consortium CA. Its subject names the member (CN), the role
+(OU) and the group (O). One Ed25519 key signs both TLS handshakes and documents; the context prefix
+keeps a signature for one kind of document from being valid for another, or for a handshake.
+"""
+
+import functools
+import ssl
+import time
+from pathlib import Path
+from typing import Literal, get_args
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import NameOID
+
+from riverbend.protocol.config import IdentityFiles
+from riverbend.protocol.encoding import Signed
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+
+Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
+ROLES: tuple[Role, ...] = get_args(Role)
+DocumentKind = Literal["request", "decision", "endorsement", "run", "partial", "receipt", "audit"]
+
+# The role that may sign each kind of document.
+_SIGNER_ROLES: dict[DocumentKind, Role] = {
+    "request": "researcher",
+    "run": "researcher",
+    "decision": "data_owner",
+    "endorsement": "owner",
+    "partial": "owner",
+    "receipt": "owner",
+    "audit": "owner",
+}
+_CONTEXTS = {kind: f"riverbend/1/{kind}\0".encode() for kind in _SIGNER_ROLES}
+_CERTIFICATE_ERRORS = (
+    ValueError,
+    TypeError,
+    InvalidSignature,
+    UnsupportedAlgorithm,
+    x509.InvalidVersion,
+)
+
+
+class Identity(msgspec.Struct, frozen=True, array_like=True):
+    """What a certificate says. serial_number is hexadecimal, and expires_at is Unix time."""
+
+    name: str
+    role: Role
+    group: str
+    public_key: bytes
+    serial_number: str
+    expires_at: float
+
+
+def read_identity(certificate: x509.Certificate) -> Identity:
+    """Return the identity in a certificate whose issuer the caller has already verified."""
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    role = subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    public_key = certificate.public_key()
+    if role not in ROLES or not isinstance(public_key, Ed25519PublicKey):
+        raise PermissionDeniedError("the certificate lacks a Riverbend role or an Ed25519 key")
+    return Identity(
+        name=subject.get(NameOID.COMMON_NAME, ""),
+        role=role,
+        group=subject.get(NameOID.ORGANIZATION_NAME, ""),
+        public_key=public_key.public_bytes_raw(),
+        serial_number=f"{certificate.serial_number:x}",
+        expires_at=certificate.not_valid_after_utc.timestamp(),
+    )
+
+
+class RevocationList(msgspec.Struct, frozen=True):
+    """A verified certificate revocation list. A higher number supersedes a lower one."""
+
+    number: int = 0
+    serial_numbers: frozenset[str] = frozenset()
+    encoded: bytes = b""
+
+    def check_identity(self, identity: Identity) -> None:
+        """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
+        if identity.serial_number in self.serial_numbers:
+            raise PermissionDeniedError(f"the certificate of {identity.name} is revoked")
+        if identity.expires_at < time.time():
+            raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
+
+
+class Verifier:
+    """Checks certificates and signatures against the CA certificate alone."""
+
+    def __init__(self, ca_certificate_pem: bytes) -> None:
+        self._ca_certificate = x509.load_pem_x509_certificate(ca_certificate_pem)
+        self.identify = functools.lru_cache(maxsize=4096)(self._identify)
+
+    def _identify(self, certificate_der: bytes) -> Identity:
+        try:
+            certificate = x509.load_der_x509_certificate(certificate_der)
+            certificate.verify_directly_issued_by(self._ca_certificate)
+            return read_identity(certificate)
+        except _CERTIFICATE_ERRORS:
+            raise PermissionDeniedError("the consortium CA did not issue the certificate") from None
+
+    def verify(self, kind: DocumentKind, signed: Signed) -> Identity:
+        """Return the signer. Expiry is not checked, so that stored documents stay verifiable."""
+        signer = self.identify(signed.certificate)
+        if signer.role != _SIGNER_ROLES[kind]:
+            raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
+        try:
+            public_key = Ed25519PublicKey.from_public_bytes(signer.public_key)
+            public_key.verify(signed.signature, _CONTEXTS[kind] + signed.payload)
+        except InvalidSignature:
+            raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
+        return signer
+
+    def load_revocation_list(self, pem: bytes) -> RevocationList:
+        """Verify and parse a PEM certificate revocation list."""
+        ca_key = self._ca_certificate.public_key()
+        try:
+            crl = x509.load_pem_x509_crl(pem)
+            number = crl.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
+        except (*_CERTIFICATE_ERRORS, x509.ExtensionNotFound) as error:
+            raise InvalidRequestError(f"malformed revocation list: {error}") from None
+        if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
+            raise PermissionDeniedError("the consortium CA did not sign the revocation list")
+        return RevocationList(number, frozenset(f"{item.serial_number:x}" for item in crl), pem)
+
+
+class Credentials:
+    """A member's key and certificate, and what it trusts."""
+
+    def __init__(self, files: IdentityFiles) -> None:
+        self._files = files
+        # Servers refuse callers on this list. A node replaces it from its replicated state.
+        self.revocations = RevocationList()
+        self.reload()
+
+    def reload(self) -> None:
+        """Read the files again. New connections and signatures use the new certificate."""
+        files = self._files
+        try:
+            verifier = _load_verifier(Path(files.ca_certificate).read_bytes())
+            certificate = x509.load_pem_x509_certificate(Path(files.certificate).read_bytes())
+            key = serialization.load_pem_private_key(Path(files.private_key).read_bytes(), None)
+        except (OSError, *_CERTIFICATE_ERRORS) as error:
+            raise InvalidRequestError(f"cannot load {files.certificate}: {error}") from None
+        if not isinstance(key, Ed25519PrivateKey) or key.public_key() != certificate.public_key():
+            raise InvalidRequestError(f"{files.private_key} is not the key of {files.certificate}")
+        self.verifier = verifier
+        self.identity = read_identity(certificate)
+        self.certificate = certificate.public_bytes(serialization.Encoding.DER)
+        self._private_key = key
+        self.__dict__.pop("client_context", None)
+        if "server_context" in self.__dict__:
+            self.server_context.load_cert_chain(files.certificate, files.private_key)
+
+    def sign(self, kind: DocumentKind, payload: bytes) -> Signed:
+        """Sign an encoded document of the given kind."""
+        return Signed(payload, self.certificate, self._private_key.sign(_CONTEXTS[kind] + payload))
+
+    @functools.cached_property
+    def client_context(self) -> ssl.SSLContext:
+        """The context for outgoing connections."""
+        return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
+
+    @functools.cached_property
+    def server_context(self) -> ssl.SSLContext:
+        """The context for incoming connections."""
+        context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
+        context.num_tickets = 0
+        return context
+
+    def _create_context(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The peer's role and group are checked in place of a host name.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self._files.certificate, self._files.private_key)
+        context.load_verify_locations(self._files.ca_certificate)
+        return context
+
+
+@functools.lru_cache(maxsize=16)
+def _load_verifier(ca_certificate_pem: bytes) -> Verifier:
+    return Verifier(ca_certificate_pem)

@@ -1,0 +1,253 @@
+"""Framed messages and calls over one stream.
+
+A frame is a 9-byte header (body length, call id, frame kind) and a MessagePack body. Each side
+first sends a hello frame with its versions. Frames queued in one event loop iteration share a write.
+"""
+
+import asyncio
+import enum
+import logging
+import struct
+from collections.abc import Callable
+from typing import Any, cast
+
+import msgspec
+from cryptography import x509
+
+from riverbend.protocol import errors
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.protocol.version import SOFTWARE_VERSION, WIRE_VERSION
+from riverbend.transport.identity import Identity, read_identity
+
+MAX_NODE_MESSAGE_BYTES = 128 * 2**20
+MAX_USER_MESSAGE_BYTES = 4 * 2**20
+_HEADER = struct.Struct("!IIB")
+_logger = logging.getLogger(__name__)
+
+
+class FrameKind(enum.IntEnum):
+    """The meaning of a frame's body. A message with call id 0 expects no reply."""
+
+    HELLO = 0
+    MESSAGE = 1
+    REPLY = 2
+    ERROR = 3
+
+
+class _Hello(msgspec.Struct):
+    wire_version: int
+    software_version: str
+
+
+class _WireError(msgspec.Struct, array_like=True):
+    class_name: str
+    message: str
+    retry_after_seconds: float = 0.0
+
+
+class IncompatiblePeerError(RiverbendError):
+    """The peer speaks another version of the wire format."""
+
+
+def _decode_error(body: bytes) -> RiverbendError:
+    error = decode(body, _WireError)
+    if error.class_name == errors.OverloadedError.__name__:
+        return errors.OverloadedError(error.message, error.retry_after_seconds)
+    classes = {cls.__name__: cls for cls in RiverbendError.__subclasses__()}
+    return classes.get(error.class_name, RiverbendError)(error.message)
+
+
+class Connection(asyncio.Protocol):
+    """One end of a stream.
+
+    on_open runs after the TLS handshake, when peer is set, and may refuse the peer by raising
+    RiverbendError. on_message receives (connection, call_id, body); a RiverbendError that it
+    raises becomes the reply. on_close runs once.
+    """
+
+    peer: Identity
+
+    def __init__(self, on_open: Callable[["Connection"], None] | None = None) -> None:
+        self.on_message: Callable[[Connection, int, bytes], None] | None = None
+        self.on_close: Callable[[Connection], None] | None = None
+        self.max_message_bytes = MAX_NODE_MESSAGE_BYTES
+        # True stops reading while the peer does not read replies, which bounds the write buffer.
+        self.applies_backpressure = False
+        self.is_closed = False
+        self.peer_version = ""
+        self._on_open = on_open
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport
+        self._input = bytearray()
+        self._discard_byte_count = 0
+        self._output: list[bytes] = []
+        self._calls: dict[int, asyncio.Future[bytes]] = {}
+        self._last_call_id = 0
+        self._close_error: RiverbendError = UnavailableError("the connection was closed")
+
+    def send(self, body: bytes) -> None:
+        """Queue an encoded message that expects no reply. A closed connection drops it."""
+        self._queue_frame(0, FrameKind.MESSAGE, body)
+
+    def call(self, body: bytes) -> "asyncio.Future[bytes]":
+        """Queue an encoded message, and return the future of the encoded reply."""
+        future: asyncio.Future[bytes] = self._loop.create_future()
+        if self.is_closed:
+            future.set_exception(self._close_error)
+        else:
+            self._last_call_id = self._last_call_id % 0xFFFFFFFF + 1
+            self._calls[self._last_call_id] = future
+            self._queue_frame(self._last_call_id, FrameKind.MESSAGE, body)
+        return future
+
+    def reply(self, call_id: int, body: bytes) -> None:
+        """Queue the encoded reply to a call."""
+        self._queue_frame(call_id, FrameKind.REPLY, body)
+
+    def reply_error(self, call_id: int, error: RiverbendError) -> None:
+        """Queue an error. With call_id 0 the peer fails all its calls and closes the stream."""
+        retry_after_seconds = getattr(error, "retry_after_seconds", 0.0)
+        body = encode(_WireError(type(error).__name__, str(error), retry_after_seconds))
+        self._queue_frame(call_id, FrameKind.ERROR, body)
+
+    def flush(self) -> None:
+        """Write the queued frames now, ahead of a blocking operation."""
+        if self._output and not self._transport.is_closing():
+            self._transport.write(b"".join(self._output))
+        self._output.clear()
+
+    def get_write_buffer_size(self) -> int:
+        """Return the number of flushed bytes that the operating system has not yet taken."""
+        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+
+    def close(self, error: RiverbendError | None = None) -> None:
+        """Close at once, and fail the outstanding calls with error."""
+        if self.is_closed:
+            return
+        self.flush()
+        self._transport.abort()
+        self._finish(error)
+
+    def _finish(self, error: RiverbendError | None) -> None:
+        self.is_closed = True
+        self._close_error = error or self._close_error
+        calls, self._calls = self._calls, {}
+        for future in calls.values():
+            if not future.done():
+                future.set_exception(self._close_error)
+                # A caller that has stopped waiting must not cause a "never retrieved" log line.
+                future.exception()
+        if self.on_close:
+            self.on_close(self)
+
+    def _queue_frame(self, call_id: int, kind: FrameKind, body: bytes) -> None:
+        if self.is_closed:
+            return
+        if not self._output:
+            self._loop.call_soon(self.flush)
+        self._output += (_HEADER.pack(len(body), call_id, kind), body)
+
+    def _refuse(self, error: RiverbendError) -> None:
+        """Tell the peer why it is refused. An immediate close could discard that frame."""
+        _logger.warning("refused a peer", extra={"reason": str(error)})
+        self.reply_error(0, error)
+        self.flush()
+        self._finish(error)
+        self._loop.call_later(1.0, self._transport.abort)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._queue_frame(0, FrameKind.HELLO, encode(_Hello(WIRE_VERSION, SOFTWARE_VERSION)))
+        try:
+            if tls := transport.get_extra_info("ssl_object"):
+                self.peer = read_identity(x509.load_der_x509_certificate(tls.getpeercert(True)))
+            if self._on_open:
+                self._on_open(self)
+        except RiverbendError as error:
+            self._refuse(error)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if not self.is_closed:
+            self._finish(UnavailableError(f"the connection was lost: {exc}") if exc else None)
+
+    def pause_writing(self) -> None:
+        if self.applies_backpressure and not self.is_closed:
+            self._transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        if self.applies_backpressure and not self.is_closed:
+            self._transport.resume_reading()
+
+    def data_received(self, data: bytes) -> None:
+        buffer: Any = self._input
+        if buffer:
+            buffer += data
+        else:
+            buffer = data
+        offset, self._discard_byte_count = self._discard_byte_count, 0
+        size = len(buffer)
+        with memoryview(buffer) as view:
+            while size - offset >= _HEADER.size and not self.is_closed:
+                length, call_id, kind = _HEADER.unpack_from(view, offset)
+                end = offset + _HEADER.size + length
+                if length > self.max_message_bytes:
+                    self._refuse_oversized_frame(call_id, kind, length)
+                elif end > size:
+                    break
+                else:
+                    self._handle_frame(call_id, kind, bytes(view[end - length : end]))
+                offset = end
+        if self.is_closed:
+            return
+        self._discard_byte_count = max(0, offset - size)
+        if buffer is self._input:
+            del buffer[:offset]
+        elif offset < size:
+            self._input += data[offset:]
+
+    def _refuse_oversized_frame(self, call_id: int, kind: int, length: int) -> None:
+        error = InvalidRequestError(
+            f"the message has {length} bytes, and the limit is {self.max_message_bytes}"
+        )
+        if kind == FrameKind.MESSAGE and call_id:
+            self.reply_error(call_id, error)
+        else:
+            self._refuse(error)
+
+    def _handle_frame(self, call_id: int, kind: int, body: bytes) -> None:
+        try:
+            if not self.peer_version:
+                self._handle_hello(kind, body)
+            elif kind == FrameKind.MESSAGE and self.on_message:
+                self.on_message(self, call_id, body)
+            elif kind == FrameKind.ERROR and not call_id:
+                self.close(_decode_error(body))
+            elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
+                raise InvalidRequestError(f"unexpected frame of kind {kind}")
+            elif future := self._calls.get(call_id):
+                error = _decode_error(body) if kind == FrameKind.ERROR else None
+                del self._calls[call_id]
+                if future.done():
+                    return
+                if error:
+                    future.set_exception(error)
+                else:
+                    future.set_result(body)
+        except RiverbendError as error:
+            if kind == FrameKind.MESSAGE and call_id and self.peer_version:
+                self.reply_error(call_id, error)
+            else:
+                self._refuse(error)
+
+    def _handle_hello(self, kind: int, body: bytes) -> None:
+        if kind != FrameKind.HELLO:
+            raise InvalidRequestError("the first frame must be a hello")
+        hello = decode(body, _Hello)
+        if hello.wire_version != WIRE_VERSION:
+            raise IncompatiblePeerError(
+                f"Riverbend {hello.software_version[:40]!r} with wire version {hello.wire_version} "
+                f"cannot talk to Riverbend {SOFTWARE_VERSION!r} with wire version {WIRE_VERSION}; "
+                "upgrade the older one"
+            )
+        self.peer_version = hello.software_version or "unknown"

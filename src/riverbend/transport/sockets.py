@@ -1,0 +1,103 @@
+"""Listening and dialing with mutual TLS, directly or through an HTTP CONNECT proxy."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+
+from riverbend.protocol.config import split_address
+from riverbend.protocol.errors import InvalidRequestError, UnavailableError
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+
+CONNECT_TIMEOUT_SECONDS = 10.0
+_BACKLOG = 4096
+
+
+def bind_socket(address: str, listen_host: str = "") -> socket.socket:
+    """Return a listening socket on the port of address, and on listen_host or else its host."""
+    host, port = split_address(address)
+    host = listen_host or host
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        return socket.create_server((host, port), family=family, backlog=_BACKLOG)
+    except OSError as error:
+        raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
+
+
+async def listen(
+    listener: socket.socket, credentials: Credentials, on_open: Callable[[Connection], None]
+) -> asyncio.Server:
+    """Accept TLS connections. on_open checks connection.peer and sets the handlers."""
+
+    def check_peer(connection: Connection) -> None:
+        credentials.revocations.check_identity(connection.peer)
+        on_open(connection)
+
+    return await asyncio.get_running_loop().create_server(
+        lambda: Connection(check_peer),
+        sock=listener,
+        backlog=_BACKLOG,
+        ssl=credentials.server_context,
+        ssl_handshake_timeout=3 * CONNECT_TIMEOUT_SECONDS,
+    )
+
+
+async def dial(address: str, credentials: Credentials, group: str, proxy: str = "") -> Connection:
+    """Connect to a node of the given group, or raise UnavailableError."""
+    host, port = split_address(address)
+    loop = asyncio.get_running_loop()
+    context = credentials.client_context
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            if proxy:
+                tunnel = await asyncio.to_thread(_open_tunnel, proxy, host, port)
+                _, connection = await loop.create_connection(
+                    Connection, sock=tunnel, ssl=context, server_hostname=""
+                )
+            else:
+                _, connection = await loop.create_connection(
+                    Connection, host, port, ssl=context, server_hostname=""
+                )
+    except (OSError, ssl.SSLError) as error:
+        cause = str(error) or type(error).__name__
+        raise UnavailableError(f"cannot connect to {address}: {cause}") from None
+    if (
+        connection.is_closed
+        or connection.peer.role not in ("hub", "owner")
+        or connection.peer.group != group
+        or connection.peer.serial_number in credentials.revocations.serial_numbers
+    ):
+        connection.close()
+        raise UnavailableError(f"{address} did not present a valid node certificate of {group}")
+    return connection
+
+
+async def attach_socket(stream: socket.socket) -> Connection:
+    """Wrap one end of a socket pair between processes of the same node."""
+    _, connection = await asyncio.get_running_loop().create_unix_connection(Connection, sock=stream)
+    return connection
+
+
+def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
+    import base64
+    import http.client
+    from urllib.parse import unquote, urlsplit
+
+    url = urlsplit(proxy)
+    if url.scheme != "http" or not url.hostname:
+        raise InvalidRequestError("proxy is not of the form http://[user:password@]host:port")
+    headers = {}
+    if url.username:
+        secret = f"{unquote(url.username)}:{unquote(url.password or '')}"
+        headers["Proxy-Authorization"] = "Basic " + base64.b64encode(secret.encode()).decode()
+    client = http.client.HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
+    client.set_tunnel(host, port, headers)
+    try:
+        client.connect()
+    except http.client.HTTPException as error:
+        client.close()
+        raise OSError(f"malformed reply from the proxy: {error!r}") from None
+    tunnel: socket.socket = client.sock
+    tunnel.setblocking(False)
+    return tunnel
