@@ -1,0 +1,47 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
+	--constraint requirements.lock --editable
+# The editable install compiles the kernels, so a changed C source installs again.
+BUILD_INPUTS := pyproject.toml requirements.lock $(wildcard setup.py) \
+	$(shell find src -name '*.[ch]')
+
+.PHONY: install demo test lint format lock
+
+install: .venv/installed
+
+demo: .venv/installed
+	@$(BIN)/riverbend demo
+
+test: .venv/installed-test
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile $(PYTEST_ARGUMENTS)
+
+lint: .venv/installed-test
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: .venv/installed-test
+	$(BIN)/ruff check --fix .
+	$(BIN)/ruff format .
+
+# Pins the newest versions that pyproject.toml allows.
+lock:
+	$(PYTHON) -m venv --clear build/lock
+	build/lock/bin/python -m pip install --quiet '.[test]'
+	build/lock/bin/python -m pip freeze --exclude riverbend > requirements.lock
+
+$(BIN)/python:
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Riverbend requires Python 3.11 or later: run make PYTHON=python3.11")'
+	$(PYTHON) -m venv .venv
+
+.venv/installed: $(BUILD_INPUTS) | $(BIN)/python
+	@echo "Installing Riverbend into .venv"
+	@$(INSTALL) .
+	@touch $@
+
+.venv/installed-test: $(BUILD_INPUTS) | $(BIN)/python
+	@echo "Installing Riverbend and its test tools into .venv"
+	@$(INSTALL) '.[test]'
+	@touch .venv/installed $@

@@ -1,0 +1,130 @@
+"""Node processes that outlive the command that started them.
+
+A node inherits a lock on its pid file. The kernel drops the lock when the node ends, so a zombie
+or a reused pid is never mistaken for a running node, and no node can be started twice.
+"""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+
+from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.errors import ConflictError, UnavailableError
+
+_POLL_SECONDS = 0.02
+_TERMINATE_TIMEOUT_SECONDS = 10.0
+_KILL_TIMEOUT_SECONDS = 60.0
+# A node that was just killed, or a concurrent get_pid, holds the lock for a moment.
+_LOCK_TIMEOUT_SECONDS = 2.0
+
+
+def get_node_command(config_path: Path, group: str) -> list[str]:
+    """Return the command that runs one node of group in the foreground."""
+    module = "riverbend.hub" if group == HUB_GROUP else "riverbend.owner"
+    # -P keeps the working directory off sys.path.
+    return [sys.executable, "-P", "-m", module, str(config_path)]
+
+
+class NodeProcess:
+    """The process, running or not, whose pid file and log are in directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self.log_path = directory / "node.log"
+        self._pid_path = directory / "node.pid"
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start(self, command: list[str], environment: Mapping[str, str]) -> int:
+        """Run command as the leader of a new process group, and return its pid."""
+        with self._pid_path.open("a") as pid_file, self.log_path.open("ab") as log_file:
+            if not _poll(
+                lambda: _try_lock(pid_file.fileno(), fcntl.LOCK_EX), _LOCK_TIMEOUT_SECONDS
+            ):
+                raise ConflictError(
+                    f"{self._pid_path.parent.name} is already running, with pid {self.get_pid()}"
+                )
+            self._reap_child()
+            pid_file.truncate(0)
+            # Not a new session: Linux schedules sessions as equals (autogroup), so the niceness of
+            # one node's workers would no longer protect another node's heartbeats.
+            self._child = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                env={**os.environ, **environment},
+                pass_fds=[pid_file.fileno()],
+                process_group=0,
+            )
+            pid_file.write(str(self._child.pid))
+        return self._child.pid
+
+    def get_pid(self) -> int | None:
+        """Return the pid, which is also the process group id, or None if the node is down."""
+        try:
+            pid_file = self._pid_path.open()
+        except FileNotFoundError:
+            return None
+        with pid_file:
+            if _try_lock(pid_file.fileno(), fcntl.LOCK_SH):
+                self._reap_child()
+                return None
+            content = pid_file.read()
+        return int(content) if content else None
+
+    def read_last_log_line(self) -> str:
+        """Return the end of the log, which names the cause of a failed start."""
+        lines = self.log_path.read_text(errors="replace").strip().splitlines()
+        return lines[-1] if lines else "its log is empty"
+
+    def _reap_child(self) -> None:
+        if self._child is not None:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._child.wait(_LOCK_TIMEOUT_SECONDS)
+            self._child = None
+
+
+def stop_processes(processes: Iterable[NodeProcess], force: bool = False) -> None:
+    """End the nodes, paused or not, with their workers. force sends SIGKILL at once."""
+    running = {process: pid for process in processes if (pid := process.get_pid()) is not None}
+
+    def have_ended() -> bool:
+        return all(process.get_pid() != pid for process, pid in running.items())
+
+    if not force:
+        _signal_groups(running.values(), signal.SIGTERM)
+        _signal_groups(running.values(), signal.SIGCONT)
+        _poll(have_ended, _TERMINATE_TIMEOUT_SECONDS)
+    _signal_groups(running.values(), signal.SIGKILL)
+    if not _poll(have_ended, _KILL_TIMEOUT_SECONDS):
+        pids = [pid for process, pid in running.items() if process.get_pid() == pid]
+        raise UnavailableError(f"processes {pids} are still running after SIGKILL")
+
+
+def _signal_groups(process_group_ids: Iterable[int], signal_number: int) -> None:
+    for process_group_id in process_group_ids:
+        # macOS reports a group of zombies as a permission error.
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.killpg(process_group_id, signal_number)
+
+
+def _try_lock(descriptor: int, operation: int) -> bool:
+    try:
+        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def _poll(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_SECONDS)
+    return True
