@@ -1,0 +1,60 @@
+"""The checked plan of a statistic: what an owner executes in place of the SQL text.
+
+The operators are in protocol/relations.py and the expressions in protocol/expressions.py. The
+compiler pushes filters down to the scans and removes unused columns; it leaves parameters symbolic.
+"""
+
+import msgspec
+
+from riverbend.protocol.expressions import Expression
+from riverbend.protocol.relations import Relation
+from riverbend.protocol.release import CellTable, ReleaseSpec
+
+
+class Contribution(msgspec.Struct, frozen=True):
+    """What one row gives to a component: nothing unless `condition` is absent or TRUE.
+
+    `value` is absent for count and patient_count. For the other kinds it is an integer or a decimal
+    whose representation is the x of Component, not yet clamped; a NULL value contributes nothing.
+    """
+
+    condition: Expression | None
+    value: Expression | None
+
+
+class Aggregation(msgspec.Struct, frozen=True):
+    """Computes the exact components of `table`. This is the privacy boundary.
+
+    For each patient:
+
+    1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
+       Drop the rows that have no cell.
+    2. For patient_count components: order the patient's distinct cells by their first row in row
+       order, and keep the first `max_cells`. Add 1 to each kept cell in which any of the patient's
+       rows satisfies the contribution's condition.
+    3. For the other components: keep the first `max_rows` rows in row order, whatever the
+       contributions' conditions. Clamp each kept row's value, and add its contribution to its cell.
+
+    keys[i] has the type of table.keys[i], and contributions[i] belongs to table.components[i].
+    Each component's max_contributions is `max_cells` or `max_rows`. `is_within_bound` is a hint:
+    the compiler has shown that no patient has more than `max_rows` rows in `input`.
+    """
+
+    table: CellTable
+    input: Relation
+    keys: tuple[Expression, ...]
+    contributions: tuple[Contribution, ...]
+    max_rows: int
+    max_cells: int
+    is_within_bound: bool
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """aggregations[i] computes release.tables[i]; a partial is their values, concatenated.
+
+    `columns_read` names the schema columns that the plan scans, in schema order.
+    """
+
+    aggregations: tuple[Aggregation, ...]
+    release: ReleaseSpec
+    columns_read: tuple[str, ...]
