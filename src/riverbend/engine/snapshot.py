@@ -1,0 +1,169 @@
+"""Opens a snapshot as read-only memory mappings, and decodes its rows."""
+
+import contextlib
+import hashlib
+import mmap
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.snapshot_format import (
+    FILE_PADDING,
+    FORMAT_VERSION,
+    MANIFEST_NAME,
+    Manifest,
+    Segment,
+    SnapshotError,
+    StoredColumn,
+)
+from riverbend.protocol.schema import Column
+
+if TYPE_CHECKING:
+    import pyarrow
+
+# Linux 5.14 and later. Python 3.11 has no name for it.
+_MADV_POPULATE_READ = 22
+
+
+class _Version(msgspec.Struct):
+    format_version: int
+
+
+class MappedSegment:
+    """One segment's file, mapped into memory."""
+
+    def __init__(self, directory: Path, description: Segment) -> None:
+        self.description = description
+        self.path = directory / description.file_name
+        if self.path.parent != directory:
+            raise SnapshotError(f"{self.path} is outside the snapshot {directory}")
+        try:
+            with self.path.open("rb") as file:
+                self.mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        except (OSError, ValueError) as error:
+            raise SnapshotError(f"cannot map {self.path}: {error}") from None
+        if len(self.mapping) != description.size:
+            raise SnapshotError(
+                f"{self.path} has {len(self.mapping)} bytes, expected {description.size}"
+            )
+        for name, array in description.arrays.items():
+            end = array.byte_offset + (array.length * array.bit_width + 7) // 8
+            if min(array.byte_offset, array.length) < 0 or end + FILE_PADDING > description.size:
+                raise SnapshotError(f"the array {name} does not fit in {self.path}")
+
+    def read_array(self, name: str) -> NDArray[Any]:
+        """Return the array called name. A bitmap is unpacked to one byte per bit."""
+        array = self.description.arrays[name]
+        if array.bit_width == 1:
+            packed = np.frombuffer(self.mapping, np.uint8, -(-array.length // 8), array.byte_offset)
+            return np.unpackbits(packed, count=array.length, bitorder="little")
+        dtype = f"<u{array.bit_width // 8}"
+        return np.frombuffer(self.mapping, dtype, array.length, array.byte_offset)
+
+    def read_codes(self, column: StoredColumn) -> NDArray[np.int64]:
+        """Return the code of column for each row."""
+        if not column.plane_count:
+            return self.read_array(column.name).astype(np.int64)
+        codes = np.zeros(self.description.row_count, np.int64)
+        for bit in range(column.plane_count):
+            codes |= self.read_array(f"{column.name}#{bit}") << bit
+        return codes
+
+
+class Snapshot:
+    """An immutable version of one dataset."""
+
+    def __init__(self, directory: Path, snapshot_id: str, manifest: Manifest) -> None:
+        self.directory = directory
+        self.id = snapshot_id
+        self.manifest = manifest
+        self.schema = manifest.schema
+        self.columns = {column.name: column for column in manifest.columns}
+        self.segments = [MappedSegment(directory, segment) for segment in manifest.segments]
+        self.row_count = sum(segment.row_count for segment in manifest.segments)
+        self.patient_count = sum(segment.patient_count for segment in manifest.segments)
+
+    def verify(self) -> None:
+        """Raise SnapshotError unless every file has its SHA-256. It reads the whole snapshot."""
+        for segment in self.segments:
+            if hashlib.sha256(segment.mapping).hexdigest() != segment.description.sha256:
+                raise SnapshotError(f"{segment.path} does not match its SHA-256 in the manifest")
+
+    def prefault(self) -> None:
+        """Map every page now, so that the first execution takes no page faults.
+
+        Page tables of file mappings are not inherited, so call it after a fork.
+        """
+        for segment in self.segments:
+            with contextlib.suppress(OSError):
+                segment.mapping.madvise(_MADV_POPULATE_READ)
+
+    def read_batches(self) -> Iterator["pyarrow.RecordBatch"]:
+        """Yield the decoded rows of each segment, with the columns `_ordinal` and `_seed`.
+
+        Identifiers are ranks: the privacy unit's in the snapshot, any other's within its patient.
+        """
+        import pyarrow
+
+        first_patient = 0
+        for segment in self.segments:
+            offsets = segment.read_array("offsets").astype(np.int64)
+            patients = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
+            arrays = {}
+            for column in self.schema.columns:
+                if column.name == self.schema.privacy_unit:
+                    arrays[column.name] = pyarrow.array(patients + first_patient)
+                else:
+                    stored = self.columns[column.name]
+                    arrays[column.name] = _decode_codes(segment.read_codes(stored), stored, column)
+            arrays["_ordinal"] = pyarrow.array(np.arange(len(patients)) - offsets[patients])
+            arrays["_seed"] = pyarrow.array(segment.read_array("seeds").astype(np.int64)[patients])
+            yield pyarrow.RecordBatch.from_pydict(arrays)
+            first_patient += segment.description.patient_count
+
+
+def _decode_codes(codes: NDArray[np.int64], stored: StoredColumn, column: Column) -> Any:
+    import pyarrow
+
+    nulls = codes >= stored.value_count
+    if column.type == "text":
+        dictionary = pyarrow.array(stored.dictionary, pyarrow.string())
+        return dictionary.take(pyarrow.array(codes, mask=nulls))
+    values = codes + stored.minimum
+    if column.type == "date":
+        return pyarrow.array(values.astype(np.int32), pyarrow.date32(), mask=nulls)
+    if column.type == "boolean":
+        return pyarrow.array(values != 0, mask=nulls)
+    integers = pyarrow.array(values, mask=nulls)
+    if column.type == "decimal":
+        decimals = integers.view(pyarrow.decimal64(column.precision, column.scale))
+        return decimals.cast(pyarrow.decimal128(column.precision, column.scale))
+    return integers
+
+
+def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:
+    """Return the id and the manifest of the snapshot at path, whose last component is that id."""
+    manifest_path = Path(path) / MANIFEST_NAME
+    try:
+        content = manifest_path.read_bytes()
+        snapshot_id = hashlib.sha256(content).hexdigest()
+        if snapshot_id != Path(path).resolve().name:
+            raise SnapshotError(f"the SHA-256 of {manifest_path} is not its directory's name")
+        version = msgspec.json.decode(content, type=_Version).format_version
+        if version != FORMAT_VERSION:
+            raise SnapshotError(
+                f"{manifest_path} has format version {version}, expected {FORMAT_VERSION}"
+            )
+        return snapshot_id, msgspec.json.decode(content, type=Manifest)
+    except (OSError, msgspec.MsgspecError) as error:
+        raise SnapshotError(f"cannot read {manifest_path}: {error}") from None
+
+
+def open_snapshot(path: str | os.PathLike[str]) -> Snapshot:
+    """Map the snapshot at path. It checks the manifest and file sizes; `verify` checks content."""
+    return Snapshot(Path(path), *read_manifest(path))
