@@ -1,0 +1,26 @@
+"""The interface between the replicated log and the application."""
+
+import sqlite3
+from typing import Protocol
+
+
+class StateMachine(Protocol):
+    """Deterministic application state in SQLite.
+
+    The replica owns the transaction, which stays open across many commands. Applied state is
+    therefore visible only through the connection passed to open, and only apply may write to it.
+    Savepoints are allowed; COMMIT, ROLLBACK and executescript are not, except in open.
+    """
+
+    def open(self, database: sqlite3.Connection) -> None:
+        """Create missing tables and rebuild in-memory caches.
+
+        Called at start, and again with a new connection after a snapshot has been installed.
+        """
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one committed command and return the result for its proposer.
+
+        A command can appear in the log more than once, so it must be idempotent. Indexes increase
+        but have gaps. An exception ends the process: report a refusal through the result.
+        """

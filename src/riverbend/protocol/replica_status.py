@@ -1,0 +1,33 @@
+"""What one replica reports about itself and its group."""
+
+from typing import Literal
+
+import msgspec
+
+ReplicaRole = Literal["leader", "follower", "candidate", "recovering", "joining", "removed"]
+
+
+class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """One member, as the reporting replica sees it. Only a leader observes every member."""
+
+    name: str
+    address: str
+    peer_address: str
+    state: Literal["active", "recovering", "stale", "unreachable", "unknown"]
+    # The number of the leader's entries that the member has not synced. None unless it leads.
+    lag: int | None = None
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A replica's local view. It is not linearizable."""
+
+    name: str
+    group: str
+    role: ReplicaRole
+    term: int
+    leader: str | None
+    commit_index: int
+    applied_index: int
+    members: list[MemberStatus]
+    # Why the replica cannot serve and what an operator can do. Empty while all is well.
+    detail: str = ""
