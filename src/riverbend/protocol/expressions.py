@@ -8,7 +8,8 @@ Representation of a non-NULL value, by ValueType.kind:
     double      float, always finite
     date        int: days since 1970-01-01, from MIN_DATE to MAX_DATE
     text        str, compared by code point
-    identifier  opaque; only compared with the same schema column, ordered, grouped and counted
+    identifier  opaque; only compared with the same schema column, ordered, grouped and counted.
+                Within one patient the privacy unit is the constant 0
 
 Every expression is total: a result that does not fit its representation (overflow, NaN, infinity,
 a date out of range, a failed cast, division by zero) is NULL. An operation on a NULL argument is
@@ -32,10 +33,11 @@ PythonValue = Value | Decimal | date
 
 
 class ValueType(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A type. `scale` is the number of decimal places of a decimal, and 0 for other kinds."""
+    """A type. `scale` is a decimal's number of decimal places; `source` an identifier's column."""
 
     kind: Kind
     scale: int = 0
+    source: str = ""
 
 
 BOOLEAN = ValueType("boolean")
@@ -43,7 +45,6 @@ INTEGER = ValueType("integer")
 DOUBLE = ValueType("double")
 DATE = ValueType("date")
 TEXT = ValueType("text")
-IDENTIFIER = ValueType("identifier")
 
 
 class Column(msgspec.Struct, frozen=True, tag="column", tag_field="node"):

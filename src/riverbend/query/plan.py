@@ -30,14 +30,17 @@ class Aggregation(msgspec.Struct, frozen=True):
     1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
        Drop the rows that have no cell.
     2. For patient_count components: order the patient's distinct cells by their first row in row
-       order, and keep the first `max_cells`. Add 1 to each kept cell in which any of the patient's
+       order, and keep `max_cells` of them. Add 1 to each kept cell in which any of the patient's
        rows satisfies the contribution's condition.
-    3. For the other components: keep the first `max_rows` rows in row order, whatever the
+    3. For the other components: keep `max_rows` of the rows in row order, whatever the
        contributions' conditions. Clamp each kept row's value, and add its contribution to its cell.
 
+    To keep k of n items, let start = (_seed * n) >> 16, where _seed is a 16-bit hash of the
+    patient's identifier. The item of 0-based rank r is kept if (r - start + n) % n < k. So each
+    item is equally likely to be kept, and the choice depends on no other patient.
+
     keys[i] has the type of table.keys[i], and contributions[i] belongs to table.components[i].
-    Each component's max_contributions is `max_cells` or `max_rows`. `is_within_bound` is a hint:
-    the compiler has shown that no patient has more than `max_rows` rows in `input`.
+    Each component's max_contributions is `max_cells` or `max_rows`.
     """
 
     table: CellTable
@@ -46,7 +49,6 @@ class Aggregation(msgspec.Struct, frozen=True):
     contributions: tuple[Contribution, ...]
     max_rows: int
     max_cells: int
-    is_within_bound: bool
 
 
 class Plan(msgspec.Struct, frozen=True):
