@@ -1,0 +1,76 @@
+"""The functions that a Call may name, with their types and their definitions in DuckDB."""
+
+from typing import NamedTuple
+
+from riverbend.protocol.expressions import BOOLEAN, DATE, DOUBLE, INTEGER, TEXT, ValueType
+
+
+class Signature(NamedTuple):
+    """A function's types, and the DuckDB SQL that defines it.
+
+    An argument at one of `public_indexes` must read no column. It is a pattern or a format: DuckDB
+    compiles it once, and raises an error that TRY does not catch if it is invalid.
+    """
+
+    argument_types: tuple[ValueType, ...]
+    result_type: ValueType
+    template: str
+    public_indexes: tuple[int, ...] = ()
+
+
+SIGNATURES: dict[str, Signature] = {
+    "upper": Signature((TEXT,), TEXT, "upper({0})"),
+    "lower": Signature((TEXT,), TEXT, "lower({0})"),
+    "reverse": Signature((TEXT,), TEXT, "reverse({0})"),
+    "length": Signature((TEXT,), INTEGER, "length({0})"),
+    "ascii": Signature((TEXT,), INTEGER, "ascii({0})"),
+    "left": Signature((TEXT, INTEGER), TEXT, "left({0}, {1})"),
+    "right": Signature((TEXT, INTEGER), TEXT, "right({0}, {1})"),
+    "substring": Signature((TEXT, INTEGER, INTEGER), TEXT, "substring({0}, {1}, {2})"),
+    "slice": Signature((TEXT, INTEGER, INTEGER), TEXT, "array_slice({0}, {1}, {2})"),
+    "trim": Signature((TEXT, TEXT), TEXT, "trim({0}, {1})"),
+    "ltrim": Signature((TEXT, TEXT), TEXT, "ltrim({0}, {1})"),
+    "rtrim": Signature((TEXT, TEXT), TEXT, "rtrim({0}, {1})"),
+    "lpad": Signature((TEXT, INTEGER, TEXT), TEXT, "lpad({0}, ({1})::INTEGER, {2})", (1,)),
+    "rpad": Signature((TEXT, INTEGER, TEXT), TEXT, "rpad({0}, ({1})::INTEGER, {2})", (1,)),
+    "concat": Signature((TEXT, TEXT), TEXT, "({0} || {1})"),
+    "replace": Signature((TEXT, TEXT, TEXT), TEXT, "replace({0}, {1}, {2})"),
+    "split_part": Signature((TEXT, TEXT, INTEGER), TEXT, "split_part({0}, {1}, {2})"),
+    "strpos": Signature((TEXT, TEXT), INTEGER, "strpos({0}, {1})"),
+    "contains": Signature((TEXT, TEXT), BOOLEAN, "contains({0}, {1})"),
+    "starts_with": Signature((TEXT, TEXT), BOOLEAN, "starts_with({0}, {1})"),
+    "ends_with": Signature((TEXT, TEXT), BOOLEAN, "suffix({0}, {1})"),
+    "like_escape": Signature((TEXT, TEXT, TEXT), BOOLEAN, "like_escape({0}, {1}, {2})", (1, 2)),
+    "regexp_matches": Signature(
+        (TEXT, TEXT, TEXT), BOOLEAN, "regexp_matches({0}, {1}, {2})", (1, 2)
+    ),
+    "regexp_full_match": Signature(
+        (TEXT, TEXT, TEXT), BOOLEAN, "regexp_full_match({0}, {1}, {2})", (1, 2)
+    ),
+    "regexp_extract": Signature(
+        (TEXT, TEXT, INTEGER), TEXT, "regexp_extract({0}, {1}, ({2})::INTEGER)", (1, 2)
+    ),
+    "regexp_replace": Signature(
+        (TEXT, TEXT, TEXT, TEXT), TEXT, "regexp_replace({0}, {1}, {2}, {3})", (1, 2, 3)
+    ),
+    "make_date": Signature((INTEGER, INTEGER, INTEGER), DATE, "make_date({0}, {1}, {2})"),
+    "last_day": Signature((DATE,), DATE, "last_day({0})"),
+    "dayname": Signature((DATE,), TEXT, "dayname({0})"),
+    "monthname": Signature((DATE,), TEXT, "monthname({0})"),
+    "strftime": Signature((DATE, TEXT), TEXT, "strftime({0}, {1})", (1,)),
+    "date_part": Signature((TEXT, DATE), INTEGER, "date_part({0}, {1})::BIGINT", (0,)),
+    "date_trunc": Signature((TEXT, DATE), DATE, "date_trunc({0}, {1})::DATE", (0,)),
+    "date_sub": Signature((TEXT, DATE, DATE), INTEGER, "date_sub({0}, {1}, {2})", (0,)),
+    "boolean_to_text": Signature((BOOLEAN,), TEXT, "({0})::VARCHAR"),
+    "integer_to_text": Signature((INTEGER,), TEXT, "({0})::VARCHAR"),
+    "double_to_text": Signature((DOUBLE,), TEXT, "({0})::VARCHAR"),
+    "date_to_text": Signature((DATE,), TEXT, "({0})::VARCHAR"),
+    # The arguments are a value and its number of decimal places.
+    "decimal_to_text": Signature((DOUBLE, INTEGER), TEXT, "printf('%.' || {1} || 'f', {0})", (1,)),
+    "text_to_boolean": Signature((TEXT,), BOOLEAN, "({0})::BOOLEAN"),
+    "text_to_integer": Signature((TEXT,), INTEGER, "({0})::BIGINT"),
+    "text_to_double": Signature((TEXT,), DOUBLE, "({0})::DOUBLE"),
+    "text_to_date": Signature((TEXT,), DATE, "({0})::DATE"),
+    "log10": Signature((DOUBLE,), DOUBLE, "log10({0})"),
+    "log2": Signature((DOUBLE,), DOUBLE, "log2({0})"),
+}
