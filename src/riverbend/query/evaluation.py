@@ -28,7 +28,7 @@ def connect_duckdb(database_path: str | None = None) -> "duckdb.DuckDBPyConnecti
     """
     import duckdb
 
-    return duckdb.connect(
+    connection = duckdb.connect(
         database_path or ":memory:",
         read_only=database_path is not None,
         config={
@@ -36,9 +36,10 @@ def connect_duckdb(database_path: str | None = None) -> "duckdb.DuckDBPyConnecti
             "temp_directory": "",
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
-            "enable_external_access": False,
         },
     )
+    # DuckDB refuses temp_directory once this is set, so it cannot be part of config.
+    return connection.execute("SET enable_external_access = false")
 
 
 @functools.cache
