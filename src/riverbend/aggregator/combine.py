@@ -1,0 +1,88 @@
+"""Combines the owners' noised partials into a result table with 95% noise intervals."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from riverbend.aggregator.totals import ResultColumn, Totals
+from riverbend.protocol.expressions import Value, ValueType, decode_value
+from riverbend.protocol.relations import Scan
+from riverbend.protocol.release import ReleaseSpec
+from riverbend.protocol.statistic import ParameterValue
+
+
+class CombinedTable(msgspec.Struct, frozen=True):
+    """A result. intervals[i] has (low, high) for each noised column of rows[i].
+
+    Values are int, float, bool, str, date or None; a decimal key is a Decimal. An interval is None
+    for a noised value that has none: text, a rank, or a value that is NULL under any noise.
+    """
+
+    columns: list[str]
+    rows: list[dict[str, Any]]
+    intervals: list[dict[str, Any]]
+
+
+def combine_partials(
+    release: ReleaseSpec,
+    partials: Sequence[Sequence[int]],
+    epsilon: int,
+    parameters: Mapping[str, ParameterValue],
+) -> CombinedTable:
+    """Return the result of one or more partials that were each noised at epsilon.
+
+    epsilon is in units of 1e-9, and parameters are as decode_parameters returns them.
+    """
+    totals = Totals(release, partials, epsilon)
+    result_columns = _read_plain_columns(totals)
+    if result_columns is None:
+        from riverbend.aggregator.output_plan import execute_output_plan
+
+        result_columns = execute_output_plan(totals, parameters)
+    row_count = len(result_columns[0].values)
+    rows: list[dict[str, Any]] = [{} for _ in range(row_count)]
+    intervals: list[dict[str, Any]] = [{} for _ in range(row_count)]
+    for column, result in zip(release.columns, result_columns, strict=True):
+        name, value_type = column.name, column.source.type
+        values = _decode_column(result.values, value_type, column.is_noised)
+        for row, value in zip(rows, values, strict=True):
+            row[name] = value
+        if column.is_noised:
+            lows, highs = (
+                _decode_column(ends or [None] * row_count, value_type, is_noised=True)
+                for ends in (result.lows, result.highs)
+            )
+            for row, low, high in zip(intervals, lows, highs, strict=True):
+                row[name] = None if low is None else (low, high)
+    return CombinedTable([column.name for column in release.columns], rows, intervals)
+
+
+def _read_plain_columns(totals: Totals) -> list[ResultColumn] | None:
+    """Return the result if it is one unsorted table of counts and sums, which needs no NumPy."""
+    release, scan = totals.release, totals.release.output
+    if not isinstance(scan, Scan) or release.order_by:
+        return None
+    measures = {measure.name: measure for measure in release.tables[scan.table_index].measures}
+    if any(measure.function not in ("count", "sum") for measure in measures.values()):
+        return None
+    sources = {column.name: name for column, name in zip(scan.columns, scan.sources, strict=True)}
+    return [
+        totals.read_sums(scan.table_index, measures[source])
+        if (source := sources[column.source.name]) in measures
+        else ResultColumn(totals.expand_key(scan.table_index, source))
+        for column in release.columns
+    ]
+
+
+def _decode_column(
+    values: Sequence[Value], value_type: ValueType, is_noised: bool
+) -> Sequence[Any]:
+    if value_type.kind == "decimal" and is_noised:
+        # A float, so that a noised sum can be used in arithmetic with means and ratios.
+        divisor = 10**value_type.scale
+        return [None if value is None else int(value) / divisor for value in values]
+    if value_type.kind in ("date", "decimal"):
+        decoded = {value: decode_value(value, value_type) for value in set(values)}
+        return [decoded[value] for value in values]
+    return values

@@ -1,0 +1,242 @@
+"""Expressions of the output plan, evaluated on the estimate and all its replicates at once.
+
+A column is a float array with one row per table row. Its width is 1 if it does not depend on
+noise, and otherwise that of measures.py. Values are in the representation of their type, except
+that text is an index into the evaluator's string table. NaN is NULL.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.aggregator.measures import Floats
+from riverbend.protocol.expressions import (
+    MAX_DATE,
+    MIN_DATE,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    Value,
+    ValueType,
+    encode_value,
+    get_column_names,
+)
+from riverbend.protocol.relations import SortKey
+from riverbend.protocol.statistic import ParameterValue
+
+Indexes = NDArray[np.intp]
+
+
+@dataclass(frozen=True)
+class Table:
+    """Rows in row order, by column name."""
+
+    row_count: int
+    columns: dict[str, Floats]
+
+    def take_rows(self, indexes: Indexes) -> "Table":
+        """Return the rows at indexes."""
+        return Table(len(indexes), {name: array[indexes] for name, array in self.columns.items()})
+
+    def drop_replicates(self) -> "Table":
+        """Return the estimates alone, which decide filters, joins, groups and order."""
+        return Table(self.row_count, {name: array[:, :1] for name, array in self.columns.items()})
+
+
+def round_half_away(values: Floats) -> Floats:
+    """Round to whole numbers, with halves away from zero as in SQL."""
+    return np.asarray(np.trunc(values + np.copysign(0.5, values)))
+
+
+def _compute_and(*arguments: Floats) -> Floats:
+    has_false = functools.reduce(np.fmin, arguments) == 0
+    return np.where(has_false, 0.0, functools.reduce(np.minimum, arguments))
+
+
+def _compute_case(*arguments: Floats) -> Floats:
+    result = arguments[-1]
+    for index in range(len(arguments) - 3, -1, -2):
+        result = np.where(arguments[index] == 1, arguments[index + 1], result)
+    return result
+
+
+def _compute_coalesce(*arguments: Floats) -> Floats:
+    return functools.reduce(lambda left, right: np.where(np.isnan(left), right, left), arguments)
+
+
+def _make_comparison(compare: np.ufunc) -> Callable[[Floats, Floats], Floats]:
+    return lambda left, right: np.where(np.isnan(left + right), math.nan, compare(left, right))
+
+
+_OPERATORS: dict[str, Callable[..., Floats]] = {
+    "and": _compute_and,
+    "or": lambda *arguments: 1 - _compute_and(*(1 - argument for argument in arguments)),
+    "not": lambda argument: 1 - argument,
+    "is_null": lambda argument: np.isnan(argument).astype(np.float64),
+    "equal": _make_comparison(np.equal),
+    "not_equal": _make_comparison(np.not_equal),
+    "less": _make_comparison(np.less),
+    "less_equal": _make_comparison(np.less_equal),
+    "greater": _make_comparison(np.greater),
+    "greater_equal": _make_comparison(np.greater_equal),
+    "case": _compute_case,
+    "coalesce": _compute_coalesce,
+    "least": lambda *arguments: functools.reduce(np.fmin, arguments),
+    "greatest": lambda *arguments: functools.reduce(np.fmax, arguments),
+    "add": np.add,
+    "subtract": np.subtract,
+    "multiply": np.multiply,
+    "divide": np.divide,
+    "integer_divide": lambda left, right: np.trunc(left / right),
+    "modulo": np.fmod,
+    "abs": np.abs,
+    "floor": np.floor,
+    "ceil": np.ceil,
+    "round": round_half_away,
+    "sqrt": np.sqrt,
+    "ln": np.log,
+    "exp": np.exp,
+    # NumPy defines power(1, NaN) and power(NaN, 0) as 1.
+    "power": lambda left, right: np.power(left, right) + 0 * (left + right),
+}
+_ORDERING_OPERATORS = {"less", "less_equal", "greater", "greater_equal", "least", "greatest"}
+
+
+def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats:
+    if target.scale >= source.scale:
+        values = values * 10.0 ** (target.scale - source.scale)
+    else:
+        values = values / 10.0 ** (source.scale - target.scale)
+    if target.kind == "double" or (source.kind != "double" and target.scale >= source.scale):
+        return values
+    is_half_even = source.kind == "double" and target.kind == "integer"
+    return np.rint(values) if is_half_even else round_half_away(values)
+
+
+class Evaluator:
+    """Evaluates expressions for one run's parameters."""
+
+    def __init__(self, parameters: Mapping[str, ParameterValue]) -> None:
+        self._parameters = parameters
+        self._string_indexes: dict[str, int] = {}
+
+    def encode_values(self, values: Iterable[Value]) -> Floats:
+        """Return values as a column of width 1."""
+        indexes = self._string_indexes
+        numbers = [
+            indexes.setdefault(value, len(indexes)) if isinstance(value, str) else value
+            for value in values
+        ]
+        return np.array(numbers, np.float64).reshape(-1, 1)
+
+    def decode_values(self, values: Floats, value_type: ValueType) -> list[Value]:
+        """Return a one-dimensional array in the representation of value_type."""
+        strings = list(self._string_indexes)
+        converters: dict[str, Callable[[float], Value]] = {
+            "text": lambda index: strings[int(index)],
+            "boolean": bool,
+            "double": float,
+        }
+        convert = converters.get(value_type.kind, round)
+        return [convert(value) if value == value else None for value in values.tolist()]
+
+    def convert_to_ordered(self, values: Floats, value_type: ValueType) -> Floats:
+        """Return values such that numeric order is SQL order: for text, ranks by code point."""
+        if value_type.kind != "text":
+            return values
+        return self._map_indexes(values, np.argsort(self._sort_string_indexes()))
+
+    def convert_from_ordered(self, values: Floats, value_type: ValueType) -> Floats:
+        """Invert convert_to_ordered, provided that no string was encoded in between."""
+        if value_type.kind != "text":
+            return values
+        return self._map_indexes(values, self._sort_string_indexes())
+
+    def _sort_string_indexes(self) -> Indexes:
+        return np.array([index for _, index in sorted(self._string_indexes.items())], np.intp)
+
+    @staticmethod
+    def _map_indexes(values: Floats, mapping: Indexes) -> Floats:
+        indexes = np.nan_to_num(values, nan=len(mapping)).astype(np.intp)
+        return np.asarray(np.append(mapping, math.nan)[indexes])
+
+    def evaluate_column(self, expression: Expression, table: Table) -> Floats:
+        """Return expression for each row of table."""
+        values = self._evaluate(expression, table)
+        if len(values) == table.row_count:
+            return values
+        return np.broadcast_to(values, (table.row_count, values.shape[1]))
+
+    def evaluate_estimate(self, expression: Expression, table: Table) -> Floats:
+        """Return expression for each row, without replicates, as a one-dimensional array."""
+        return self.evaluate_column(expression, table.drop_replicates())[:, 0]
+
+    def compute_sort_columns(self, keys: Sequence[SortKey], table: Table) -> list[Floats]:
+        """Return one array per key, whose ascending order is that key's order, NULLs included."""
+        columns = []
+        for key in keys:
+            values = self.evaluate_estimate(key.expression, table)
+            values = self.convert_to_ordered(values, key.expression.type)
+            null_value = -math.inf if key.nulls_first else math.inf
+            columns.append(
+                np.where(np.isnan(values), null_value, -values if key.descending else values)
+            )
+        return columns
+
+    def _evaluate(self, expression: Expression, table: Table) -> Floats:
+        """Return an array that has one row, rather than row_count, if expression is constant."""
+        match expression:
+            case Column():
+                return table.columns[expression.name]
+            case Constant():
+                return self.encode_values([expression.value])
+            case Parameter():
+                value = self._parameters[expression.name]
+                items = value if isinstance(value, tuple) else (value,)
+                return self.encode_values(encode_value(item, expression.type) for item in items)
+            case Operation(operator=operator) if operator in _OPERATORS or operator in (
+                "in",
+                "cast",
+            ):
+                return self._evaluate_operation(expression, table)
+        return self._evaluate_with_duckdb(expression, table)
+
+    def _evaluate_operation(self, operation: Operation, table: Table) -> Floats:
+        arguments = [self._evaluate(argument, table) for argument in operation.arguments]
+        first_type = operation.arguments[0].type
+        if operation.operator == "in":
+            is_member = np.isin(arguments[0], np.concatenate(arguments[1:]))
+            return np.where(np.isnan(arguments[0]), math.nan, is_member)
+        if operation.operator == "cast":
+            return _cast_values(arguments[0], first_type, operation.type)
+        if operation.operator in _ORDERING_OPERATORS:
+            arguments = [self.convert_to_ordered(argument, first_type) for argument in arguments]
+            values = _OPERATORS[operation.operator](*arguments)
+            return self.convert_from_ordered(values, operation.type)
+        values = _OPERATORS[operation.operator](*arguments)
+        if operation.type.kind == "date":
+            return np.where((values >= MIN_DATE) & (values <= MAX_DATE), values, math.nan)
+        return np.where(np.isinf(values), math.nan, values)
+
+    def _evaluate_with_duckdb(self, expression: Operation | Call, table: Table) -> Floats:
+        """Evaluate a text or date function. These are rare above the aggregation and see keys."""
+        from riverbend.query.evaluation import evaluate_expression
+
+        columns: dict[str, list[Value]] = {}
+        arguments: list[Expression] = []
+        for index, argument in enumerate(expression.arguments):
+            if index == 0 or get_column_names(argument):
+                values = self.evaluate_estimate(argument, table)
+                columns[f"argument_{index}"] = self.decode_values(values, argument.type)
+                argument = Column(f"argument_{index}", argument.type)
+            arguments.append(argument)
+        rewritten = msgspec.structs.replace(expression, arguments=tuple(arguments))
+        return self.encode_values(evaluate_expression(rewritten, columns, self._parameters))

@@ -1,0 +1,56 @@
+"""The 95% margin of the noise in a total over owners: a sum of discrete Laplace samples."""
+
+import functools
+import itertools
+import math
+
+from riverbend.protocol.release import Component, Measure
+
+TAIL_PROBABILITY = 0.025
+
+
+def match_continuous_scale(scale: float) -> float:
+    """Return the continuous Laplace scale whose variance equals that of discrete scale."""
+    return math.exp(-0.5 / scale) / -math.expm1(-1 / scale)
+
+
+def compute_margin(scale: float, owner_count: int) -> int:
+    """Return the least integer h for which |total noise| <= h has probability about 95%."""
+    continuous_margin = _compute_unit_margin(owner_count) * match_continuous_scale(scale)
+    return math.ceil(continuous_margin - 0.5)
+
+
+def compute_sum_multiplier(measure: Measure, component: Component) -> int:
+    """Return the factor from a count or sum component to the representation of measure.type."""
+    return int(10 ** (measure.type.scale - component.scale))
+
+
+@functools.cache
+def _compute_unit_margin(count: int) -> float:
+    """Return the 97.5% quantile of a sum of count continuous Laplace samples of scale 1.
+
+    The sum is G1 - G2 for two Gamma(count) variables. It exceeds x when a Poisson process has
+    fewer than count events by time x + G2: a Poisson(x) number plus a negative binomial number.
+    """
+    log_factorials = [math.lgamma(k + 1) for k in range(2 * count)]
+    cumulative_probabilities = list(
+        itertools.accumulate(
+            math.exp(
+                log_factorials[k + count - 1]
+                - log_factorials[k]
+                - log_factorials[count - 1]
+                - (k + count) * math.log(2)
+            )
+            for k in range(count)
+        )
+    )
+    low, high = 2.7 * math.sqrt(count), 3.0 * math.sqrt(count)
+    for _ in range(20):
+        middle = (low + high) / 2
+        log_middle = math.log(middle)
+        tail_probability = sum(
+            math.exp(k * log_middle - middle - log_factorials[k]) * probability
+            for k, probability in enumerate(reversed(cumulative_probabilities))
+        )
+        low, high = (middle, high) if tail_probability > TAIL_PROBABILITY else (low, middle)
+    return high

@@ -1,0 +1,167 @@
+"""Estimates of SQL aggregates from noised totals, with replicates for their intervals.
+
+A replicate is the totals plus simulated noise of the same distribution as the real noise. Any
+function of the totals is evaluated on every replicate, and the central 95% of the outcomes is its
+interval (journal/intervals.md). This is post-processing, so the simulation needs no secure
+randomness; its seed is fixed so that a result reads the same every time.
+
+Arrays have the estimate at index 0 of their last axis, followed by the replicates. NaN is NULL.
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from riverbend.aggregator.margins import (
+    TAIL_PROBABILITY,
+    compute_margin,
+    compute_sum_multiplier,
+    match_continuous_scale,
+)
+from riverbend.protocol.release import CellTable, Component, Measure
+
+Floats = NDArray[np.float64]
+
+# Array widths are multiples of 40, so that 2.5% of a width is a whole rank.
+_WIDTH_STEP = 40
+_MIN_WIDTH, _MAX_WIDTH = 80, 1_000
+_TARGET_ELEMENT_COUNT = 100_000
+_POOL_SIZE = 2**15
+
+
+def choose_width(value_count: int) -> int:
+    """Return 1 + the number of replicates: fewer for larger releases, to bound the work."""
+    width = _TARGET_ELEMENT_COUNT // max(value_count, 1) // _WIDTH_STEP * _WIDTH_STEP
+    return max(_MIN_WIDTH, min(width, _MAX_WIDTH))
+
+
+@functools.lru_cache(maxsize=32)
+def _generate_noise_pool(owner_count: int, width: int) -> Floats:
+    """Return overlapping rows of sums of owner_count Laplace samples of scale 1."""
+    generator = np.random.default_rng(owner_count)
+    gammas = generator.standard_gamma(owner_count, (2, _POOL_SIZE + width))
+    return sliding_window_view(gammas[0] - gammas[1], width)
+
+
+@functools.cache
+def _generate_row_permutation() -> NDArray[np.int64]:
+    return np.random.default_rng(0).permutation(_POOL_SIZE)
+
+
+def simulate_replicates(
+    totals: Sequence[int], first_index: int, scale: float, owner_count: int, width: int
+) -> Floats:
+    """Return totals with replicates. first_index is their offset in the partial."""
+    positions = np.arange(first_index, first_index + len(totals)) % _POOL_SIZE
+    values = _generate_noise_pool(owner_count, width)[_generate_row_permutation()[positions]]
+    values *= match_continuous_scale(scale)
+    values[:, 0] = 0
+    values += np.array(totals, np.float64)[:, None]
+    return values
+
+
+def estimate_measure(
+    table: CellTable,
+    measure: Measure,
+    components: Sequence[Floats],
+    scales: Sequence[float],
+    owner_count: int,
+) -> Floats:
+    """Return measure for each cell, in the representation of its type."""
+    first_index, last_index = measure.component_indexes[0], measure.component_indexes[-1]
+    component = table.components[last_index]
+    if measure.function in ("count", "sum"):
+        return components[first_index] * float(compute_sum_multiplier(measure, component))
+    unit = 10.0 ** (measure.type.scale - component.scale)
+    if component.kind == "histogram":
+        histograms = components[first_index].reshape(table.cell_count, component.bin_count, -1)
+        counts = histograms[:, :, 0].sum(axis=1)
+        values = _estimate_quantile(histograms, component, measure) * unit
+        limits = (component.lower * unit, component.upper * unit)
+    else:
+        counts = components[first_index][:, 0]
+        moments = [components[index] for index in measure.component_indexes]
+        if measure.function == "mean":
+            values = (component.lower + component.upper + _divide(moments[1], moments[0])) / 2
+            limits = (component.lower * unit, component.upper * unit)
+        else:
+            values = _estimate_variance(moments, component, measure) * unit
+            limits = (0.0, ((component.upper - component.lower) * unit) ** 2 / 2)
+        values *= unit
+    np.clip(values, *limits, out=values)
+
+    # A cell that may be empty has no estimate, and its interval is the whole range.
+    draw_count = owner_count * table.components[first_index].bin_count
+    min_count = 2 if measure.function == "var_samp" else 1
+    is_unknown = counts < compute_margin(scales[first_index], draw_count) + min_count
+    values[is_unknown, 0::2], values[is_unknown, 1::2] = limits
+    values[is_unknown, 0] = math.nan
+    return values
+
+
+def _divide(sums: Floats, counts: Floats) -> Floats:
+    # A replicate whose count is not positive stands for a tiny count, and so an extreme ratio.
+    return sums / np.maximum(counts, 0.5)
+
+
+def _estimate_variance(moments: Sequence[Floats], component: Component, measure: Measure) -> Floats:
+    counts, centered_sums, centered_squares = moments
+    squared_width = (component.upper - component.lower) ** 2
+    offset = squared_width // component.divisor // 2
+    mean_squares = (_divide(centered_squares, counts) + offset) * component.divisor
+    variances = np.clip(mean_squares - _divide(centered_sums, counts) ** 2, 0, squared_width) / 4
+    if measure.function == "var_samp":
+        variances *= _divide(counts, counts - 1)
+    return variances
+
+
+def _estimate_quantile(histograms: Floats, component: Component, measure: Measure) -> Floats:
+    cumulative_counts = np.cumsum(histograms, axis=1)
+    counts = np.round(cumulative_counts[:, -1])
+    if measure.function == "quantile_disc":
+        ranks = np.maximum(np.ceil(np.round(counts * measure.fraction, 6)), 1) - 1
+        return _find_ranked_value(cumulative_counts, ranks, component)
+    positions = (counts - 1) * measure.fraction
+    ranks = np.floor(positions)
+    low = _find_ranked_value(cumulative_counts, ranks, component)
+    high = _find_ranked_value(cumulative_counts, np.ceil(positions), component)
+    return np.asarray(low + (high - low) * (positions - ranks))
+
+
+def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Component) -> Floats:
+    """Return the value of the row at each 0-based rank.
+
+    Noised cumulative counts are not monotonic. Counting the bins below the rank sorts them in
+    effect, whereas the first crossing would be biased low.
+    """
+    targets = ranks[:, None, :] + 0.5
+    is_below = cumulative_counts < targets
+    bins = np.minimum(is_below.sum(axis=1), component.bin_count - 1)
+    if component.divisor == 1:
+        return np.asarray(component.lower + bins, np.float64)
+    starts = np.where(is_below, cumulative_counts, 0).max(axis=1)
+    ends = np.where(is_below, math.inf, cumulative_counts).min(axis=1)
+    fractions = np.clip(_divide(targets[:, 0] - starts, ends - starts), 0, 1)
+    return np.asarray(
+        component.lower + bins * component.divisor + fractions * (component.divisor - 1)
+    )
+
+
+def compute_intervals(values: Floats) -> tuple[Floats, Floats]:
+    """Return the ends of the central 95% of each row's replicates, widened to its estimate.
+
+    A NULL replicate, such as the logarithm of a negative count, counts against both tails.
+    """
+    replicates = np.sort(values[:, 1:], axis=1)
+    valid_counts = np.count_nonzero(replicates == replicates, axis=1)
+    tail_index = round(values.shape[1] * TAIL_PROBABILITY) - 1
+    low_indexes = np.maximum(tail_index - (replicates.shape[1] - valid_counts), 0)
+    rows = np.arange(len(values))
+    return (
+        np.fmin(replicates[rows, low_indexes], values[:, 0]),
+        np.fmax(replicates[rows, valid_counts - 1 - low_indexes], values[:, 0]),
+    )

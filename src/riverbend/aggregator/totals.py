@@ -1,0 +1,66 @@
+"""The sum of the owners' partials, and what can be read from it without simulation."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from riverbend.aggregator.margins import compute_margin, compute_sum_multiplier
+from riverbend.privacy.sensitivity import compute_noise_scales
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.expressions import Value
+from riverbend.protocol.release import Measure, ReleaseSpec
+
+
+class ResultColumn(NamedTuple):
+    """One output column in the representation of its type, with its intervals if it has any."""
+
+    values: Sequence[Value]
+    lows: Sequence[Value] | None = None
+    highs: Sequence[Value] | None = None
+
+
+class Totals:
+    """Partials added up value by value. scales and spans are by table, then by component."""
+
+    def __init__(
+        self, release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilon: int
+    ) -> None:
+        self.release = release
+        self.owner_count = len(partials)
+        self.scales = compute_noise_scales(release, epsilon)
+        self.spans: list[list[slice]] = []
+        end = 0
+        for table in release.tables:
+            self.spans.append([])
+            for component in table.components:
+                start, end = end, end + table.cell_count * component.bin_count
+                self.spans[-1].append(slice(start, end))
+        if set(map(len, partials)) != {end}:
+            raise InvalidRequestError(f"expected one or more partials of {end} values each")
+        self.values: list[int] = list(map(sum, zip(*partials, strict=True)))
+
+    def expand_key(self, table_index: int, name: str) -> list[Value]:
+        """Return the value of the key called name in each cell of a table."""
+        keys = self.release.tables[table_index].keys
+        index = [key.name for key in keys].index(name)
+        outer_count = math.prod(len(key.values) for key in keys[:index])
+        inner_count = math.prod(len(key.values) for key in keys[index + 1 :])
+        return [value for value in keys[index].values for _ in range(inner_count)] * outer_count
+
+    def compute_sum_margin(self, table_index: int, measure: Measure) -> int:
+        """Return the 95% margin of a count or a sum, in the representation of its type."""
+        index = measure.component_indexes[0]
+        component = self.release.tables[table_index].components[index]
+        margin = compute_margin(self.scales[table_index][index], self.owner_count)
+        return margin * compute_sum_multiplier(measure, component)
+
+    def read_sums(self, table_index: int, measure: Measure) -> ResultColumn:
+        """Return a count or a sum for each cell of a table."""
+        index = measure.component_indexes[0]
+        component = self.release.tables[table_index].components[index]
+        multiplier = compute_sum_multiplier(measure, component)
+        margin = self.compute_sum_margin(table_index, measure)
+        values = [value * multiplier for value in self.values[self.spans[table_index][index]]]
+        return ResultColumn(
+            values, [value - margin for value in values], [value + margin for value in values]
+        )
