@@ -1,7 +1,7 @@
 """Framed messages and calls over one stream.
 
 A frame is a 9-byte header (body length, call id, frame kind) and a MessagePack body. Each side
-first sends a hello frame with its versions. Frames queued in one event loop iteration share a write.
+first sends a hello frame with its versions. Frames queued in one loop iteration share a write.
 """
 
 import asyncio
@@ -79,11 +79,13 @@ class Connection(asyncio.Protocol):
         self._on_open = on_open
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport
+        self._closed = asyncio.Event()
         self._input = bytearray()
         self._discard_byte_count = 0
         self._output: list[bytes] = []
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._last_call_id = 0
+        self._last_progress_time = 0.0
         self._close_error: RiverbendError = UnavailableError("the connection was closed")
 
     def send(self, body: bytes) -> None:
@@ -96,6 +98,8 @@ class Connection(asyncio.Protocol):
         if self.is_closed:
             future.set_exception(self._close_error)
         else:
+            if not self._calls:
+                self._last_progress_time = self._loop.time()
             self._last_call_id = self._last_call_id % 0xFFFFFFFF + 1
             self._calls[self._last_call_id] = future
             self._queue_frame(self._last_call_id, FrameKind.MESSAGE, body)
@@ -117,6 +121,10 @@ class Connection(asyncio.Protocol):
             self._transport.write(b"".join(self._output))
         self._output.clear()
 
+    def get_silence_seconds(self) -> float:
+        """Return how long calls have been outstanding without any byte from the peer."""
+        return self._loop.time() - self._last_progress_time if self._calls else 0.0
+
     def get_write_buffer_size(self) -> int:
         """Return the number of flushed bytes that the operating system has not yet taken."""
         return 0 if self.is_closed else self._transport.get_write_buffer_size()
@@ -129,8 +137,13 @@ class Connection(asyncio.Protocol):
         self._transport.abort()
         self._finish(error)
 
+    async def wait_until_closed(self) -> None:
+        """Return once either side has closed the connection."""
+        await self._closed.wait()
+
     def _finish(self, error: RiverbendError | None) -> None:
         self.is_closed = True
+        self._closed.set()
         self._close_error = error or self._close_error
         calls, self._calls = self._calls, {}
         for future in calls.values():
@@ -180,6 +193,7 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading()
 
     def data_received(self, data: bytes) -> None:
+        self._last_progress_time = self._loop.time()
         buffer: Any = self._input
         if buffer:
             buffer += data

@@ -73,9 +73,12 @@ async def dial(address: str, credentials: Credentials, group: str, proxy: str = 
     return connection
 
 
-async def attach_socket(stream: socket.socket) -> Connection:
+async def attach_socket(
+    stream: socket.socket, on_open: Callable[[Connection], None] | None = None
+) -> Connection:
     """Wrap one end of a socket pair between processes of the same node."""
-    _, connection = await asyncio.get_running_loop().create_unix_connection(Connection, sock=stream)
+    loop = asyncio.get_running_loop()
+    _, connection = await loop.create_unix_connection(lambda: Connection(on_open), sock=stream)
     return connection
 
 

@@ -1,0 +1,6 @@
+"""Run a hub node: python -m riverbend.hub CONFIG."""
+
+from riverbend.hub.node import HubNode
+from riverbend.node.base import run_node
+
+run_node(HubNode)

@@ -1,0 +1,151 @@
+"""Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
+
+import functools
+
+import msgspec
+
+from riverbend.hub.state import HubState
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RequestDocument, RunLimits
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend.protocol.text import quote_value
+from riverbend.transport.identity import Identity
+
+_MAX_INTEGRATION_HINTS = 256
+
+
+def _build_visibility_filter(caller: Identity) -> str:
+    """Return the SQL condition on requests that the caller may see. It binds :name and :group."""
+    if caller.role == "admin":
+        return "1"
+    if caller.role == "researcher":
+        return "EXISTS (SELECT 1 FROM request_runners WHERE name = :name AND request = sequence)"
+    return "EXISTS (SELECT 1 FROM decisions WHERE owner = :group AND request = sequence)"
+
+
+class Catalog:
+    """Queries on applied state. The caller first passes a read barrier where one is needed."""
+
+    def __init__(self, state: HubState) -> None:
+        self._state = state
+        # Requests are immutable, and a burst reads the same few many times.
+        self.load_document = functools.lru_cache(maxsize=512)(self._load_document)
+        self.load_run_limits = functools.lru_cache(maxsize=512)(self._load_run_limits)
+
+    def has_request(self, request_id: str) -> bool:
+        """Tell whether this replica has applied the request."""
+        query = "SELECT 1 FROM requests WHERE id = ?"
+        return self._state.store.execute(query, (request_id,)).fetchone() is not None
+
+    def find_request(self, caller: Identity, request_id: str) -> int:
+        """Return the sequence of a request that the caller may see."""
+        row = self._state.store.execute(
+            f"SELECT sequence, {_build_visibility_filter(caller)} FROM requests WHERE id = :id",
+            {"id": request_id, "name": caller.name, "group": caller.group},
+        ).fetchone()
+        if row is None:
+            raise NotFoundError(f"no request has the id {quote_value(request_id)}")
+        if not row[1]:
+            raise PermissionDeniedError(
+                f"{caller.name} is neither an author, a collaborator nor of a hospital that "
+                f"request {request_id[:12]} names"
+            )
+        return int(row[0])
+
+    def _load_document(self, request_id: str) -> Signed:
+        (document,) = self._state.store.execute(
+            "SELECT document FROM requests JOIN request_documents USING (sequence) WHERE id = ?",
+            (request_id,),
+        ).fetchone()
+        return decode(document, Signed)
+
+    def _load_run_limits(self, request_id: str) -> RunLimits:
+        return RunLimits(decode(self.load_document(request_id).payload, RequestDocument))
+
+    def get_request_status(self, sequence: int) -> hub_calls.RequestStatus:
+        """Return the state and decisions of a request."""
+        execute = self._state.store.execute
+        state, run_count, submitted_at = execute(
+            "SELECT state, run_count, submitted_at FROM requests WHERE sequence = ?", (sequence,)
+        ).fetchone()
+        rows = execute(
+            "SELECT dataset, state, data_owner, reason FROM decisions WHERE request = ?", (sequence,)
+        )
+        decisions = {dataset: hub_calls.Decision(*fields) for dataset, *fields in rows}
+        return hub_calls.RequestStatus(state, decisions, run_count, submitted_at)
+
+    def list_endorsements(self, sequence: int) -> list[Signed]:
+        """Return the endorsed approvals of a request."""
+        query = "SELECT endorsement FROM endorsements WHERE request = ? ORDER BY owner"
+        return [decode(row[0], Signed) for row in self._state.store.execute(query, (sequence,))]
+
+    def list_integrations(self, owner: str, after_sequence: int) -> list[tuple[int, str]]:
+        """Return the newest (sequence, request id) pairs of an owner after a sequence number."""
+        return self._state.store.execute(
+            "SELECT sequence, request_id FROM integrations WHERE owner = ? AND sequence > ?"
+            " ORDER BY sequence DESC LIMIT ?",
+            (owner, after_sequence, _MAX_INTEGRATION_HINTS),
+        ).fetchall()
+
+    def list_requests(
+        self, caller: Identity, call: hub_calls.ListRequests
+    ) -> list[hub_calls.RequestRow]:
+        """Answer ListRequests."""
+        before = self.find_request(caller, call.before) if call.before else 2**62
+        rows = self._state.store.execute(
+            "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
+            " approval_count, submitted_at, own.dataset, own.state FROM requests"
+            " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
+            f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
+            " AND (:state IS NULL OR requests.state = :state)"
+            " AND (:author IS NULL OR author = :author)"
+            " AND (:decision IS NULL OR own.state = :decision)"
+            " ORDER BY sequence DESC LIMIT :limit",
+            msgspec.structs.asdict(call)
+            | {"last": before, "name": caller.name, "group": caller.group},
+        )
+        return [hub_calls.RequestRow(*row) for row in rows]
+
+    def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
+        """Answer ListRuns."""
+        rows = self._state.store.execute(
+            "SELECT runs.id, title, runs.state, admitted_at, document"
+            " FROM runs JOIN requests ON requests.id = request_id WHERE researcher = :name"
+            " AND runs.sequence < COALESCE((SELECT sequence FROM runs WHERE id = :before), 1 << 62)"
+            " AND (:request_id IS NULL OR request_id = :request_id)"
+            " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
+            " ORDER BY runs.sequence DESC LIMIT :limit",
+            msgspec.structs.asdict(call) | {"name": caller.name},
+        )
+        return [
+            hub_calls.RunRow(run_id, title, state, admitted_at, decode(document, Signed).payload)
+            for run_id, title, state, admitted_at, document in rows
+        ]
+
+    def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
+        """Answer ResolveId."""
+        condition = "researcher = :name" if call.kind == "run" else _build_visibility_filter(caller)
+        rows = self._state.store.execute(
+            f"SELECT id FROM {call.kind}s WHERE id >= :prefix AND id < :prefix || 'g'"
+            f" AND {condition} LIMIT 2",
+            {"prefix": call.prefix, "name": caller.name, "group": caller.group},
+        ).fetchall()
+        prefix = quote_value(call.prefix)
+        if not rows:
+            raise NotFoundError(f"no {call.kind} of {caller.name} has an id that starts {prefix}")
+        if len(rows) > 1:
+            raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
+        return str(rows[0][0])
+
+    def list_datasets(self, names: list[str] | None) -> list[msgspec.Raw]:
+        """Return the encoded DatasetStatus of the named datasets, or of all."""
+        selected_names = None if names is None else set(names)
+        rows = self._state.store.execute(
+            "SELECT name, schema, budget FROM datasets JOIN budgets ON dataset = name ORDER BY name"
+        )
+        return [
+            msgspec.Raw(encode((msgspec.Raw(schema), msgspec.Raw(budget))))
+            for name, schema, budget in rows
+            if selected_names is None or name in selected_names
+        ]

@@ -1,0 +1,99 @@
+"""The calls that owners make to the hub. The hub only replies, so a paused owner delays nothing."""
+
+import asyncio
+import itertools
+import time
+from typing import TYPE_CHECKING
+
+from riverbend.hub import commands
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import Signed
+from riverbend.protocol.errors import ConflictError
+from riverbend.transport.identity import Identity
+
+if TYPE_CHECKING:
+    from riverbend.hub.node import HubNode
+
+_MAX_RUNS_PER_PULL = 512
+_MAX_RECEIPTS_PER_PAGE = 10_000
+
+
+class OwnerApi:
+    """The caller's certificate names the hospital, so no owner can speak for another."""
+
+    def __init__(self, node: "HubNode") -> None:
+        self._node = node
+        register = node.service.register
+        register(hub_calls.OpenSession, ["owner"], self._open_session)
+        register(hub_calls.ListReceipts, ["owner"], self._list_receipts)
+        register(hub_calls.PullWork, ["owner"], self._pull_work)
+        register(hub_calls.GetIntegration, ["owner"], self._get_integration)
+        register(hub_calls.Report, ["owner"], self._apply_report)
+
+    async def _open_session(self, caller: Identity, call: hub_calls.OpenSession) -> object:
+        return await self._node.commit_command(commands.OpenSession(caller.group, call.nonce))
+
+    async def _list_receipts(
+        self, caller: Identity, call: hub_calls.ListReceipts
+    ) -> list[tuple[int, Signed]]:
+        await self._node.replica.read_barrier()
+        return self._node.state.list_receipts(
+            caller.group, call.last_sequence, _MAX_RECEIPTS_PER_PAGE
+        )
+
+    def _list_open_runs(self, owner: str, after_sequence: int) -> list[hub_calls.OpenRun]:
+        newest_first = reversed(self._node.state.runs.inboxes[owner].values())
+        new_runs = list(itertools.takewhile(lambda run: run.sequence > after_sequence, newest_first))
+        get_remaining_seconds = self._node.deadlines.get_remaining_seconds
+        return [
+            hub_calls.OpenRun(run.sequence, get_remaining_seconds(run.id) or 0.0, run.signed)
+            for run in reversed(new_runs[-_MAX_RUNS_PER_PULL:])
+        ]
+
+    async def _pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
+        node, owner = self._node, caller.group
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()
+        runs = self._list_open_runs(owner, call.run_sequence) if node.replica.is_active else []
+        if not runs:
+            # The barrier on an idle pull makes an owner leave a replica that is cut off.
+            if not node.replica.is_active or not await node.waiters.wait_for_key(
+                ("inbox", owner), hub_calls.MAX_PULL_WAIT_SECONDS
+            ):
+                await node.replica.read_barrier()
+            runs = self._list_open_runs(owner, call.run_sequence)
+        integrations = node.catalog.list_integrations(owner, call.integration_sequence)
+        revocations = node.state.store.revocations
+        is_newer = revocations.number > call.revocation_number
+        return hub_calls.Work(
+            runs=runs,
+            integrated_request_ids=[request_id for _, request_id in reversed(integrations)],
+            last_integration_sequence=integrations[0][0]
+            if integrations
+            else call.integration_sequence,
+            waited_seconds=loop.time() - started_at,
+            clock=time.time(),
+            revocation_list=revocations.encoded if is_newer else None,
+        )
+
+    async def _get_integration(
+        self, caller: Identity, call: hub_calls.GetIntegration
+    ) -> hub_calls.Integration:
+        await self._node.replica.read_barrier()
+        catalog = self._node.catalog
+        sequence = catalog.find_request(caller, call.request_id)
+        if catalog.get_request_status(sequence).state != "integrated":
+            raise ConflictError(f"request {call.request_id} is not integrated")
+        document = catalog.load_document(call.request_id)
+        return hub_calls.Integration(document, catalog.list_endorsements(sequence))
+
+    async def _apply_report(self, caller: Identity, call: hub_calls.Report) -> object:
+        closures = []
+        for answer in call.answers:
+            remaining_seconds = self._node.deadlines.get_remaining_seconds(answer.run_id)
+            if remaining_seconds is not None and remaining_seconds <= 0:
+                closures.append(self._node.commit_command(commands.CloseRun(answer.run_id)))
+        if closures:
+            # A late answer must not overtake the closure, as it could after an outage.
+            await asyncio.gather(*closures)
+        return await self._node.commit_command(commands.ApplyReport(caller.group, call))

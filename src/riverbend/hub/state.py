@@ -1,0 +1,156 @@
+"""The hub's replicated state machine. It reads no clock, and a refusal changes nothing."""
+
+import sqlite3
+from collections.abc import Callable
+
+from riverbend.hub import commands, requests, runs
+from riverbend.node.store import Store, StoreRevocations
+from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.errors import ConflictError, PermissionDeniedError, RiverbendError
+from riverbend.protocol.hub_calls import Outcome, Report, Session
+
+_TABLES = """
+CREATE TABLE owners (
+    name TEXT PRIMARY KEY, session INTEGER, nonce BLOB, receipt_session INTEGER,
+    receipt_position INTEGER
+);
+CREATE TABLE removed_owners (name TEXT PRIMARY KEY);
+CREATE TABLE receipts (sequence INTEGER PRIMARY KEY, owner TEXT, receipt BLOB);
+CREATE INDEX receipts_by_owner ON receipts (owner, sequence);
+CREATE TABLE datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
+CREATE TABLE budgets (dataset TEXT PRIMARY KEY, budget BLOB);
+"""
+_RECEIPT_PAGE_BYTES = 4 * 2**20
+
+
+class HubState:
+    """Request outcomes, runs, and what each owner has reported."""
+
+    store: Store
+    runs: runs.RunTable
+
+    def __init__(self) -> None:
+        # Called when a run opens or its state changes.
+        self.on_run_change: Callable[[runs.Run], None] = lambda _: None
+        # Called with the id of a request that may have changed.
+        self.on_request_change: Callable[[str], None] = lambda _: None
+
+    def open(self, database: sqlite3.Connection) -> None:
+        """Attach to the database."""
+        self.store = Store(database, _TABLES + requests.TABLES + runs.TABLES)
+        self.runs = runs.RunTable(self.store, lambda run: self.on_run_change(run))
+        rows = self.store.execute("SELECT name FROM removed_owners ORDER BY name")
+        self._removed_owners = {name: "removed" for (name,) in rows}
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one command. A refusal is returned as a RiverbendError."""
+        try:
+            return self._apply_command(index, decode_union(command, commands.HubCommand))
+        except RiverbendError as error:
+            return error.with_traceback(None)
+
+    def _apply_command(self, index: int, command: commands.HubCommand) -> object:
+        match command:
+            case commands.ApplyReport():
+                return self._apply_report(command.owner, command.report)
+            case commands.AdmitRun():
+                return self._admit_run(command)
+            case commands.CloseRun():
+                self.runs.close_run(command.run_id)
+            case commands.AddRequest():
+                requests.add_request(self.store, command)
+            case commands.WithdrawRequest():
+                requests.withdraw_request(self.store, command.request_id)
+                self.on_request_change(command.request_id)
+            case commands.OpenSession():
+                return self._open_session(index, command)
+            case commands.SetOwnerRemoved():
+                self._set_owner_removed(command.owner, command.is_removed)
+            case StoreRevocations():
+                self.store.store_revocations(command)
+        return None
+
+    def list_receipts(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Signed]]:
+        """Return up to limit of an owner's receipts, from last_sequence backward."""
+        receipts: list[tuple[int, Signed]] = []
+        byte_count = 0
+        for sequence, receipt in self.store.execute(
+            "SELECT sequence, receipt FROM receipts WHERE owner = ? AND sequence <= ?"
+            " ORDER BY sequence DESC LIMIT ?",
+            (owner, last_sequence, limit),
+        ):
+            receipts.append((sequence, decode(receipt, Signed)))
+            byte_count += len(receipt)
+            if byte_count > _RECEIPT_PAGE_BYTES:
+                break
+        return receipts
+
+    def _admit_run(self, command: commands.AdmitRun) -> runs.Run:
+        document = decode(command.run.payload, RunDocument)
+        run_id = document.compute_id()
+        if run := self.runs.find_run(run_id):
+            if run.document.compute_fingerprint() != document.compute_fingerprint():
+                raise ConflictError(
+                    f"idempotency_key {document.idempotency_key!r} already names run {run_id}, "
+                    "which has other parameters, datasets or epsilon"
+                )
+            return run
+        exclusions = dict.fromkeys(sorted(requests.count_run(self.store, document)), "revoked")
+        exclusions |= self._removed_owners
+        return self.runs.add_run(run_id, command.run, document, command.admitted_at, exclusions)
+
+    def _open_session(self, index: int, command: commands.OpenSession) -> Session:
+        if command.owner in self._removed_owners:
+            raise PermissionDeniedError(f"{command.owner} was removed from the network")
+        self.store.execute(
+            "INSERT INTO owners VALUES (?1, ?2, ?3, 0, 0)"
+            " ON CONFLICT DO UPDATE SET session = ?2, nonce = ?3 WHERE nonce != ?3",
+            (command.owner, index, command.nonce),
+        )
+        query = "SELECT session FROM owners WHERE name = ?"
+        (number,) = self.store.execute(query, (command.owner,)).fetchone()
+        receipts = self.list_receipts(command.owner, 2**62, 1)
+        return Session(number, *receipts[0][::-1]) if receipts else Session(number, None, 0)
+
+    def _apply_report(self, owner: str, report: Report) -> list[Outcome]:
+        row = self.store.execute(
+            "SELECT session, receipt_session, receipt_position FROM owners WHERE name = ?", (owner,)
+        ).fetchone()
+        if row is None or row[0] != report.session or owner in self._removed_owners:
+            raise ConflictError(f"session {report.session} is not the latest of {owner}")
+        for endorsement in report.endorsements:
+            requests.decode_endorsement(endorsement)
+        if any(get_owner(name) != owner for name in report.schemas):
+            raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
+        if report.receipt and (report.session, report.receipt_position) > row[1:]:
+            self.store.execute(
+                "UPDATE owners SET receipt_session = session, receipt_position = ? WHERE name = ?",
+                (report.receipt_position, owner),
+            )
+            self.store.execute(
+                "INSERT INTO receipts VALUES (NULL, ?, ?)", (owner, encode(report.receipt))
+            )
+        for name, schema in report.schemas.items():
+            self.store.execute(
+                "INSERT OR REPLACE INTO datasets VALUES (?, ?, ?)", (name, owner, encode(schema))
+            )
+        for budget in report.budgets:
+            if get_owner(budget.dataset) == owner:
+                self.store.execute(
+                    "INSERT INTO budgets VALUES (?1, ?2) ON CONFLICT DO UPDATE SET budget = ?2",
+                    (budget.dataset, encode(budget)),
+                )
+        for endorsement in report.endorsements:
+            self.on_request_change(requests.apply_decision(self.store, owner, endorsement))
+        return [self.runs.apply_answer(owner, answer) for answer in report.answers]
+
+    def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
+        if is_removed:
+            self._removed_owners[owner] = "removed"
+            self.store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
+            self.store.execute("DELETE FROM datasets WHERE owner = ?", (owner,))
+            self.store.execute("UPDATE owners SET session = 0 WHERE name = ?", (owner,))
+        else:
+            self._removed_owners.pop(owner, None)
+            self.store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))

@@ -1,0 +1,150 @@
+"""The calls that users make to the hub. The gateway has verified their signatures."""
+
+import collections
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from riverbend.hub import commands
+from riverbend.hub.runs import Run
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.errors import NotFoundError, OverloadedError, PermissionDeniedError
+from riverbend.protocol.text import quote_value
+from riverbend.transport.identity import Identity, Role
+
+if TYPE_CHECKING:
+    from riverbend.hub.node import HubNode
+
+_USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
+
+
+class UserApi:
+    """A read passes a barrier unless what it returns can no longer change."""
+
+    def __init__(self, node: "HubNode") -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._read_barrier = node.replica.read_barrier
+        # Proposed but not yet applied admissions: by researcher, and in all under None.
+        self._admission_counts: collections.Counter[str | None] = collections.Counter()
+        self.overload_count = 0
+        register = node.service.register
+        register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
+        register(hub_calls.WithdrawRequest, ["researcher"], self._withdraw_request)
+        register(hub_calls.GetRequestDocument, _USER_ROLES, self._get_request_document)
+        register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
+        register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
+        register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
+        register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
+        register(hub_calls.SubmitRun, ["researcher"], self._submit_run)
+        register(hub_calls.GetRunStatus, ["researcher"], self._get_run_status)
+        register(hub_calls.ListRuns, ["researcher"], self._list_runs)
+        register(hub_calls.PublishRevocations, ["admin"], self._publish_revocations)
+        register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
+
+    async def _find_request(self, caller: Identity, request_id: str) -> int:
+        if not self._node.replica.is_active or not self._catalog.has_request(request_id):
+            await self._read_barrier()
+        return self._catalog.find_request(caller, request_id)
+
+    async def _submit_request(self, _caller: Identity, call: hub_calls.SubmitRequest) -> None:
+        await self._node.commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
+
+    async def _withdraw_request(self, caller: Identity, call: hub_calls.WithdrawRequest) -> None:
+        await self._find_request(caller, call.request_id)
+        author = self._catalog.load_run_limits(call.request_id).request.author
+        if author != caller.name:
+            raise PermissionDeniedError(f"only the author, {author}, can withdraw the request")
+        await self._node.commit_command(commands.WithdrawRequest(call.request_id))
+
+    async def _get_request_document(
+        self, caller: Identity, call: hub_calls.GetRequestDocument
+    ) -> Signed:
+        await self._find_request(caller, call.request_id)
+        return self._catalog.load_document(call.request_id)
+
+    async def _get_request_status(
+        self, caller: Identity, call: hub_calls.GetRequestStatus
+    ) -> hub_calls.RequestStatus:
+        await self._read_barrier()
+        sequence = self._catalog.find_request(caller, call.request_id)
+        if call.wait and self._catalog.get_request_status(sequence).state == "pending":
+            await self._node.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
+        return self._catalog.get_request_status(sequence)
+
+    async def _list_requests(
+        self, caller: Identity, call: hub_calls.ListRequests
+    ) -> list[hub_calls.RequestRow]:
+        await self._read_barrier()
+        return self._catalog.list_requests(caller, call)
+
+    async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
+        await self._read_barrier()
+        return self._catalog.resolve_id(caller, call)
+
+    async def _list_datasets(
+        self, _caller: Identity, call: hub_calls.ListDatasets
+    ) -> list[msgspec.Raw]:
+        await self._read_barrier()
+        return self._catalog.list_datasets(call.datasets)
+
+    async def _submit_run(self, caller: Identity, call: hub_calls.SubmitRun) -> hub_calls.RunStatus:
+        document = decode(call.run.payload, RunDocument)
+        await self._find_request(caller, document.request_id)
+        self._catalog.load_run_limits(document.request_id).check_run(document)
+        if cause := self._find_overload(document):
+            # A refusal promises that the run does not exist, which takes a linearizable read.
+            await self._read_barrier()
+            if not self._node.state.runs.find_run(document.compute_id()):
+                self.overload_count += 1
+                raise OverloadedError(f"{cause}; submit the run again in 1 s", 1.0)
+        self._admission_counts.update((caller.name, None))
+        try:
+            command = commands.AdmitRun(call.run, get_unix_milliseconds())
+            run: Run = await self._node.commit_command(command)
+        finally:
+            self._admission_counts.subtract((caller.name, None))
+        return self._node.state.runs.get_status(run)
+
+    def _find_overload(self, run: RunDocument) -> str | None:
+        config, runs = self._node.config, self._node.state.runs
+        own_count = runs.running_counts[run.researcher] + self._admission_counts[run.researcher]
+        if own_count >= config.max_open_runs_per_researcher:
+            return f"{run.researcher} has {own_count} open runs, the limit"
+        capacity = config.max_open_runs_per_owner - self._admission_counts[None]
+        if len(runs.running) >= capacity:
+            for owner in map(get_owner, run.datasets):
+                if len(runs.inboxes[owner]) >= capacity:
+                    return f"{owner} has {config.max_open_runs_per_owner} open runs, the limit"
+        return None
+
+    async def _get_run_status(
+        self, caller: Identity, call: hub_calls.GetRunStatus
+    ) -> hub_calls.RunStatus:
+        state = self._node.state
+        run = state.runs.find_run(call.run_id) if self._node.replica.is_active else None
+        if call.wait and run and run.state not in hub_calls.FINAL_RUN_STATES:
+            await self._node.waiters.wait_for_key(call.run_id, hub_calls.MAX_WAIT_SECONDS)
+        if run is None or run.state not in hub_calls.FINAL_RUN_STATES:
+            await self._read_barrier()
+            run = state.runs.find_run(call.run_id)
+        if run is None:
+            raise NotFoundError(f"no run has the id {quote_value(call.run_id)}")
+        if run.document.researcher != caller.name:
+            raise PermissionDeniedError(f"run {run.id} belongs to another researcher")
+        return state.runs.get_status(run)
+
+    async def _list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
+        await self._read_barrier()
+        return self._catalog.list_runs(caller, call)
+
+    async def _publish_revocations(
+        self, _caller: Identity, call: hub_calls.PublishRevocations
+    ) -> None:
+        await self._node.commit_revocations(call.revocation_list)
+
+    async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
+        await self._node.commit_command(commands.SetOwnerRemoved(call.owner, call.is_removed))

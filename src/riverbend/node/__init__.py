@@ -1,0 +1,1 @@
+"""What hub and owner processes share."""

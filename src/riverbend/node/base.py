@@ -1,0 +1,229 @@
+"""The life cycle of a node process, and the calls that every node answers."""
+
+import abc
+import asyncio
+import fcntl
+import gc
+import logging
+import signal
+import sys
+import time
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, Protocol
+
+import uvloop
+
+from riverbend.consensus.replica import Replica
+from riverbend.consensus.state_machine import StateMachine
+from riverbend.node.service import Service
+from riverbend.node.store import Command, Store, StoreRevocations
+from riverbend.protocol import calls
+from riverbend.protocol.config import HUB_GROUP, NodeConfig, load_config, split_address
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.transport.identity import ROLES, Credentials, Identity
+from riverbend.transport.monitoring import Metric, Sample, configure_logging, start_monitoring
+
+_logger = logging.getLogger(__name__)
+# A burst allocates many short-lived objects, and few cycles.
+GC_THRESHOLDS = (50_000, 20, 20)
+
+
+class NodeState(StateMachine, Protocol):
+    """A state machine that keeps its state in a Store."""
+
+    store: Store
+
+
+def get_unix_milliseconds() -> int:
+    """Return the wall clock, as commands and ledger records carry it."""
+    return time.time_ns() // 1_000_000
+
+
+def create_gauge(name: str, description: str, value: float) -> Metric:
+    """Return a gauge with one unlabelled sample."""
+    return Metric(name, description, "gauge", [Sample(value)])
+
+
+class Node(abc.ABC):
+    """One replica with its API."""
+
+    def __init__(self, config_path: str, config: NodeConfig, state: NodeState) -> None:
+        self.config_path = config_path
+        self.config = config
+        self.credentials = Credentials(config)
+        identity = self.credentials.identity
+        role = "hub" if config.group == HUB_GROUP else "owner"
+        if (identity.name, identity.role, identity.group) != (config.name, role, config.group):
+            raise InvalidRequestError(
+                f"the certificate is for {identity.role} {identity.name} of {identity.group}, "
+                f"and the configuration is for {role} {config.name} of {config.group}"
+            )
+        self.replica = Replica(config, self.credentials, state)
+        self.service = Service(self.credentials)
+        self._state = state
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self.replica.on_applied = self.handle_applied
+        self.service.register(calls.GetNodeStatus, ROLES, self._get_status)
+        self.service.register(calls.AddMember, ["operator", "admin"], self._add_member)
+        self.service.register(calls.RemoveMember, ["operator", "admin"], self._remove_member)
+        self.service.register(calls.Vouch, ["operator", "admin"], self._vouch)
+
+    @abc.abstractmethod
+    async def start_serving(self) -> None:
+        """Start the listeners and children. The replica has started."""
+
+    @abc.abstractmethod
+    def stop_serving(self) -> None:
+        """End the children."""
+
+    @abc.abstractmethod
+    def reload_children(self) -> None:
+        """Make the children read their certificate again."""
+
+    def handle_applied(self) -> None:
+        """React to a batch of applied commands."""
+        self.credentials.revocations = self._state.store.revocations
+
+    def get_hub_silence_seconds(self) -> float | None:
+        """Return NodeStatus.hub_silence_seconds."""
+        return None
+
+    def get_problems(self) -> list[str]:
+        """Return what keeps this node from making progress."""
+        status = self.replica.get_status()
+        if status.detail:
+            return [status.detail]
+        if status.role not in ("leader", "follower") or status.leader is None:
+            return [f"the replica is {status.role} and knows no leader"]
+        return []
+
+    def collect_metrics(self) -> list[Metric]:
+        """Return this node's metrics. None derives from patient data."""
+        status = self.replica.get_status()
+        lags = [Sample(m.lag, {"member": m.name}) for m in status.members if m.lag is not None]
+        has_quorum = self.replica.is_active and status.leader is not None
+        return [
+            create_gauge("has_quorum", "1 if the replica is active and has a leader", has_quorum),
+            create_gauge("is_leader", "1 if the replica leads its group", self.replica.is_leader),
+            create_gauge("term", "The consensus term", status.term),
+            create_gauge("commit_index", "The last committed log index", status.commit_index),
+            create_gauge("applied_index", "The last applied log index", status.applied_index),
+            Metric("member_lag_entries", "Log entries that a member lacks", "gauge", lags),
+            create_gauge(
+                "certificate_expiry_seconds",
+                "Seconds until the node's certificate expires",
+                self.credentials.identity.expires_at - time.time(),
+            ),
+        ]
+
+    async def commit_command(self, command: Command) -> Any:
+        """Commit a command, and return its result or raise its refusal."""
+        result = await self.replica.propose(encode(command))
+        if isinstance(result, RiverbendError):
+            raise result
+        return result
+
+    async def commit_revocations(self, pem: bytes) -> None:
+        """Verify a revocation list and commit it."""
+        revocations = self.credentials.verifier.load_revocation_list(pem)
+        await self.commit_command(StoreRevocations(revocations))
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Any]) -> "asyncio.Task[Any]":
+        """Run a background task. If it fails, the node exits, since it would be half alive."""
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: "asyncio.Task[Any]") -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            _logger.critical("a background task failed", exc_info=task.exception())
+            self._request_exit(1)
+
+    def _request_exit(self, exit_code: int) -> None:
+        if not self._exit_code.done():
+            self._exit_code.set_result(exit_code)
+
+    def _reload_certificate(self) -> None:
+        try:
+            self.credentials.reload()
+        except RiverbendError as error:
+            _logger.error("kept the old certificate", extra={"reason": str(error)})
+        else:
+            self.reload_children()
+            _logger.info("reloaded the certificate")
+
+    async def run_until_stopped(self) -> int:
+        """Serve until SIGTERM or SIGINT, and return the exit code."""
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, self._request_exit, 0)
+        loop.add_signal_handler(signal.SIGINT, self._request_exit, 0)
+        loop.add_signal_handler(signal.SIGHUP, self._reload_certificate)
+        await self.replica.start()
+        self.credentials.revocations = self._state.store.revocations
+        await self.start_serving()
+        await start_monitoring(self.config.metrics_address, self.collect_metrics, self.get_problems)
+        gc.freeze()
+        gc.set_threshold(*GC_THRESHOLDS)
+        _logger.info("started", extra={"version": SOFTWARE_VERSION})
+        exit_code = await self._exit_code
+        self.stop_serving()
+        await self.replica.stop()
+        return exit_code
+
+    def _check_operator(self, caller: Identity) -> None:
+        """The consortium's admin operates the hub, but no hospital."""
+        is_hub_admin = caller.role == "admin" and self.config.group == HUB_GROUP
+        if caller.group != self.config.group and not is_hub_admin:
+            raise PermissionDeniedError(f"{caller.name} is not an operator of {self.config.group}")
+
+    async def _get_status(self, _caller: Identity, _call: calls.GetNodeStatus) -> calls.NodeStatus:
+        return calls.NodeStatus(
+            replica=self.replica.get_status(),
+            software_version=SOFTWARE_VERSION,
+            clock=time.time(),
+            certificate_expires_at=self.credentials.identity.expires_at,
+            problems=self.get_problems(),
+            hub_silence_seconds=self.get_hub_silence_seconds(),
+        )
+
+    async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
+        self._check_operator(caller)
+        split_address(call.member.address)
+        split_address(call.member.peer_address)
+        await self.replica.add_member(call.member)
+
+    async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
+        self._check_operator(caller)
+        await self.replica.remove_member(call.name)
+
+    async def _vouch(self, caller: Identity, _call: calls.Vouch) -> None:
+        self._check_operator(caller)
+        await self.replica.vouch(caller.name)
+
+
+def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
+    """Run the node whose configuration file is the process's argument, and exit."""
+
+    async def serve(config_path: str, config: NodeConfig) -> int:
+        return await create_node(config_path, config).run_until_stopped()
+
+    try:
+        config_path = str(Path(sys.argv[1]).absolute())
+        config = load_config(config_path, NodeConfig)
+        configure_logging(config.name)
+        Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+        with Path(config.data_directory, "lock").open("a") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InvalidRequestError(f"another node uses {config.data_directory}") from None
+            sys.exit(uvloop.run(serve(config_path, config)))
+    except RiverbendError as error:
+        _logger.critical("cannot run the node: %s", error)
+        sys.exit(1)

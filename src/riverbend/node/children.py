@@ -1,0 +1,118 @@
+"""A node's child processes: query workers and gateways.
+
+One template process imports the libraries and forks each child, so children share that memory and
+a crashed child is replaced in milliseconds. A child talks to its node over a socket pair and exits
+when the socket closes, so none outlives its node.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+import uvloop
+
+from riverbend.protocol.config import NodeConfig, load_config
+from riverbend.transport.identity import Credentials
+from riverbend.transport.monitoring import configure_logging
+from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import attach_socket
+
+RESTART_DELAY_SECONDS = 0.1
+_logger = logging.getLogger(__name__)
+# Children are single-threaded: parallelism comes from their number.
+_CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+
+
+class ChildTemplate:
+    """The node's handle on the template process, `python -m module`."""
+
+    def __init__(self, module: str, config_path: str) -> None:
+        self._command = [sys.executable, "-P", "-m", module, config_path]
+        self._start_process()
+
+    def _start_process(self) -> None:
+        self._control, template_end = socket.socketpair()
+        with template_end:
+            self._process = subprocess.Popen(
+                self._command, stdin=template_end, env=os.environ | _CHILD_ENVIRONMENT
+            )
+
+    async def start_child(
+        self,
+        shared_sockets: Sequence[socket.socket] = (),
+        on_message: Callable[[Connection, int, bytes], None] | None = None,
+    ) -> Connection:
+        """Fork a child that also receives shared_sockets, and return the connection to it."""
+        node_end, child_end = socket.socketpair()
+        descriptors = [stream.fileno() for stream in (child_end, *shared_sockets)]
+        with child_end:
+            try:
+                socket.send_fds(self._control, [b"f"], descriptors)
+            except OSError:
+                _logger.error("the child template exited; starting another")
+                self.stop()
+                self._start_process()
+                socket.send_fds(self._control, [b"f"], descriptors)
+
+        def set_handler(connection: Connection) -> None:
+            connection.on_message = on_message
+
+        return await attach_socket(node_end, set_handler)
+
+    def stop(self) -> None:
+        """End the template process."""
+        self._control.close()
+        self._process.kill()
+        self._process.wait()
+
+
+ChildSetup = Callable[[NodeConfig, Credentials, Connection, list[socket.socket]], object]
+
+
+def run_template(set_up_child: ChildSetup) -> None:
+    """Fork a child for each request on standard input, until the node closes it."""
+    for signal_number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    config = load_config(sys.argv[1], NodeConfig)
+    configure_logging(config.name)
+    control = socket.socket(fileno=0)
+    Credentials(config)
+    gc.freeze()
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(control, 1, 8)
+        if not message:
+            return
+        streams = [socket.socket(fileno=descriptor) for descriptor in descriptors]
+        if os.fork() == 0:
+            os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+            _run_child(set_up_child, config, streams)
+        for stream in streams:
+            stream.close()
+
+
+def _run_child(
+    set_up_child: ChildSetup, config: NodeConfig, streams: list[socket.socket]
+) -> NoReturn:
+    async def serve() -> None:
+        credentials = Credentials(config)
+
+        def set_up(connection: Connection) -> None:
+            connection.on_close = lambda _: os._exit(0)
+            set_up_child(config, credentials, connection, streams[1:])
+
+        await attach_socket(streams[0], set_up)
+        await asyncio.Event().wait()
+
+    try:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        uvloop.run(serve())
+    except BaseException:
+        _logger.exception("a child process failed")
+    os._exit(1)

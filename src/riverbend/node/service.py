@@ -1,0 +1,83 @@
+"""Dispatch of decoded calls to handlers, with the role check."""
+
+import asyncio
+import functools
+import logging
+import operator
+from collections.abc import Awaitable, Callable, Collection
+from typing import Any, TypeVar
+
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import decode_union, encode
+from riverbend.protocol.errors import (
+    OverloadedError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
+from riverbend.transport.identity import Credentials, Identity, Role
+from riverbend.transport.rpc import MAX_USER_MESSAGE_BYTES, Connection
+
+MAX_CALLS_PER_MEMBER = 8192
+CallType = TypeVar("CallType", bound=Call[Any])
+_Handler = Callable[[Identity, Any], Awaitable[object]]
+_logger = logging.getLogger(__name__)
+
+
+def limit_connection(connection: Connection) -> None:
+    """Bound the memory that a user's connection can take."""
+    connection.applies_backpressure = True
+    if connection.peer.role not in ("hub", "owner"):
+        connection.max_message_bytes = MAX_USER_MESSAGE_BYTES
+
+
+class Service:
+    """The calls that one node answers."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._handlers: dict[type, tuple[_Handler, Collection[Role]]] = {}
+        self._call_union: Any = None
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._call_counts: dict[str, int] = {}
+
+    def register(
+        self,
+        call_type: type[CallType],
+        roles: Collection[Role],
+        handler: Callable[[Identity, CallType], Awaitable[object]],
+    ) -> None:
+        """Let callers with one of roles make calls of call_type."""
+        self._handlers[call_type] = (handler, roles)
+        self._call_union = functools.reduce(operator.or_, self._handlers)
+
+    def dispatch(self, caller: Identity, connection: Connection, call_id: int, body: bytes) -> None:
+        """Start answering one call."""
+        self._credentials.revocations.check_identity(caller)
+        call = decode_union(body, self._call_union)
+        handler, roles = self._handlers[type(call)]
+        if caller.role not in roles:
+            raise PermissionDeniedError(
+                f"{caller.name} has the role {caller.role}, and {type(call).__name__} requires "
+                + " or ".join(roles)
+            )
+        call_count = self._call_counts.get(caller.name, 0)
+        if call_count >= MAX_CALLS_PER_MEMBER:
+            raise OverloadedError(f"{caller.name} has {call_count} calls outstanding, the limit")
+        self._call_counts[caller.name] = call_count + 1
+        task = asyncio.create_task(self._answer(handler, caller, call, connection, call_id))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _answer(
+        self, handler: _Handler, caller: Identity, call: object, connection: Connection, call_id: int
+    ) -> None:
+        try:
+            connection.reply(call_id, encode(await handler(caller, call)))
+        except RiverbendError as error:
+            connection.reply_error(call_id, error)
+        except Exception:
+            _logger.exception("a call failed", extra={"call": type(call).__name__})
+            connection.reply_error(call_id, UnavailableError("internal error; see the node's log"))
+        finally:
+            self._call_counts[caller.name] -= 1

@@ -1,0 +1,59 @@
+"""The base of all remote calls, and the calls that every node answers."""
+
+import functools
+from typing import Any, Generic, TypeVar, get_args
+
+import msgspec
+
+from riverbend.protocol.config import Member
+from riverbend.protocol.encoding import Name, decode_union
+from riverbend.protocol.replica_status import ReplicaStatus
+
+Reply = TypeVar("Reply")
+
+
+class Call(msgspec.Struct, Generic[Reply], frozen=True, tag=True, array_like=True):
+    """A remote call whose reply has type Reply. Every call is idempotent."""
+
+    def decode_reply(self, body: bytes) -> Reply:
+        """Decode the reply to this call."""
+        reply: Reply = decode_union(body, _get_reply_type(type(self)))
+        return reply
+
+
+@functools.cache
+def _get_reply_type(call_type: Any) -> Any:
+    return get_args(call_type.__orig_bases__[0])[0]
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """One node's view of itself. It is healthy if problems is empty."""
+
+    replica: ReplicaStatus
+    software_version: str
+    # Unix time.
+    clock: float
+    certificate_expires_at: float
+    problems: list[str]
+    # On an owner's leader: the seconds since the hub last answered. Otherwise None.
+    hub_silence_seconds: float | None = None
+
+
+class GetNodeStatus(Call[NodeStatus], frozen=True):
+    """Answered from local state, also while the replica recovers."""
+
+
+class AddMember(Call[None], frozen=True):
+    """Add a replica to the group."""
+
+    member: Member
+
+
+class RemoveMember(Call[None], frozen=True):
+    """Remove a replica from the group."""
+
+    name: Name
+
+
+class Vouch(Call[None], frozen=True):
+    """Declare that the receiving replica's disk is current."""

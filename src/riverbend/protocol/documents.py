@@ -1,0 +1,137 @@
+"""The signed documents: requests, decisions, endorsements, runs and partials."""
+
+import hashlib
+from typing import Annotated, Literal
+
+import msgspec
+
+from riverbend.protocol.encoding import Count, Name, Reason, Signed, encode
+from riverbend.protocol.epsilon import format_epsilon, validate_epsilon
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.release import ReleaseSpec
+from riverbend.protocol.request_file import RequestDraft
+from riverbend.protocol.statistic import EncodedParameters, ParameterValue, decode_parameters
+from riverbend.protocol.text import quote_value
+
+MAX_DEADLINE_SECONDS = 86_400
+MAX_RUN_BYTES = 64 * 1024
+
+DecisionKind = Literal["approve", "reject", "revoke"]
+
+
+def get_owner(dataset: str) -> str:
+    """Return "hospital-01" for "hospital-01/visits"."""
+    return dataset.partition("/")[0]
+
+
+class Document(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The base of everything that is signed."""
+
+    format_version: Literal[1] = 1
+
+
+class RequestDocument(Document, frozen=True, kw_only=True):
+    """The exact code and limits that data owners approve."""
+
+    author: Name
+    draft: RequestDraft
+    # Both are derived from the draft. Each owner derives them again and requires equality.
+    release: ReleaseSpec
+    columns_read: tuple[str, ...]
+
+
+def compute_request_id(payload: bytes) -> str:
+    """Return the id of an encoded RequestDocument."""
+    return hashlib.sha256(payload).hexdigest()
+
+
+class DecisionDocument(Document, frozen=True, kw_only=True):
+    """A data owner's decision on one request for one dataset."""
+
+    request_id: Name
+    dataset: Name
+    kind: DecisionKind
+    reason: Reason = ""
+
+
+class EndorsementDocument(Document, frozen=True, kw_only=True):
+    """A hospital's statement that its ledger holds a signed decision at a position."""
+
+    position: Count
+    data_owner: Name
+    decision: Signed
+
+
+class RunDocument(Document, frozen=True, kw_only=True):
+    """One execution of a request."""
+
+    researcher: Name
+    request_id: Name
+    idempotency_key: Name
+    parameters: EncodedParameters
+    datasets: tuple[Name, ...]
+    epsilon: Count
+    deadline_milliseconds: Count
+    # The X25519 public key to which partials are sealed.
+    partial_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+
+    def compute_id(self) -> str:
+        """Return the run id, which only the researcher, request and idempotency key determine."""
+        fields = (self.researcher, self.request_id, self.idempotency_key)
+        return hashlib.sha256(encode(fields)).hexdigest()[:32]
+
+    def compute_fingerprint(self) -> bytes:
+        """Return a digest that is equal for runs that ask the same question."""
+        fields = (self.request_id, self.parameters, self.datasets, self.epsilon, self.partial_key)
+        return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
+
+
+class PartialDocument(Document, frozen=True, kw_only=True):
+    """One owner's noised values for one run, sealed to the run's key."""
+
+    # The SHA-256 of the whole encoded RunDocument.
+    run_digest: bytes
+    owner: Name
+    # The SHA-256 of the plaintext, which starts with a random salt.
+    commitment: bytes
+    envelope: bytes
+
+
+class RunLimits:
+    """What a request allows its runs. Client, hub and owner all check a run against it."""
+
+    def __init__(self, request: RequestDocument) -> None:
+        self.request = request
+        self._runners = frozenset((request.author, *request.draft.collaborators))
+        self._datasets = frozenset(request.draft.datasets)
+
+    def check_run(self, run: RunDocument) -> dict[str, ParameterValue]:
+        """Return the run's typed parameters, or raise if the request does not allow the run."""
+        draft = self.request.draft
+        if run.researcher not in self._runners:
+            raise PermissionDeniedError(
+                f"{run.researcher} is neither the author nor a collaborator of the request"
+            )
+        if not self._datasets.issuperset(run.datasets):
+            unknown_dataset = min(set(run.datasets) - self._datasets)
+            raise InvalidRequestError(
+                f"dataset {quote_value(unknown_dataset)} is not one of the request's datasets"
+            )
+        if not run.datasets or len(set(run.datasets)) != len(run.datasets):
+            raise InvalidRequestError("datasets must list at least one dataset, and each only once")
+        validate_epsilon(run.epsilon)
+        if run.epsilon > draft.epsilon:
+            raise InvalidRequestError(
+                f"epsilon {format_epsilon(run.epsilon)} exceeds the request's "
+                f"{format_epsilon(draft.epsilon)}"
+            )
+        check_deadline(run.deadline_milliseconds / 1000)
+        return decode_parameters(draft.statistic.parameters, run.parameters)
+
+
+def check_deadline(deadline_seconds: float) -> None:
+    """Raise InvalidRequestError unless deadline_seconds is within its limits."""
+    if not 0.001 <= deadline_seconds <= MAX_DEADLINE_SECONDS:
+        raise InvalidRequestError(
+            f"deadline_seconds must be from 0.001 to {MAX_DEADLINE_SECONDS}, got {deadline_seconds}"
+        )

@@ -1,0 +1,56 @@
+"""Sealing a partial to a run's key with HPKE, and opening it."""
+
+import hashlib
+import os
+from collections.abc import Sequence
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.values import pack_values, unpack_values
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+_SALT_BYTES = 16
+
+
+def _build_info(run_digest: bytes, owner: str) -> bytes:
+    return b"riverbend/1/envelope\0" + run_digest + owner.encode()
+
+
+def seal_values(
+    values: Sequence[int], run_payload: bytes, partial_key: bytes, owner: str
+) -> tuple[PartialDocument, bytes]:
+    """Return the unsigned partial of noised values, and its plaintext."""
+    plaintext = os.urandom(_SALT_BYTES) + pack_values(values)
+    run_digest = hashlib.sha256(run_payload).digest()
+    try:
+        public_key = X25519PublicKey.from_public_bytes(partial_key)
+        envelope = _SUITE.encrypt(plaintext, public_key, _build_info(run_digest, owner))
+    except ValueError:
+        raise InvalidRequestError("the run's partial_key is not a valid X25519 key") from None
+    commitment = hashlib.sha256(plaintext).digest()
+    document = PartialDocument(
+        run_digest=run_digest, owner=owner, commitment=commitment, envelope=envelope
+    )
+    return document, plaintext
+
+
+def open_envelope(partial: PartialDocument, private_key: X25519PrivateKey) -> bytes:
+    """Return the plaintext of a partial."""
+    try:
+        info = _build_info(partial.run_digest, partial.owner)
+        return _SUITE.decrypt(partial.envelope, private_key, info)
+    except (InvalidTag, ValueError):
+        raise PermissionDeniedError(
+            f"the profile's partial_key does not open the partial of {partial.owner}"
+        ) from None
+
+
+def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
+    """Return the values in a plaintext that matches commitment."""
+    if hashlib.sha256(plaintext).digest() != commitment:
+        raise PermissionDeniedError("the values of a partial do not match its signed commitment")
+    return unpack_values(plaintext[_SALT_BYTES:])

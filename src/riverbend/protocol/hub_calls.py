@@ -1,0 +1,284 @@
+"""The calls that users and owners make to the hub, and their replies.
+
+Times are Unix milliseconds on the clock of the hub replica that took the call. They are shown to
+users and decide nothing.
+"""
+
+import enum
+from typing import Annotated, Literal
+
+import msgspec
+
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.ledger import Policy
+from riverbend.protocol.schema import Schema
+
+MAX_PAGE_SIZE = 10_000
+# The hub answers a waiting call after this long at the latest, which shows that it is alive.
+MAX_WAIT_SECONDS = 1.0
+MAX_PULL_WAIT_SECONDS = 0.3
+
+PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
+RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
+DecisionState = Literal["pending", "approved", "rejected", "revoked"]
+RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
+FINAL_RUN_STATES = ("complete", "incomplete", "failed")
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """The standing of one dataset in a request."""
+
+    state: DecisionState
+    data_owner: str = ""
+    reason: str = ""
+
+
+class RequestStatus(msgspec.Struct, frozen=True):
+    """A request's mutable state. decisions is keyed by dataset."""
+
+    state: RequestState
+    decisions: dict[str, Decision]
+    run_count: int
+    submitted_at: int
+
+
+class RequestRow(msgspec.Struct, frozen=True, array_like=True):
+    """One line of a request list. decision is that of the caller's hospital, if it has one."""
+
+    id: str
+    title: str
+    author: str
+    state: RequestState
+    epsilon: int
+    max_runs: int
+    run_count: int
+    dataset_count: int
+    approval_count: int
+    submitted_at: int
+    dataset: str | None
+    decision: DecisionState | None
+
+
+class RunStatus(msgspec.Struct, frozen=True, array_like=True):
+    """A run's state. The lists are parallel to the run's datasets."""
+
+    state: RunState
+    run: Signed
+    admitted_at: int
+    # "pending", "accepted" (not yet delivered), "delivered", or the reason for exclusion.
+    answers: list[str]
+    # The encoded, signed partials. Empty until the run has closed.
+    partials: list[bytes | None]
+
+
+class RunRow(msgspec.Struct, frozen=True, array_like=True):
+    """One line of a run list. run is the encoded RunDocument."""
+
+    id: str
+    title: str
+    state: RunState
+    admitted_at: int
+    run: bytes
+
+
+class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
+    """A dataset's budget in one year. The amounts are in the accountant's cost units."""
+
+    dataset: Name
+    year: Count
+    policy: Policy
+    # spent includes held.
+    spent: Count = 0
+    held: Count = 0
+    escrow_held: Count = 0
+    escrow_voided: Count = 0
+    debit_count: Count = 0
+
+
+class DatasetStatus(msgspec.Struct, frozen=True, array_like=True):
+    """A dataset as its owner last reported it."""
+
+    schema: Schema
+    budget: BudgetStatus
+
+
+class SubmitRequest(Call[None], frozen=True):
+    """Store a signed RequestDocument."""
+
+    request: Signed
+
+
+class GetRequestDocument(Call[Signed], frozen=True):
+    """Fetch a request's immutable, signed document."""
+
+    request_id: Name
+
+
+class GetRequestStatus(Call[RequestStatus], frozen=True):
+    """With wait, the reply is delayed while the request is pending and unchanged."""
+
+    request_id: Name
+    wait: bool = False
+
+
+class ListRequests(Call[list[RequestRow]], frozen=True):
+    """List the requests that the caller may see, newest first."""
+
+    state: RequestState | None
+    author: Name | None
+    decision: DecisionState | None
+    # The id of a request: only older ones are listed.
+    before: Name | None
+    limit: PageSize
+
+
+class WithdrawRequest(Call[None], frozen=True):
+    """Withdraw one's own pending request."""
+
+    request_id: Name
+
+
+class ResolveId(Call[str], frozen=True):
+    """Expand a unique prefix of an id that the caller may see."""
+
+    kind: Literal["request", "run"]
+    prefix: Name
+
+
+class SubmitRun(Call[RunStatus], frozen=True):
+    """Admit a signed RunDocument."""
+
+    run: Signed
+
+
+class GetRunStatus(Call[RunStatus], frozen=True):
+    """With wait, the reply is delayed while the run's state is not final."""
+
+    run_id: Name
+    wait: bool = False
+
+
+class ListRuns(Call[list[RunRow]], frozen=True):
+    """List the caller's runs, newest first."""
+
+    request_id: Name | None
+    fingerprint: bytes | None
+    before: Name | None
+    limit: PageSize
+
+
+class ListDatasets(Call[list[DatasetStatus]], frozen=True):
+    """List the named datasets, or all of them."""
+
+    datasets: list[Name] | None = None
+
+
+class PublishRevocations(Call[None], frozen=True):
+    """Distribute a PEM certificate revocation list."""
+
+    revocation_list: bytes
+
+
+class SetOwnerRemoved(Call[None], frozen=True):
+    """Remove a hospital from the network, or admit it again."""
+
+    owner: Name
+    is_removed: bool
+
+
+class Session(msgspec.Struct, frozen=True):
+    """A session number, which fences all earlier ones, and the owner's latest receipt."""
+
+    number: Count
+    receipt: Signed | None
+    receipt_sequence: Count
+
+
+class OpenSession(Call[Session], frozen=True):
+    """The first call of an owner's leader. nonce makes a repeated call return the same session."""
+
+    nonce: bytes
+
+
+class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):
+    """List one page of the owner's (sequence, receipt) pairs, from last_sequence backward."""
+
+    last_sequence: Count
+
+
+class OpenRun(msgspec.Struct, frozen=True, array_like=True):
+    """A run that awaits the owner's answer."""
+
+    sequence: Count
+    remaining_seconds: float
+    run: Signed
+
+
+class Work(msgspec.Struct, frozen=True, array_like=True):
+    """The reply to PullWork. waited_seconds is the time that the call spent at the hub."""
+
+    runs: list[OpenRun]
+    # Recently integrated requests. A hint only: a run also causes its integration to be fetched.
+    integrated_request_ids: list[Name]
+    last_integration_sequence: Count
+    waited_seconds: float
+    # Unix time.
+    clock: float
+    # Set if the hub has a newer list than the owner.
+    revocation_list: bytes | None
+
+
+class PullWork(Call[Work], frozen=True):
+    """Wait for the owner's open runs after a sequence number. A new session starts from 0."""
+
+    run_sequence: Count
+    integration_sequence: Count
+    revocation_number: Count
+
+
+class Integration(msgspec.Struct, frozen=True):
+    """An integrated request and the endorsement of each dataset's approval."""
+
+    request: Signed
+    endorsements: list[Signed]
+
+
+class GetIntegration(Call[Integration], frozen=True):
+    """Fetch an integrated request that names the caller's hospital."""
+
+    request_id: Name
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True):
+    """An owner's answer to a run: a decline if it has a reason, and otherwise a claim.
+
+    partial is the encoded, signed PartialDocument. Strict release first claims without it.
+    """
+
+    run_id: Name
+    decline_reason: Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{0,40}\Z")] = ""
+    partial: bytes = b""
+
+
+class Outcome(enum.IntEnum):
+    """The hub's committed verdict on an owner's first answer to a run."""
+
+    ACCEPTED = 1
+    REFUSED = 2
+    UNKNOWN_RUN = 3
+
+
+class Report(Call[list[Outcome]], frozen=True):
+    """Everything that an owner has to tell the hub. The reply is parallel to answers.
+
+    A session that is not the owner's latest gets ConflictError, and nothing is applied.
+    """
+
+    session: Count
+    receipt: Signed | None = None
+    receipt_position: Count = 0
+    endorsements: list[Signed] = []
+    answers: list[Answer] = []
+    schemas: dict[Name, Schema] = {}
+    budgets: list[BudgetStatus] = []

@@ -1,0 +1,151 @@
+"""The entries of an owner's permanent, hash-chained ledger, and the receipts that quote them."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+
+from riverbend.protocol.documents import Document
+from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.statistic import EncodedParameters
+
+GENESIS_HASH = bytes(32)
+DEFAULT_BUDGET = 10 * 10**9
+
+
+class Policy(msgspec.Struct, frozen=True):
+    """A dataset's limits for one year, as epsilon in units of 1e-9."""
+
+    budget: Count = DEFAULT_BUDGET
+    accountant: Literal["basic", "zcdp"] = "basic"
+    # None is a tenth of the budget.
+    escrow_allowance: Count | None = None
+    # The most that one request, or one researcher, may spend. None is no cap.
+    request_cap: Count | None = None
+    researcher_cap: Count | None = None
+
+    def get_escrow_allowance(self) -> int:
+        """Return the allowance with its default resolved."""
+        return self.budget // 10 if self.escrow_allowance is None else self.escrow_allowance
+
+
+class _Entry(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class DataOwnerEntry(_Entry, frozen=True):
+    """An operator listed a data owner's key, or removed it (public_key is empty)."""
+
+    operator: Name
+    name: Name
+    public_key: bytes
+    # The datasets that she decides for. Empty means all of the hospital's.
+    datasets: tuple[Name, ...]
+
+
+class DatasetEntry(_Entry, frozen=True):
+    """An operator published a snapshot of a dataset."""
+
+    operator: Name
+    dataset: Name
+    snapshot_id: Name
+    schema: Schema
+
+
+class PolicyEntry(_Entry, frozen=True):
+    """The policy of a dataset from year onward."""
+
+    author: Name
+    dataset: Name
+    year: Count
+    policy: Policy
+
+
+class YearEntry(_Entry, frozen=True):
+    """A budget year opened."""
+
+    year: Count
+
+
+class DecisionEntry(_Entry, frozen=True):
+    """A data owner's signed DecisionDocument."""
+
+    data_owner: Name
+    decision: Signed
+
+
+class IntegrationEntry(_Entry, frozen=True):
+    """A signed RequestDocument, with a signed EndorsementDocument of each dataset's approval."""
+
+    request: Signed
+    endorsements: list[Signed]
+
+
+class HoldEntry(_Entry, frozen=True):
+    """A debit. commitment is the salted hash that the signed partial also carries."""
+
+    run_id: Name
+    request_id: Name
+    dataset: Name
+    researcher: Name
+    parameters: EncodedParameters
+    year: Count
+    epsilon: Count
+    cost: Count
+    is_escrow: bool
+    snapshot_id: Name
+    commitment: bytes
+
+
+class SettlementEntry(_Entry, frozen=True):
+    """The run ids of the debits that the hub accepted and refused."""
+
+    settled: list[Name]
+    voided: list[Name]
+
+
+class RecoveryEntry(_Entry, frozen=True):
+    """The ledger was behind this receipt at the hub, and the records before this one restore it."""
+
+    receipt: Signed
+
+
+LedgerEntry = (
+    DataOwnerEntry
+    | DatasetEntry
+    | PolicyEntry
+    | YearEntry
+    | DecisionEntry
+    | IntegrationEntry
+    | HoldEntry
+    | SettlementEntry
+    | RecoveryEntry
+)
+# Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
+REPORTED_ENTRY_TYPES = (DataOwnerEntry, PolicyEntry, YearEntry, DecisionEntry, HoldEntry)
+
+
+class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
+    """An entry in the chain. Positions count from 1, and recorded_at is Unix milliseconds."""
+
+    format_version: Literal[1]
+    position: Count
+    previous_hash: bytes
+    recorded_at: Count
+    # True for an entry that was copied from a receipt after a restore.
+    is_recovered: bool
+    entry: LedgerEntry
+
+
+def compute_record_hash(encoded_record: bytes) -> bytes:
+    """Return the hash that the next record carries as previous_hash."""
+    return hashlib.sha256(encoded_record).digest()
+
+
+class ReceiptDocument(Document, frozen=True, kw_only=True):
+    """The reported records since the previous receipt, and the position and hash of the last."""
+
+    position: Count
+    record_hash: bytes
+    records: list[bytes]

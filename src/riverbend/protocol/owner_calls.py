@@ -1,0 +1,148 @@
+"""The calls that data owners and operators make to their hospital, and their replies.
+
+A nonce identifies one change, so that a repeated call cannot undo a later one.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from riverbend.protocol.calls import Call
+from riverbend.protocol.documents import Document
+from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.hub_calls import BudgetStatus, PageSize
+from riverbend.protocol.ledger import HoldEntry
+
+SNAPSHOT_CHUNK_BYTES = 2 * 2**20
+
+Nonce = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+SnapshotId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+FileName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,200}\Z")]
+DebitState = Literal["held", "settled", "voided"]
+PolicyChanges = dict[str, str | Count | None]
+
+
+class Decide(Call[None], frozen=True):
+    """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
+
+    decision: Signed
+
+
+class GetBudget(Call[BudgetStatus], frozen=True):
+    """Read a dataset's budget in a year, by default the open one."""
+
+    dataset: Name
+    year: Count | None = None
+
+
+class SetPolicy(Call[BudgetStatus], frozen=True):
+    """Change some fields of a dataset's Policy."""
+
+    nonce: Nonce
+    dataset: Name
+    changes: PolicyChanges
+
+
+class DebitRow(msgspec.Struct, frozen=True, array_like=True):
+    """A debit. plaintext is the salt and values of a settled partial."""
+
+    position: int
+    recorded_at: int
+    state: DebitState
+    hold: HoldEntry
+    plaintext: bytes | None
+
+
+class ListDebits(Call[list[DebitRow]], frozen=True):
+    """List one page of debits, newest first. A page may be shorter than limit; the last is empty."""
+
+    dataset: Name
+    researcher: Name | None
+    request_id: Name | None
+    before_position: Count | None
+    limit: PageSize
+
+
+class SpendingRows(msgspec.Struct, frozen=True):
+    """The cost of held and settled debits in one year, by UTC day, researcher and request id."""
+
+    budget: BudgetStatus
+    by_day: dict[str, int]
+    by_researcher: dict[str, int]
+    by_request: dict[str, int]
+
+
+class GetSpending(Call[SpendingRows], frozen=True):
+    """Read a dataset's spending in a year, by default the open one."""
+
+    dataset: Name
+    year: Count | None = None
+
+
+class LedgerHeadDocument(Document, frozen=True, kw_only=True):
+    """A node's statement of the last position of its hospital's ledger, and that record's hash."""
+
+    position: Count
+    record_hash: bytes
+    signed_at: Count
+
+
+class GetLedgerHead(Call[Signed], frozen=True):
+    """Read the signed LedgerHeadDocument."""
+
+
+class ReadLedger(Call[list[tuple[bytes, bytes | None]]], frozen=True):
+    """Read one page of (encoded LedgerRecord, plaintext if it is a settled hold), oldest first."""
+
+    first_position: Count
+    last_position: Count
+
+
+class DataOwner(msgspec.Struct, frozen=True):
+    """A listed data owner. Empty datasets means all of the hospital's."""
+
+    name: str
+    datasets: tuple[str, ...]
+
+
+class ListDataOwners(Call[list[DataOwner]], frozen=True):
+    """List the hospital's data owners."""
+
+
+class AddDataOwner(Call[None], frozen=True):
+    """List the key of a DER certificate."""
+
+    nonce: Nonce
+    certificate: bytes
+    datasets: tuple[Name, ...]
+
+
+class RemoveDataOwner(Call[None], frozen=True):
+    """Remove a data owner. Her earlier decisions stand."""
+
+    nonce: Nonce
+    name: Name
+
+
+class WriteSnapshotChunk(Call[None], frozen=True):
+    """Write part of a snapshot file into the receiving replica's staging directory."""
+
+    snapshot_id: SnapshotId
+    file_name: FileName
+    offset: Count
+    data: bytes
+
+
+class InstallSnapshot(Call[bool], frozen=True):
+    """Verify and sync the staged files. The reply tells whether the replica has the snapshot."""
+
+    snapshot_id: SnapshotId
+
+
+class PublishDataset(Call[None], frozen=True):
+    """Switch a dataset to a snapshot that a majority has. budget applies to a new dataset only."""
+
+    nonce: Nonce
+    dataset: Name
+    snapshot_id: SnapshotId
+    budget: Count

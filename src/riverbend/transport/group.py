@@ -1,0 +1,145 @@
+"""Calls to a replicated group, with failover.
+
+Any replica answers any call, and every call is idempotent. A call that fails moves on to the next
+address at once. A call that is merely slow stays outstanding while it is repeated at the next
+address, so a paused replica costs one hedge delay and a busy one loses no work.
+"""
+
+import asyncio
+import random
+from collections.abc import Sequence
+
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.errors import InvalidRequestError, OverloadedError, UnavailableError
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import dial
+
+DEFAULT_HEDGE_SECONDS = 1.0
+_RETRY_DELAY_SECONDS = 0.05
+_MAX_RETRY_DELAY_SECONDS = 0.25
+# A connection that leaves a call unanswered for this long is replaced.
+_SILENCE_SECONDS = 10.0
+
+
+class Endpoint:
+    """One address, with a connection that is opened on demand."""
+
+    def __init__(self, address: str, credentials: Credentials, group: str, proxy: str = "") -> None:
+        self.address = address
+        self._dial_arguments = (address, credentials, group, proxy)
+        self._connection: Connection | None = None
+        self._dialing: asyncio.Task[Connection] | None = None
+
+    def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
+        """Return the future of the encoded reply. It fails with UnavailableError if the link does."""
+        connection = self._connection
+        if connection and connection.get_silence_seconds() > _SILENCE_SECONDS:
+            connection.close(UnavailableError(f"{self.address} does not answer"))
+        if connection and not connection.is_closed:
+            return connection.call(body)
+        return asyncio.ensure_future(self._dial_and_call(body))
+
+    async def call(self, call: Call[Reply], timeout_seconds: float) -> Reply:
+        """Make one attempt at a call."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return call.decode_reply(await self.send_call(encode(call)))
+        except TimeoutError:
+            raise UnavailableError(
+                f"{self.address} did not answer within {timeout_seconds:g} s"
+            ) from None
+
+    def close(self) -> None:
+        """Close the connection. A later call opens a new one."""
+        if self._dialing:
+            self._dialing.cancel()
+        if self._connection:
+            self._connection.close()
+
+    async def _dial_and_call(self, body: bytes) -> bytes:
+        if not self._connection or self._connection.is_closed:
+            if not self._dialing or self._dialing.done():
+                self._dialing = asyncio.create_task(self._dial())
+                self._dialing.add_done_callback(discard_outcome)
+            dialing = self._dialing
+            await asyncio.wait([dialing])
+            if dialing.cancelled():
+                raise UnavailableError(f"the connection to {self.address} was closed")
+            return await dialing.result().call(body)
+        return await self._connection.call(body)
+
+    async def _dial(self) -> Connection:
+        self._connection = await dial(*self._dial_arguments)
+        return self._connection
+
+
+def discard_outcome(future: "asyncio.Future[Reply]") -> None:
+    """Mark a future's exception as retrieved. For use as a done callback."""
+    if not future.cancelled():
+        future.exception()
+
+
+class GroupClient:
+    """Calls whichever replica of a group answers."""
+
+    def __init__(
+        self, addresses: Sequence[str], credentials: Credentials, group: str, proxy: str = ""
+    ) -> None:
+        if not addresses:
+            raise InvalidRequestError(f"no address of {group} is configured")
+        self.endpoints = [Endpoint(address, credentials, group, proxy) for address in addresses]
+        self._group = group
+        self._current_index = random.randrange(len(addresses))
+
+    async def call(
+        self,
+        call: Call[Reply],
+        timeout_seconds: float,
+        hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
+    ) -> Reply:
+        """Return the first reply, or raise UnavailableError after timeout_seconds."""
+        loop = asyncio.get_running_loop()
+        expires_at = loop.time() + timeout_seconds
+        body = encode(call)
+        attempts: dict[asyncio.Future[bytes], int] = {}
+        index = self._current_index
+        failure_count = 0
+        cause = "no reply"
+        try:
+            while (remaining_seconds := expires_at - loop.time()) > 0:
+                if index not in attempts.values():
+                    attempts[self.endpoints[index].send_call(body)] = index
+                done, _ = await asyncio.wait(
+                    attempts,
+                    timeout=min(hedge_seconds, remaining_seconds),
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for attempt in done:
+                    attempt_index = attempts.pop(attempt)
+                    error = attempt.exception()
+                    if isinstance(error, OverloadedError) or not isinstance(error, UnavailableError):
+                        self._current_index = attempt_index
+                        return call.decode_reply(attempt.result())
+                    cause = str(error)
+                    failure_count += 1
+                if index == self._current_index:
+                    self._current_index = (index + 1) % len(self.endpoints)
+                index = (index + 1) % len(self.endpoints)
+                if done and failure_count >= len(self.endpoints):
+                    delay_seconds = _RETRY_DELAY_SECONDS * failure_count / len(self.endpoints)
+                    await asyncio.sleep(min(delay_seconds, _MAX_RETRY_DELAY_SECONDS))
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel():
+                    discard_outcome(attempt)
+        raise UnavailableError(
+            f"{self._group} is unavailable after {timeout_seconds:g} s ({cause}); "
+            "the call may still apply, and repeating it is safe"
+        )
+
+    def close(self) -> None:
+        """Close every connection."""
+        for endpoint in self.endpoints:
+            endpoint.close()
