@@ -16,6 +16,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.text import quote_value
 
 ColumnType = Literal["identifier", "integer", "decimal", "date", "text", "boolean"]
 StructType = TypeVar("StructType", bound=msgspec.Struct)
@@ -49,9 +50,11 @@ class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     values: tuple[str, ...] = ()
     precision: int = 0
     scale: int = 0
-    # Typical values of an open text column, most frequent first. Only synthetic data uses them.
-    examples: tuple[str, ...] = ()
+    # Typical values of a text or integer column, most frequent first, for synthetic data.
+    examples: tuple[str | int, ...] = ()
     description: str = ""
+    # Identifiers only: no value occurs for two patients. It affects meaning, never privacy.
+    belongs_to_patient: bool = False
 
     def get_type_name(self) -> str:
         """Return the type as a schema file spells it."""
@@ -80,6 +83,8 @@ class Index(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     prefix_length: int = 0
     # The values, or prefixes, worth indexing. Empty means all.
     values: tuple[str, ...] = ()
+    # The columns that are copied into the index. None means all but the identifiers.
+    columns: tuple[str, ...] | None = None
 
 
 class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -99,7 +104,7 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
                 return column
         column_names = ", ".join(column.name for column in self.columns)
         raise InvalidRequestError(
-            f"table {self.table} has no column {name!r}; its columns are {column_names}"
+            f"table {self.table} has no column {quote_value(name)}; its columns are {column_names}"
         )
 
 
@@ -109,8 +114,9 @@ class _ColumnDeclaration(msgspec.Struct, forbid_unknown_fields=True):
     min: Any = None
     max: Any = None
     values: tuple[str, ...] = ()
-    examples: tuple[str, ...] = ()
+    examples: tuple[str | int, ...] = ()
     description: str = ""
+    belongs_to_patient: bool = False
 
 
 class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -194,6 +200,8 @@ def validate_schema(schema: Schema) -> None:
             raise InvalidRequestError(f"the index on {index.column} needs a text column")
         if not 0 <= index.prefix_length <= MAX_TEXT_BYTES:
             raise InvalidRequestError(f"prefix_length must be from 0 to {MAX_TEXT_BYTES}")
+        for name in index.columns or ():
+            schema.get_column(name)
     if len({index.column for index in schema.indexes}) < len(schema.indexes):
         raise InvalidRequestError("two indexes have the same column")
 
@@ -201,12 +209,14 @@ def validate_schema(schema: Schema) -> None:
 def _validate_name(kind: str, name: str) -> None:
     if not _NAME_PATTERN.fullmatch(name):
         raise InvalidRequestError(
-            f"{kind} name {name[:80]!r} must be a lowercase letter followed by at most 62 "
+            f"{kind} name {quote_value(name)} must be a lowercase letter followed by at most 62 "
             "lowercase letters, digits and underscores"
         )
 
 
 def _find_type_problem(column: Column) -> str | None:
+    if column.belongs_to_patient and column.type != "identifier":
+        return "only an identifier has belongs_to_patient"
     if column.type == "decimal":
         if not (0 < column.precision <= MAX_PRECISION and 0 <= column.scale <= column.precision):
             return f"precision must be from 1 to {MAX_PRECISION}, and at least the scale"
@@ -231,19 +241,27 @@ def _find_type_problem(column: Column) -> str | None:
 def _find_text_problem(column: Column) -> str | None:
     if not column.description.isprintable() or len(column.description) > MAX_TEXT_BYTES:
         return f"description must be at most {MAX_TEXT_BYTES} printable characters"
-    for key, texts in (("values", column.values), ("examples", column.examples)):
-        if texts and column.type != "text":
-            return f"only a text column has {key}"
-        if len(texts) > MAX_VALUE_COUNT or len(set(texts)) < len(texts):
-            return f"{key} must be at most {MAX_VALUE_COUNT} distinct strings"
-        for text in texts:
-            is_trimmed = text.isprintable() and text == text.strip()
-            if not is_trimmed or not 0 < len(text.encode()) <= MAX_TEXT_BYTES:
+    if column.values and column.type != "text":
+        return "only a text column has values"
+    for key, items in (("values", column.values), ("examples", column.examples)):
+        if len(items) > MAX_VALUE_COUNT or len(set(items)) < len(items):
+            return f"{key} must be distinct, and at most {MAX_VALUE_COUNT}"
+        for item in items:
+            if isinstance(item, int):
+                if column.type != "integer" or not column.minimum <= item <= column.maximum:
+                    return f"{quote_value(item)} in {key} is not a value of the column"
+            elif column.type != "text":
+                return f"{quote_value(item)} in {key} is not a value of the column"
+            elif not _is_plain_text(item):
                 return (
-                    f"{text[:80]!r} in {key} must be printable, have 1 to {MAX_TEXT_BYTES} bytes, "
-                    "and neither start nor end with a space"
+                    f"{quote_value(item)} in {key} must be printable, have 1 to {MAX_TEXT_BYTES} "
+                    "bytes, and neither start nor end with a space"
                 )
     return None
+
+
+def _is_plain_text(text: str) -> bool:
+    return text.isprintable() and text == text.strip() and 0 < len(text.encode()) <= MAX_TEXT_BYTES
 
 
 def _parse_column(name: str, table: object) -> Column:
@@ -256,6 +274,7 @@ def _parse_column(name: str, table: object) -> Column:
             values=declaration.values,
             examples=declaration.examples,
             description=declaration.description,
+            belongs_to_patient=declaration.belongs_to_patient,
             **_parse_type(declaration.type),
         )
         if column.type in _RANGE_TYPES:
@@ -277,7 +296,7 @@ def _parse_type(type_name: str) -> dict[str, Any]:
     if match := _DECIMAL_PATTERN.fullmatch(normalized_name):
         return {"type": "decimal", "precision": int(match[1]), "scale": int(match[2])}
     raise ValueError(
-        f"type {type_name[:80]!r} is not one of {', '.join(_SIMPLE_TYPES)} or decimal(P,S)"
+        f"type {quote_value(type_name)} is not one of {', '.join(_SIMPLE_TYPES)} or decimal(P,S)"
     )
 
 

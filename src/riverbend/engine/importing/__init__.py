@@ -1,0 +1,1 @@
+"""Validated import of CSV and Parquet files into a snapshot."""

@@ -1,0 +1,134 @@
+"""Writes one segment file, in the form that snapshot_format describes."""
+
+import hashlib
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from riverbend.engine.arrow_columns import Array
+from riverbend.engine.snapshot_encoding import PatientBlock
+from riverbend.engine.snapshot_format import (
+    ARRAY_ALIGNMENT,
+    FILE_PADDING,
+    Projection,
+    Segment,
+    StoredArray,
+    StoredColumn,
+)
+from riverbend.engine.snapshot_layout import Layout
+
+
+@dataclass(frozen=True)
+class WrittenSegment:
+    """A segment's manifest entry, and its part in the facts that the manifest states."""
+
+    segment: Segment
+    max_patient_row_count: int
+    increasing_identifiers: frozenset[str]
+    unique_identifiers: frozenset[str]
+
+
+class _ArrayWriter:
+    """Appends aligned arrays to a file, and keeps their positions and the file's hash."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self.digest = hashlib.sha256()
+        self.arrays: dict[str, StoredArray] = {}
+        self.size = 0
+
+    def write_bytes(self, content: bytes | memoryview) -> None:
+        self._file.write(content)
+        self.digest.update(content)
+        self.size += len(content)
+
+    def write_array(self, name: str, values: Array) -> None:
+        """Write values, as a bitmap if they are Boolean."""
+        is_bitmap = values.dtype == bool
+        bit_width = 1 if is_bitmap else 8 * values.itemsize
+        self.arrays[name] = StoredArray(self.size, len(values), bit_width)
+        content = np.packbits(values, bitorder="little") if is_bitmap else values
+        self.write_bytes(content.view(np.uint8).data)
+        self.write_bytes(bytes(-self.size % ARRAY_ALIGNMENT))
+
+    def write_codes(self, prefix: str, column: StoredColumn, codes: Array) -> None:
+        if not column.plane_count:
+            self.write_array(prefix + column.name, codes)
+        for bit in range(column.plane_count):
+            self.write_array(f"{prefix}{column.name}#{bit}", codes & (1 << bit) != 0)
+
+
+def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> WrittenSegment:
+    """Write and sync the file at path. It consumes the codes of blocks, to bound its memory."""
+    row_counts = np.concatenate([block.row_counts for block in blocks])
+    hashes = np.concatenate([block.hashes for block in blocks])
+    # Patients of equal size are adjacent, which makes the kernels' loops predictable. Those with
+    # equal hashes have equal rows, so the order between them changes no byte.
+    patient_order = np.lexsort((hashes, row_counts))
+    source_offsets = (row_counts.cumsum() - row_counts)[patient_order]
+    row_counts = row_counts[patient_order]
+    offsets = np.append(0, row_counts.cumsum())
+    row_order = np.repeat(source_offsets - offsets[:-1], row_counts)
+    row_order += np.arange(len(row_order))
+    codes = {
+        name: np.concatenate([block.codes.pop(name) for block in blocks]).take(row_order)
+        for name in layout.columns
+    }
+    del row_order
+    patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts)
+    with path.open("wb") as file:
+        writer = _ArrayWriter(file)
+        writer.write_array("offsets", offsets.astype("<u4"))
+        writer.write_array("seeds", (hashes[patient_order] >> np.uint64(48)).astype("<u2"))
+        ranks = np.searchsorted(offsets, np.arange(0, len(patients), 64))
+        writer.write_array("ranks", ranks.astype("<u4"))
+        writer.write_array("starts", _mark_changes(patients))
+        for name, column in layout.columns.items():
+            writer.write_codes("", column, codes[name])
+        for projection in layout.projections:
+            _write_projection(writer, layout, projection, codes, patients)
+        writer.write_bytes(bytes(FILE_PADDING))
+        file.flush()
+        os.fsync(file.fileno())
+    sha256 = writer.digest.hexdigest()
+    return WrittenSegment(
+        Segment(path.name, writer.size, sha256, len(patients), len(row_counts), writer.arrays),
+        int(row_counts[-1]),
+        frozenset.intersection(*(block.increasing_identifiers for block in blocks)),
+        frozenset.intersection(*(block.unique_identifiers for block in blocks)),
+    )
+
+
+def _mark_changes(values: Array) -> Array:
+    is_changed = np.ones(len(values), bool)
+    np.not_equal(values[1:], values[:-1], out=is_changed[1:])
+    return is_changed
+
+
+def _write_projection(
+    writer: _ArrayWriter,
+    layout: Layout,
+    projection: Projection,
+    codes: dict[str, Array],
+    patients: Array,
+) -> None:
+    partition_count = len(projection.partitions)
+    code_count = layout.columns[projection.column].value_count + 1
+    # NumPy's stable sort is a radix sort for the narrow type. Omitted rows sort last.
+    table = np.full(code_count, partition_count, np.min_scalar_type(partition_count))
+    for partition, (start, end) in enumerate(projection.partitions):
+        table[start:end] = partition
+    partitions = table[codes[projection.column]]
+    offsets = np.append(0, np.bincount(partitions, minlength=partition_count + 1)[:-1].cumsum())
+    rows = np.argsort(partitions, kind="stable")[: offsets[-1]]
+    starts = _mark_changes(patients.take(rows))
+    starts[offsets[offsets < len(rows)]] = True
+    prefix = f"{projection.column}/"
+    writer.write_array(prefix + "offsets", offsets.astype("<u4"))
+    writer.write_array(prefix + "rows", rows.astype("<u4"))
+    writer.write_array(prefix + "starts", starts)
+    for name in projection.columns:
+        writer.write_codes(prefix, layout.columns[name], codes[name].take(rows))

@@ -1,0 +1,1 @@
+"""The models and code lists behind riverbend.engine.synthetic."""
