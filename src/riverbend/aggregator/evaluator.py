@@ -233,7 +233,7 @@ class Evaluator:
         columns: dict[str, list[Value]] = {}
         arguments: list[Expression] = []
         for index, argument in enumerate(expression.arguments):
-            if index == 0 or get_column_names(argument):
+            if get_column_names(argument):
                 values = self.evaluate_estimate(argument, table)
                 columns[f"argument_{index}"] = self.decode_values(values, argument.type)
                 argument = Column(f"argument_{index}", argument.type)

@@ -51,6 +51,9 @@ _NAME = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"
 _MEMBER_PATTERN = re.compile(_NAME)
 _DATASET_PATTERN = re.compile(f"{_NAME}/{_NAME}")
 _LIST_TYPE_PATTERN = re.compile(r"(\w+)(?:\[\]|[ _]list)|list(?:\[(\w+)\]|<(\w+)>| of (\w+))")
+# tomllib needs time and memory that are quadratic in the number of parts of a key.
+_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
+_LONG_DOTTED_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{32}}")
 _SCALAR_TYPES: dict[str, ScalarType] = {
     "int": "int",
     "integer": "int",
@@ -144,6 +147,9 @@ def _read_toml(path: Path) -> Mapping[str, object]:
         raise InvalidRequestError(f"cannot read the request file: {error}") from None
     if len(text) > MAX_REQUEST_BYTES:
         raise InvalidRequestError(f"the file is larger than the limit of {MAX_REQUEST_BYTES} bytes")
+    if match := _LONG_DOTTED_KEY_PATTERN.search(text):
+        line_number = text.count("\n", 0, match.start()) + 1
+        raise InvalidRequestError(f"line {line_number} has a dotted key of more than 32 parts")
     try:
         return tomllib.loads(text, parse_float=Decimal)
     except (RecursionError, InvalidOperation):
@@ -161,6 +167,8 @@ def _describe_toml_error(message: str, text: str) -> str:
     description += f": {quote_value(line)}"
     if re.search("[\u2018\u2019\u201c\u201d]", line):
         description += "; replace typographic quotes with straight quotes"
+    elif "\N{NO-BREAK SPACE}" in line:
+        description += "; replace no-break spaces (\\xa0) with plain spaces"
     elif "\\" in line:
         description += "; put text that has a backslash in ''' quotes, which take it literally"
     elif "\x00" in line:
@@ -189,8 +197,8 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         keys={name: _parse_key(value, name) for name, value in keys},
     )
     draft = RequestDraft(
-        title=unicodedata.normalize("NFC", _parse_string(table["title"], "title")),
-        purpose=unicodedata.normalize("NFC", _parse_string(table["purpose"], "purpose")),
+        title=_parse_prose(table["title"], "title"),
+        purpose=_parse_prose(table["purpose"], "purpose"),
         datasets=_parse_names(table["datasets"], "datasets"),
         collaborators=_parse_names(table.get("collaborators", ()), "collaborators"),
         epsilon=parse_epsilon(parse_decimal(table["epsilon"], "epsilon")),
@@ -225,6 +233,11 @@ def _parse_string(value: object, name: str) -> str:
     if not isinstance(value, str):
         raise InvalidRequestError(f"{name} must be text in quotes, got {quote_value(value)}")
     return value.replace("\r\n", "\n").strip(" \t\n")
+
+
+def _parse_prose(value: object, name: str) -> str:
+    text = unicodedata.normalize("NFC", _parse_string(value, name))
+    return text.replace("\N{NO-BREAK SPACE}", " ").strip()
 
 
 def _parse_array(value: object, name: str, max_length: int) -> Sequence[object]:

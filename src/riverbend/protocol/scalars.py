@@ -1,11 +1,10 @@
 """The scalar types of parameters and group keys, and their canonical text."""
 
 import datetime
-import operator
 import re
 from collections.abc import Callable
 from decimal import Decimal
-from typing import Literal, SupportsIndex
+from typing import Literal
 
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.text import check_visible_text, quote_value
@@ -41,10 +40,8 @@ def count_decimal_places(value: Decimal) -> int:
 
 def parse_decimal(value: object, name: str) -> Decimal:
     """Return a finite number, given as a number or as text, as a Decimal in canonical form."""
-    if isinstance(value, SupportsIndex) and not isinstance(value, bool):
-        text = quote_value(operator.index(value))
-    else:
-        text = str(value).strip()
+    # str() raises on an integer of thousands of digits.
+    text = quote_value(value) if isinstance(value, int) else str(value).strip()
     if not _NUMBER_PATTERN.fullmatch(text):
         raise InvalidRequestError(
             f"{name} must be a finite number such as 12 or 0.5, got {quote_value(value)}"
