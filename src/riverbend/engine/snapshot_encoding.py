@@ -37,7 +37,7 @@ class PatientBlock:
 
 
 class BlockEncoder:
-    """Encodes blocks for one layout. Several threads may share it."""
+    """Encodes blocks for one layout."""
 
     def __init__(self, layout: Layout) -> None:
         self._layout = layout

@@ -23,7 +23,7 @@ from riverbend.protocol.schema import Schema
 
 SEGMENT_ROW_COUNT = 8_000_000
 # Rows that are encoded together. Their temporary arrays stay in the processor's caches.
-BLOCK_ROW_COUNT = 1 << 17
+_BLOCK_ROW_COUNT = 1 << 17
 _STAGING_PREFIX = ".staging-"
 
 
@@ -51,7 +51,7 @@ def write_snapshot(
         segments: list[WrittenSegment] = []
         for buckets in _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count):
             blocks = []
-            for block_buckets in _group_buckets(buckets, row_counts, BLOCK_ROW_COUNT):
+            for block_buckets in _group_buckets(buckets, row_counts, _BLOCK_ROW_COUNT):
                 blocks.append(encoder.encode_block(spill.read_buckets(block_buckets)))
                 if on_progress:
                     encoded_row_count = int(row_counts[: block_buckets[-1] + 1].sum())

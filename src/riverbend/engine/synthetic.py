@@ -7,37 +7,38 @@ is the standard distribution, and every other number gives another one.
 
 import concurrent.futures
 import contextlib
-import itertools
 import os
-import threading
+import queue
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 
-from riverbend.engine.snapshot_encoding import BlockEncoder
-from riverbend.engine.snapshot_layout import plan_layout
-from riverbend.engine.snapshot_segment import WrittenSegment, write_segment
+from riverbend.engine.snapshot_segment import WrittenSegment
 from riverbend.engine.snapshot_writer import (
-    BLOCK_ROW_COUNT,
     SEGMENT_ROW_COUNT,
     create_staging_directory,
     get_segment_path,
     publish_snapshot,
 )
-from riverbend.engine.synthetic_data import generic
-from riverbend.engine.synthetic_data.columns import MAX_VISIT_COUNT, GeneratedColumn, Patients
-from riverbend.engine.synthetic_data.hospital import VisitGenerator, draw_hospital
+from riverbend.engine.synthetic_data.rows import generate_block, split_blocks
+from riverbend.engine.synthetic_data.segments import (
+    SegmentTask,
+    SegmentWorker,
+    plan_synthetic_layout,
+    write_synthetic_segment,
+)
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import Column, Schema, load_default_schema
+from riverbend.protocol.schema import Schema
 
 # With these, 1.2 billion rows in 40 hospitals range from 5 to 150 million.
 _MAX_SIZE_RATIO = 30
 _SIZE_EXPONENT = 1.8535
-# A thread needs about 600 MB for a full segment. The threads use at most half of the memory.
-_MEMORY_BYTES_PER_THREAD = 1_200_000_000
+# A worker needs about 750 MB for a full segment. The workers use at most half of the memory.
+_MEMORY_BYTES_PER_WORKER = 1_500_000_000
+# Generating this many rows takes about as long as starting a worker.
+_MIN_ROWS_PER_WORKER = 700_000
 _PROGRESS_INTERVAL_SECONDS = 0.1
 
 
@@ -59,8 +60,8 @@ def generate_batches(
 ) -> Iterator[pa.RecordBatch]:
     """Yield row_count rows, in batches of whole patients."""
     plain_types = {column.name: pa.string() for column in schema.columns if column.type == "text"}
-    for rows in _split_rows(row_count):
-        batch = _generate_block(schema, rows, seed, variant)
+    for rows in split_blocks(range(row_count)):
+        batch = generate_block(schema, rows, seed, variant)
         fields = [(field.name, plain_types.get(field.name, field.type)) for field in batch.schema]
         yield batch.cast(pa.schema(fields))
 
@@ -87,110 +88,87 @@ def create_synthetic_snapshots(
 ) -> list[str]:
     """Write a snapshot for each (row_count, seed, output_directory), and return their ids.
 
-    Segments are written in parallel, by default on all cores. on_progress is called on the calling
-    thread, with the generated and the total row count.
+    Up to thread_count segments are written at once, by default one per core. on_progress is called
+    on the calling thread, with the generated and the total row count.
     """
-    generator = _SegmentGenerator(schema, variant)
     total_rows = sum(row_count for row_count, _, _ in datasets)
+    generated_rows = 0
+
+    def add_generated_rows(row_count: int) -> None:
+        nonlocal generated_rows
+        generated_rows += row_count
+        if on_progress:
+            on_progress(generated_rows, total_rows)
+
     with contextlib.ExitStack() as stack:
-        directories = [stack.enter_context(create_staging_directory(Path(d))) for *_, d in datasets]
-        pool = concurrent.futures.ThreadPoolExecutor(thread_count or _choose_thread_count())
-        stack.callback(pool.shutdown, cancel_futures=True)
-        stack.callback(generator.is_cancelled.set)
-        futures = [
-            [
-                pool.submit(generator.write_segment, get_segment_path(directory, index), rows, seed)
+        tasks_by_directory = {}
+        for row_count, seed, output_directory in datasets:
+            directory = stack.enter_context(create_staging_directory(Path(output_directory)))
+            tasks_by_directory[directory] = [
+                SegmentTask(schema, seed, variant, *rows, str(get_segment_path(directory, index)))
                 for index, rows in enumerate(_split_segments(row_count))
             ]
-            for (row_count, seed, _), directory in zip(datasets, directories, strict=True)
+        tasks = [task for group in tasks_by_directory.values() for task in group]
+        worker_count = min(
+            thread_count or _count_usable_cores(), len(tasks), total_rows // _MIN_ROWS_PER_WORKER
+        )
+        if worker_count > 1:
+            segments = _write_in_workers(tasks, worker_count, add_generated_rows)
+        else:
+            segments = {
+                task.path: write_synthetic_segment(task, add_generated_rows) for task in tasks
+            }
+        layout = plan_synthetic_layout(schema)
+        return [
+            publish_snapshot(directory, layout, [segments[task.path] for task in group])
+            for directory, group in tasks_by_directory.items()
         ]
-        pending = set(itertools.chain(*futures))
+
+
+def _write_in_workers(
+    tasks: list[SegmentTask], worker_count: int, on_rows: Callable[[int], None]
+) -> dict[str, WrittenSegment]:
+    """Return the segments by path. The largest start first, so that the workers end together."""
+    idle_workers: queue.SimpleQueue[SegmentWorker] = queue.SimpleQueue()
+    row_counts: queue.SimpleQueue[int] = queue.SimpleQueue()
+
+    def write_in_idle_worker(task: SegmentTask) -> WrittenSegment:
+        worker = idle_workers.get()
+        try:
+            return worker.write_segment(task, row_counts.put)
+        finally:
+            idle_workers.put(worker)
+
+    # On the way out: kill the workers, then join the threads, then close the workers' pipes.
+    with contextlib.ExitStack() as pipes, contextlib.ExitStack() as stack:
+        pool = concurrent.futures.ThreadPoolExecutor(worker_count)
+        stack.callback(pool.shutdown, cancel_futures=True)
+        for _ in range(worker_count):
+            worker = SegmentWorker()
+            pipes.callback(worker.close)
+            stack.callback(worker.kill)
+            idle_workers.put(worker)
+        tasks = sorted(tasks, key=lambda task: task.start_row - task.end_row)
+        futures = {task.path: pool.submit(write_in_idle_worker, task) for task in tasks}
+        pending = set(futures.values())
         while pending:
             done, pending = concurrent.futures.wait(pending, _PROGRESS_INTERVAL_SECONDS)
             for future in done:
                 future.result()
-            if on_progress:
-                on_progress(generator.generated_row_count, total_rows)
-        segments = [[future.result() for future in group] for group in futures]
-        layouts = itertools.repeat(generator.layout)
-        return list(pool.map(publish_snapshot, directories, layouts, segments))
+            on_rows(sum(row_counts.get() for _ in range(row_counts.qsize())))
+        return {path: future.result() for path, future in futures.items()}
 
 
-class _SegmentGenerator:
-    """Generates segments on many threads. NumPy, Arrow and hashlib release the interpreter lock."""
-
-    def __init__(self, schema: Schema, variant: int) -> None:
-        # Every block has the same dictionaries, so one row shows them.
-        sample = _generate_block(schema, range(1), 0, variant)
-        open_text_values = {
-            column.name: sample[column.name].dictionary.to_pylist()
-            for column in schema.columns
-            if column.type == "text"
-        }
-        self.layout = plan_layout(schema, open_text_values, MAX_VISIT_COUNT)
-        self.generated_row_count = 0
-        self.is_cancelled = threading.Event()
-        self._encoder = BlockEncoder(self.layout)
-        self._variant = variant
-        self._lock = threading.Lock()
-
-    def write_segment(self, path: Path, block_rows: list[range], seed: int) -> WrittenSegment:
-        blocks = []
-        for rows in block_rows:
-            if self.is_cancelled.is_set():
-                raise concurrent.futures.CancelledError
-            batch = _generate_block(self.layout.schema, rows, seed, self._variant)
-            blocks.append(self._encoder.encode_block(batch))
-            with self._lock:
-                self.generated_row_count += len(rows)
-        return write_segment(path, self.layout, blocks)
-
-
-def _choose_thread_count() -> int:
-    core_count = len(os.sched_getaffinity(0))
+def _count_usable_cores() -> int:
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return max(1, min(core_count, memory_bytes // _MEMORY_BYTES_PER_THREAD))
+    return min(len(os.sched_getaffinity(0)), memory_bytes // _MEMORY_BYTES_PER_WORKER)
 
 
-def _split_rows(row_count: int) -> list[range]:
+def _split_segments(row_count: int) -> list[tuple[int, int]]:
+    """Return the start and end row of each segment. Segments are of nearly equal size."""
     if row_count < 0:
         raise InvalidRequestError(f"row_count {row_count} is negative")
-    rows = range(row_count)
-    return [rows[start : start + BLOCK_ROW_COUNT] for start in rows[::BLOCK_ROW_COUNT]]
-
-
-def _split_segments(row_count: int) -> list[list[range]]:
-    """Return the blocks of each segment. The segments are of nearly equal size."""
-    blocks = _split_rows(row_count)
+    blocks = split_blocks(range(row_count))
     count = -(-row_count // SEGMENT_ROW_COUNT)
-    return [blocks[i * len(blocks) // count : (i + 1) * len(blocks) // count] for i in range(count)]
-
-
-def _is_modelled(column: Column) -> bool:
-    return any(
-        msgspec.structs.replace(column, description=default.description) == default
-        for default in load_default_schema().columns
-    )
-
-
-def _generate_block(schema: Schema, rows: range, seed: int, variant: int) -> pa.RecordBatch:
-    """Return the given rows of a dataset, with its text columns dictionary-encoded."""
-    seed, variant = seed % 2**64, variant % 2**64
-    random = np.random.default_rng([seed, variant, rows.start])
-    hospital = draw_hospital(seed, variant)
-    patients = Patients(random, len(rows), hospital.median_visit_count, hospital.visit_count_sigma)
-    modelled_columns = VisitGenerator(hospital, patients, random).generate_columns()
-    # Identifiers differ between seeds, so that several datasets can be pooled.
-    row_numbers = np.arange(rows.start, rows.stop) + seed % 100_000 * 10**10 + 1
-    arrays = {}
-    for column in schema.columns:
-        if column.name == schema.privacy_unit:
-            generated = GeneratedColumn(patients.expand(row_numbers[patients.first_rows]))
-        elif column.type == "identifier":
-            generated = generic.generate_identifiers(column, random, row_numbers)
-        elif _is_modelled(column):
-            generated = modelled_columns[column.name]
-        else:
-            generated = generic.generate_column(column, schema, random, modelled_columns, variant)
-        arrays[column.name] = generated.convert_to_arrow(column)
-    return pa.RecordBatch.from_pydict(arrays)
+    starts = [blocks[index * len(blocks) // count].start for index in range(count)]
+    return list(zip(starts, [*starts[1:], row_count], strict=False))

@@ -24,6 +24,8 @@ _TIME_OF_DAY_PATTERN = (
     r"(?i)(T|,? +|:)([01]?\d|2[0-3]):[0-5]\d(:[0-6]\d([.,]\d+)?)? ?([AP]M)? ?"
     r"(Z|UTC|GMT|[+-]\d\d(:?\d\d)?)?$"
 )
+_FLOAT_INTEGER_PATTERN = r"^(-?\d+)\.0$"
+_MIN_FLOAT_CODE_COUNT = 10
 _NULL_TEXT = pa.scalar(None, pa.string())
 
 
@@ -82,6 +84,7 @@ class ColumnConverter:
         # Semicolons suggest a locale in which 1.000 is a thousand.
         self._ambiguous_separators = ".," if delimiter == ";" else ","
         self._is_day_first: bool | None = None
+        self._has_float_codes: bool | None = None
         self._declared_values = scalars.index_spellings(column.values)
         null_values = {"", *(value.lower() for value in mapping.null_values)}
         self._null_values = pa.array(null_values - self._declared_values.keys(), pa.string())
@@ -132,6 +135,7 @@ class ColumnConverter:
         if column.type == "identifier":
             return _convert_identifiers(_reject_unprintable(texts, problems), problems)
         if column.type == "text":
+            texts = self._restore_numeric_codes(texts)
             return problems.parse_texts(
                 _reject_unprintable(texts, problems),
                 lambda text: scalars.parse_text(text, column, self._declared_values),
@@ -152,6 +156,20 @@ class ColumnConverter:
             stored_values.fill_null(0).to_numpy().clip(column.minimum, column.maximum),
             stored_values.is_null().to_numpy(zero_copy_only=False),
         )
+
+    def _restore_numeric_codes(self, texts: pa.Array) -> pa.Array:
+        """Read 99213.0 as 99213, if the file's first values show that floats were exported.
+
+        Real codes such as 250.0 exist, but they are short and come among codes such as 250.1.
+        """
+        if self._has_float_codes is None and texts.null_count < len(texts):
+            is_float = pc.all(pc.match_substring_regex(texts, _FLOAT_INTEGER_PATTERN)).as_py()
+            is_long = pc.max(pc.binary_length(texts)).as_py() > len("250.0")
+            is_conclusive = is_long or len(texts) >= _MIN_FLOAT_CODE_COUNT
+            self._has_float_codes = is_float and is_conclusive and not self._column.values
+        if not self._has_float_codes:
+            return texts
+        return pc.replace_substring_regex(texts, _FLOAT_INTEGER_PATTERN, r"\1")
 
     def _parse_dates(self, texts: pa.Array, problems: _Problems) -> pa.Array:
         date_format = self._mapping.date_format
@@ -218,4 +236,4 @@ def _convert_identifiers(texts: pa.Array, problems: _Problems) -> pa.Array:
         pc.match_substring_regex(texts, r"^-?\d([.,]\d+)?[eE]\+\d+$"),
         "is in scientific notation, which drops digits and merges identifiers; export it as text",
     )
-    return pc.replace_substring_regex(texts, r"^(-?\d+)\.0$", r"\1")
+    return pc.replace_substring_regex(texts, _FLOAT_INTEGER_PATTERN, r"\1")

@@ -30,7 +30,8 @@ from riverbend.protocol.errors import InvalidRequestError
 # Also the limit on the length of one record.
 BLOCK_BYTES = 4 << 20
 MAX_SOURCE_COLUMN_COUNT = 2_000
-_HEADER_SEARCH_BYTES = 128 << 10
+# Below the longest field that the csv module accepts.
+_HEADER_SEARCH_BYTES = 120 << 10
 _HEADER_SEARCH_RECORD_COUNT = 100
 _DELIMITERS = ",;\t|"
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
@@ -165,11 +166,6 @@ def _find_header(
 ) -> tuple[list[str], str, int]:
     """Return the record that names the most source_names, its delimiter and its last line."""
     expected_names = set(map(normalize_name, source_names))
-    if "\0" in sample[:1024]:
-        raise InvalidRequestError(
-            f"{path} is neither Parquet nor {mapping.encoding} text. Save a workbook as CSV, give "
-            "a compressed file its extension, or set encoding, for example to utf-16."
-        )
     candidates = []
     for delimiter in mapping.delimiter or _DELIMITERS:
         text = io.StringIO(sample.removeprefix("\ufeff"), newline="")
@@ -181,6 +177,11 @@ def _find_header(
     if not candidates:
         raise InvalidRequestError(f"{path} is empty")
     match_count, header, delimiter, line = max(candidates, key=lambda candidate: candidate[0])
+    if not match_count and "\0" in sample:
+        raise InvalidRequestError(
+            f"{path} is neither Parquet nor {mapping.encoding} text. Save a workbook as CSV, give "
+            "a compressed file its extension, or set encoding, for example to utf-16."
+        )
     if not match_count:
         raise InvalidRequestError(
             f"{path} has no header line with any of the columns {format_names(source_names)}. "

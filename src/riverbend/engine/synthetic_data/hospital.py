@@ -125,7 +125,7 @@ class VisitGenerator:
         spans = period * (1 - np.exp(-patients.row_counts * random.gamma(2, 0.04, patients.count)))
         # Windows may overhang the period and are then cut, so its ends are not depleted.
         start_fractions = random.random(patients.count) ** self._hospital.start_exponent
-        starts = start_fractions * (period + 0.6 * spans) - 0.8 * spans
+        starts = start_fractions * (period + 0.2 * spans) - 0.6 * spans
         ends = np.minimum(starts + spans, period)
         starts = np.maximum(starts, 0)
         offsets = patients.draw_sorted_fractions(random) * patients.expand(ends - starts)
