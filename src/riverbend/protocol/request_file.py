@@ -126,6 +126,11 @@ def validate_draft(draft: RequestDraft) -> None:
     check_count(len(msgspec.msgpack.encode(draft)), "the request's byte count", MAX_REQUEST_BYTES)
 
 
+def check_dataset_name(name: str) -> None:
+    """Raise InvalidRequestError unless a request could name this dataset."""
+    _check_names([name], "dataset", _DATASET_PATTERN, "hospital-01/visits")
+
+
 def _check_names(names: Sequence[str], label: str, pattern: re.Pattern[str], example: str) -> None:
     for name in names:
         if not pattern.fullmatch(name):

@@ -1,0 +1,209 @@
+"""The calls that a hospital's data owners, operators and other replicas make."""
+
+import asyncio
+import time
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner import commands, tasks
+from riverbend.protocol import owner_calls
+from riverbend.protocol.documents import DecisionDocument, get_owner
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.epsilon import validate_epsilon
+from riverbend.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry
+from riverbend.protocol.request_file import check_dataset_name
+from riverbend.protocol.schema import validate_schema
+from riverbend.protocol.text import check_prose
+from riverbend.transport.identity import Identity, Role
+
+if TYPE_CHECKING:
+    from riverbend.owner.node import OwnerNode
+
+_STAFF_ROLES: list[Role] = ["data_owner", "operator"]
+_REPORT_WAIT_SECONDS = 3.0
+
+
+class OwnerApi:
+    """Only members of this hospital reach these handlers."""
+
+    def __init__(self, node: "OwnerNode") -> None:
+        self._node = node
+        self._state = node.state
+        register = node.service.register
+        register(owner_calls.Decide, ["data_owner"], self._decide_request)
+        register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
+        register(owner_calls.GetBudget, _STAFF_ROLES, self._get_budget)
+        register(owner_calls.GetSpending, _STAFF_ROLES, self._get_spending)
+        register(owner_calls.ListDebits, ["data_owner"], self._list_debits)
+        register(owner_calls.GetLedgerHead, ["data_owner"], self._get_ledger_head)
+        register(owner_calls.ReadLedger, ["data_owner"], self._read_ledger)
+        register(owner_calls.ListDataOwners, _STAFF_ROLES, self._list_data_owners)
+        register(owner_calls.AddDataOwner, ["operator"], self._add_data_owner)
+        register(owner_calls.RemoveDataOwner, ["operator"], self._remove_data_owner)
+        register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
+        register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
+        register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
+        register(tasks.ComputePartial, ["owner"], self._compute_partial)
+        register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
+        register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
+
+    def _check_dataset(self, caller: Identity, dataset: str) -> None:
+        if get_owner(dataset) != caller.group:
+            raise PermissionDeniedError(f"{caller.name} cannot act for {get_owner(dataset)}")
+
+    async def _begin_read(self, caller: Identity, dataset: str | None) -> None:
+        if dataset:
+            self._check_dataset(caller, dataset)
+        await self._node.replica.read_barrier()
+        if caller.role == "data_owner":
+            self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
+        if dataset and dataset not in self._state.governance.datasets:
+            raise NotFoundError(f"{caller.group} has no dataset {dataset!r}")
+
+    async def _wait_until_reported(self, position: int) -> None:
+        loop = asyncio.get_running_loop()
+        expires_at = loop.time() + _REPORT_WAIT_SECONDS
+        while self._state.reported_position < position:
+            if not await self._node.waiters.wait_for_key("applied", expires_at - loop.time()):
+                raise UnavailableError(
+                    "the hospital has committed the decision, and the hub has not yet answered"
+                )
+
+    async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
+        if self._node.credentials.verifier.verify("decision", call.decision) != caller:
+            raise PermissionDeniedError(f"{caller.name} cannot submit another member's decision")
+        decision = decode(call.decision.payload, DecisionDocument)
+        self._check_dataset(caller, decision.dataset)
+        check_prose(decision.reason, "reason")
+        now = get_unix_milliseconds()
+        command = commands.Decide(now, caller.name, caller.public_key, call.decision)
+        await self._wait_until_reported(await self._node.commit_command(command))
+
+    async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
+        self._check_dataset(caller, call.dataset)
+        author = (caller.name, caller.public_key)
+        await self._node.commit_command(
+            commands.SetPolicy(get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes)
+        )
+        return self._state.budgets.get_budget(call.dataset)
+
+    async def _get_budget(self, caller: Identity, call: owner_calls.GetBudget) -> BudgetStatus:
+        await self._begin_read(caller, call.dataset)
+        return self._state.budgets.get_budget(call.dataset, call.year)
+
+    async def _get_spending(
+        self, caller: Identity, call: owner_calls.GetSpending
+    ) -> owner_calls.SpendingRows:
+        await self._begin_read(caller, call.dataset)
+        budgets = self._state.budgets
+        budget = budgets.get_budget(call.dataset, call.year)
+        scopes = ("day", "researcher", "request")
+        return owner_calls.SpendingRows(budget, *(budgets.list_spending(budget, s) for s in scopes))
+
+    async def _list_debits(self, caller: Identity, call: owner_calls.ListDebits) -> object:
+        await self._begin_read(caller, call.dataset)
+        return self._state.debits.list_debits(call)
+
+    async def _begin_ledger_read(self, caller: Identity) -> None:
+        """The chain covers all of the hospital's datasets, so its reader must too."""
+        await self._begin_read(caller, None)
+        for dataset in self._state.governance.datasets:
+            self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
+
+    async def _get_ledger_head(self, caller: Identity, _call: owner_calls.GetLedgerHead) -> Signed:
+        await self._begin_ledger_read(caller)
+        ledger = self._state.ledger
+        head = owner_calls.LedgerHeadDocument(
+            position=ledger.position, record_hash=ledger.record_hash, signed_at=get_unix_milliseconds()
+        )
+        return self._node.credentials.sign("audit", encode(head))
+
+    async def _read_ledger(self, caller: Identity, call: owner_calls.ReadLedger) -> object:
+        await self._begin_ledger_read(caller)
+        return self._state.debits.read_ledger(call.first_position, call.last_position)
+
+    async def _list_data_owners(
+        self, caller: Identity, _call: owner_calls.ListDataOwners
+    ) -> list[owner_calls.DataOwner]:
+        await self._begin_read(caller, None)
+        entries = self._state.governance.list_data_owners()
+        return [owner_calls.DataOwner(entry.name, entry.datasets) for entry in entries]
+
+    async def _add_data_owner(self, caller: Identity, call: owner_calls.AddDataOwner) -> None:
+        member = self._node.credentials.verifier.identify(call.certificate)
+        if (member.role, member.group) != ("data_owner", caller.group):
+            raise PermissionDeniedError(
+                f"the certificate is for {member.role} {member.name} of {member.group}, "
+                f"not for a data_owner of {caller.group}"
+            )
+        for dataset in call.datasets:
+            self._check_dataset(caller, dataset)
+        entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
+        await self._node.commit_command(
+            commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry)
+        )
+
+    async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
+        entry = DataOwnerEntry(caller.name, call.name, b"", ())
+        await self._node.commit_command(
+            commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry)
+        )
+
+    async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
+        snapshots = self._node.snapshots
+        await snapshots.write_chunk(call.snapshot_id, call.file_name, call.offset, call.data)
+
+    async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
+        self._node.snapshots.touch_snapshot(call.snapshot_id)
+        return await self._node.snapshots.install_snapshot(call.snapshot_id)
+
+    async def _publish_dataset(self, caller: Identity, call: owner_calls.PublishDataset) -> None:
+        node = self._node
+        self._check_dataset(caller, call.dataset)
+        check_dataset_name(call.dataset)
+        validate_epsilon(call.budget, "budget", allow_zero=True)
+        if not await node.snapshots.install_snapshot(call.snapshot_id):
+            raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")
+        await node.peers.refresh_statuses()
+        statuses = [peer.status for peer in node.peers.list_peers() if peer.status]
+        copy_count = 1 + sum(call.snapshot_id in status.snapshot_ids for status in statuses)
+        if copy_count <= len(node.replica.members) // 2:
+            raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
+        schema = node.snapshots.get_manifest(call.snapshot_id).schema
+        validate_schema(schema)
+        entry = DatasetEntry(caller.name, call.dataset, call.snapshot_id, schema)
+        await node.commit_command(
+            commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
+        )
+
+    async def _compute_partial(self, _caller: Identity, call: tasks.ComputePartial) -> msgspec.Raw:
+        node = self._node
+        if not node.snapshots.has_snapshot(call.snapshot_id):
+            raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")
+        standing = self._state.governance.get_standing(call.request_id, call.dataset)
+        if not standing.integration_position:
+            await node.replica.read_barrier()
+        return msgspec.Raw(await node.workers.submit_task(call))
+
+    async def _get_peer_status(
+        self, _caller: Identity, _call: tasks.GetPeerStatus
+    ) -> tasks.PeerStatus:
+        node = self._node
+        is_ready = node.replica.is_active and node.workers.is_ready()
+        worker_count = node.workers.worker_count if is_ready else 0
+        return tasks.PeerStatus(worker_count, node.snapshots.list_snapshot_ids(), time.time())
+
+    async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
+        try:
+            return await self._node.snapshots.read_chunk(call)
+        except OSError as error:
+            raise InvalidRequestError(f"cannot read {call.file_name}: {error}") from None

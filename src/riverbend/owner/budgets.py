@@ -1,0 +1,126 @@
+"""Budgets by dataset and year: their policy, and what has been spent against them."""
+
+import datetime
+
+import msgspec
+
+from riverbend.node.store import Store
+from riverbend.owner.ledger import Ledger
+from riverbend.privacy.accountant import compute_cap, convert_to_epsilon
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.epsilon import format_epsilon, validate_epsilon
+from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.ledger import HoldEntry, Policy, PolicyEntry, YearEntry
+from riverbend.protocol.owner_calls import PolicyChanges
+
+TABLES = """
+CREATE TABLE budgets (
+    dataset TEXT, year INTEGER, budget BLOB, PRIMARY KEY (dataset, year)
+) WITHOUT ROWID;
+CREATE TABLE spending (
+    dataset TEXT, year INTEGER, scope TEXT, key TEXT, cost INTEGER,
+    PRIMARY KEY (dataset, year, scope, key)
+) WITHOUT ROWID;
+"""
+
+
+def compute_share(policy: Policy, epsilon: int) -> int:
+    """Return the cost that is the same share of the policy's cap as epsilon is of its budget."""
+    return compute_cap(policy.accountant, policy.budget) * epsilon // max(policy.budget, 1)
+
+
+class Budgets:
+    """year is the open budget year, or 0 before the first has opened."""
+
+    def __init__(self, store: Store, ledger: Ledger) -> None:
+        self._store = store
+        self._ledger = ledger
+        self.year = store.get_setting("year")
+
+    def open_year(self, year: int) -> None:
+        """Open year if it is the first or the next."""
+        if self.year == 0 or year == self.year + 1:
+            self.year = year
+            self._store.set_setting("year", year)
+            self._ledger.append_entry(YearEntry(year))
+
+    def find_budget(self, dataset: str, year: int) -> BudgetStatus | None:
+        """Return a dataset's budget. A year without a row continues the previous policy."""
+        row = self._store.execute(
+            "SELECT budget FROM budgets WHERE dataset = ? AND year <= ? ORDER BY year DESC LIMIT 1",
+            (dataset, year),
+        ).fetchone()
+        if row is None:
+            return None
+        budget = decode(row[0], BudgetStatus)
+        return budget if budget.year == year else BudgetStatus(dataset, year, budget.policy)
+
+    def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
+        """Return a dataset's budget in year, by default the open one."""
+        budget = self.find_budget(dataset, year or self.year)
+        if budget is None:
+            raise NotFoundError(f"dataset {dataset!r} has no budget in {year or self.year}")
+        return budget
+
+    def save_budget(self, budget: BudgetStatus) -> None:
+        """Store a budget."""
+        self._store.execute(
+            "INSERT OR REPLACE INTO budgets VALUES (?, ?, ?)",
+            (budget.dataset, budget.year, encode(budget)),
+        )
+
+    def record_policy(self, entry: PolicyEntry) -> None:
+        """Put a policy in force, without the checks of change_policy."""
+        budget = self.find_budget(entry.dataset, entry.year)
+        budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
+        self.save_budget(msgspec.structs.replace(budget, policy=entry.policy))
+        self._store.set_setting(f"policy_time/{entry.dataset}", self._ledger.recorded_at)
+        self._ledger.append_entry(entry)
+
+    def change_policy(self, author: str, dataset: str, changes: PolicyChanges) -> None:
+        """Change the named fields of a dataset's policy."""
+        budget = self.get_budget(dataset)
+        if unknown_fields := changes.keys() - set(Policy.__struct_fields__):
+            raise InvalidRequestError(f"a policy has no field {min(unknown_fields)!r}")
+        try:
+            policy = msgspec.convert(msgspec.structs.asdict(budget.policy) | changes, Policy)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"invalid policy: {error}") from None
+        for name, value in changes.items():
+            if isinstance(value, int):
+                validate_epsilon(value, name, allow_zero=True)
+        if policy.accountant != budget.policy.accountant and budget.debit_count:
+            raise ConflictError(f"the accountant is fixed for {budget.year}, which has a debit")
+        if compute_cap(policy.accountant, policy.budget) < budget.spent:
+            spent = convert_to_epsilon(policy.accountant, budget.spent, budget.policy.budget)
+            raise ConflictError(
+                f"budget {format_epsilon(policy.budget)} is below what is already spent, "
+                f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}"
+            )
+        self.record_policy(PolicyEntry(author, dataset, self.year, policy))
+
+    def get_spending(self, budget: BudgetStatus, scope: str, key: str) -> int:
+        """Return the cost that one "request" or "researcher" has spent of a budget."""
+        row = self._store.execute(
+            "SELECT cost FROM spending WHERE dataset = ? AND year = ? AND scope = ? AND key = ?",
+            (budget.dataset, budget.year, scope, key),
+        ).fetchone()
+        return int(row[0]) if row else 0
+
+    def list_spending(self, budget: BudgetStatus, scope: str) -> dict[str, int]:
+        """Return the cost spent of a budget, by "day", "request" or "researcher"."""
+        rows = self._store.execute(
+            "SELECT key, cost FROM spending WHERE dataset = ? AND year = ? AND scope = ? AND cost",
+            (budget.dataset, budget.year, scope),
+        )
+        return dict(rows)
+
+    def add_spending(self, hold: HoldEntry, held_at: int, cost: int) -> None:
+        """Add cost to the totals of a debit's day, request and researcher."""
+        day = datetime.date(1970, 1, 1) + datetime.timedelta(min(held_at // 86_400_000, 10**6))
+        self._store.execute(
+            "INSERT INTO spending VALUES (?1, ?2, 'day', ?4, ?3), (?1, ?2, 'request', ?5, ?3),"
+            " (?1, ?2, 'researcher', ?6, ?3) ON CONFLICT DO UPDATE SET cost = cost + ?3",
+            (hold.dataset, hold.year, cost, day.isoformat(), hold.request_id, hold.researcher),
+        )

@@ -1,0 +1,136 @@
+"""The commands in an owner's log. The proposing replica has checked the caller and signatures.
+
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
+"""
+
+import msgspec
+
+from riverbend.node.store import Command, StoreRevocations
+from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, IntegrationEntry
+from riverbend.protocol.owner_calls import Nonce, PolicyChanges
+from riverbend.protocol.statistic import EncodedParameters
+
+
+class RecordedCommand(Command, frozen=True):
+    """A command that may append to the ledger."""
+
+    recorded_at: Count
+
+
+class Change(RecordedCommand, frozen=True):
+    """A command that a later one can undo. Its nonce keeps it from applying twice."""
+
+    nonce: Nonce
+
+
+class SetDataOwner(Change, frozen=True):
+    """List or remove a data owner."""
+
+    entry: DataOwnerEntry
+
+
+class PublishDataset(Change, frozen=True):
+    """Point a dataset at a snapshot. budget applies if the dataset is new."""
+
+    entry: DatasetEntry
+    budget: Count
+
+
+class SetPolicy(Change, frozen=True):
+    """Change some fields of a dataset's policy, for the open year and later ones."""
+
+    data_owner: Name
+    public_key: bytes
+    dataset: Name
+    changes: PolicyChanges
+
+
+class OpenYear(RecordedCommand, frozen=True):
+    """Open the first budget year, or the next."""
+
+    year: Count
+
+
+class Decide(RecordedCommand, frozen=True):
+    """Record a DecisionDocument that data_owner signed with public_key."""
+
+    data_owner: Name
+    public_key: bytes
+    decision: Signed
+
+
+class Integrate(RecordedCommand, frozen=True):
+    """Allow a verified request to run, if this ledger holds its approval for dataset."""
+
+    entry: IntegrationEntry
+    dataset: Name
+
+
+class RunTerms(msgspec.Struct, frozen=True, array_like=True):
+    """What the release rule needs to know of a run."""
+
+    run_id: Name
+    request_id: Name
+    dataset: Name
+    researcher: Name
+    epsilon: Count
+
+
+class Candidate(msgspec.Struct, frozen=True, array_like=True):
+    """A noised, sealed and signed partial that nothing outside the hospital has seen."""
+
+    # The serial number of the certificate that signed the run.
+    signer_serial_number: str
+    plaintext: bytes
+    commitment: bytes
+    partial: bytes
+
+
+class Hold(RecordedCommand, frozen=True):
+    """Debit a run and store its partial, if the release rule allows."""
+
+    terms: RunTerms
+    parameters: EncodedParameters
+    snapshot_id: Name
+    candidate: Candidate
+    # False waits for room in the escrow allowance instead of falling back to strict release.
+    allows_strict: bool
+
+
+class Settle(RecordedCommand, frozen=True):
+    """Record the hub's committed reply to a report."""
+
+    # (ledger position of the debit, verdict, False for a strict claim, whose partial follows)
+    outcomes: list[tuple[Count, Outcome, bool]]
+    # The hub has committed every reported record up to this position.
+    reported_position: Count
+
+
+class RecoverRecords(RecordedCommand, frozen=True):
+    """Restore the encoded ledger records of receipts that this ledger lacks."""
+
+    records: list[bytes]
+
+
+class FinishRecovery(RecordedCommand, frozen=True):
+    """Mark the hub's latest receipt as recovered. Reporting resumes after resume_position."""
+
+    receipt: Signed
+    resume_position: Count
+
+
+OwnerCommand = (
+    SetDataOwner
+    | PublishDataset
+    | SetPolicy
+    | OpenYear
+    | Decide
+    | Integrate
+    | Hold
+    | Settle
+    | RecoverRecords
+    | FinishRecovery
+    | StoreRevocations
+)

@@ -1,0 +1,61 @@
+"""The stored hash chain of an owner's ledger records."""
+
+from riverbend.node.store import Store
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.ledger import (
+    GENESIS_HASH,
+    REPORTED_ENTRY_TYPES,
+    LedgerEntry,
+    LedgerRecord,
+    compute_record_hash,
+)
+
+TABLES = "CREATE TABLE ledger (position INTEGER PRIMARY KEY, is_reported INTEGER, record BLOB);"
+
+
+class Ledger:
+    """An append-only chain. position and record_hash describe its last record."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        # Set by the state machine for the command that it is applying.
+        self.recorded_at = 0
+        self.is_recovering = False
+        query = "SELECT position, record FROM ledger ORDER BY position DESC LIMIT 1"
+        row = store.execute(query).fetchone()
+        self.position: int = row[0] if row else 0
+        self.record_hash = compute_record_hash(row[1]) if row else GENESIS_HASH
+
+    def append_entry(self, entry: LedgerEntry) -> int:
+        """Append entry, and return its position."""
+        self.position += 1
+        record = encode(
+            LedgerRecord(
+                1, self.position, self.record_hash, self.recorded_at, self.is_recovering, entry
+            )
+        )
+        self.record_hash = compute_record_hash(record)
+        self._store.execute(
+            "INSERT INTO ledger VALUES (?, ?, ?)",
+            (self.position, isinstance(entry, REPORTED_ENTRY_TYPES), record),
+        )
+        return self.position
+
+    def read_entry(self, position: int) -> LedgerEntry:
+        """Return the entry at an existing position."""
+        query = "SELECT record FROM ledger WHERE position = ?"
+        return decode(self._store.execute(query, (position,)).fetchone()[0], LedgerRecord).entry
+
+    def has_record(self, position: int, record_hash: bytes) -> bool:
+        """Tell whether the record at position has the given hash."""
+        query = "SELECT record FROM ledger WHERE position = ?"
+        row = self._store.execute(query, (position,)).fetchone()
+        return row is not None and compute_record_hash(row[0]) == record_hash
+
+    def list_reported_records(self, after_position: int, limit: int) -> list[tuple[int, bytes]]:
+        """Return the (position, encoded record) pairs that belong in the next receipt."""
+        return self._store.execute(
+            "SELECT position, record FROM ledger WHERE position > ? AND is_reported"
+            " ORDER BY position LIMIT ?",
+            (after_position, limit),
+        ).fetchall()

@@ -1,0 +1,209 @@
+"""One replica of a hospital: the state machine, its API, its workers and, as leader, the hub link."""
+
+import asyncio
+import collections
+import contextlib
+import logging
+import math
+import os
+from collections.abc import Callable
+
+from riverbend.node.base import Node, create_gauge
+from riverbend.node.service import limit_connection
+from riverbend.node.waiters import Waiters
+from riverbend.owner.api import OwnerApi
+from riverbend.owner.dispatcher import Dispatcher
+from riverbend.owner.peers import Peers
+from riverbend.owner.session import serve_as_leader
+from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner.state import OwnerState
+from riverbend.owner.worker_pool import MAX_PREPARED_COUNT, WorkerPool
+from riverbend.privacy.accountant import convert_to_epsilon
+from riverbend.protocol.config import HUB_GROUP, NodeConfig
+from riverbend.protocol.errors import PermissionDeniedError, RiverbendError
+from riverbend.transport.group import GroupClient
+from riverbend.transport.monitoring import Metric, Sample
+from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import bind_socket, listen
+
+_logger = logging.getLogger(__name__)
+_MAX_HUB_SILENCE_SECONDS = 3.0
+_MAX_QUEUE_AGE_SECONDS = 60.0
+_SNAPSHOT_RETRY_SECONDS = 0.5
+# A replaced snapshot is deleted after this long, unless it has just been uploaded again.
+_SNAPSHOT_GRACE_SECONDS = 600.0
+
+
+class OwnerNode(Node):
+    """Every replica answers calls and computes. Only the leader talks to the hub."""
+
+    def __init__(self, config_path: str, config: NodeConfig) -> None:
+        self.state = OwnerState()
+        super().__init__(config_path, config, self.state)
+        self.waiters = Waiters()
+        self.snapshots = SnapshotStore(config)
+        self.peers = Peers(config, self.credentials, self.replica)
+        self.workers = WorkerPool(
+            config_path,
+            config.worker_count or os.cpu_count() or 1,
+            lambda *key: self.state.governance.read_integrated_request(*key),
+        )
+        self.dispatcher = Dispatcher(self.workers, self.peers, self.snapshots)
+        self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
+        # On the event loop's clock.
+        self.hub_answered_at = -math.inf
+        self.on_ledger_change: Callable[[], None] = lambda: None
+        self.run_results: collections.Counter[str] = collections.Counter()
+        self._api = OwnerApi(self)
+        self._leader_tasks: list[asyncio.Task[None]] = []
+        self._worker_tasks: list[asyncio.Task[None]] = []
+        self._led_since = 0.0
+        self._seen_position = 0
+        self._prepared_position = 0
+        self.replica.on_role_change = self._handle_role_change
+        self.replica.on_restored = self.handle_applied
+        self.workers.on_worker_started = self._prepare_recent_statistics
+
+    async def start_serving(self) -> None:
+        """Listen on the API address, and start the workers."""
+        listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
+        self._server = await listen(listener, self.credentials, self._accept_connection)
+        self._worker_tasks = [
+            self.start_task(self.workers.supervise_worker())
+            for _ in range(self.workers.worker_count)
+        ]
+        self.start_task(self._maintain_snapshots())
+        self._handle_role_change()
+
+    def stop_serving(self) -> None:
+        """Stop listening, and end the workers and the hub session."""
+        self._server.close()
+        self.replica.on_role_change = lambda: None
+        for task in (*self._worker_tasks, *self._leader_tasks):
+            task.cancel()
+        self.workers.stop()
+
+    def reload_children(self) -> None:
+        """Make the workers, and the next connection to the hub, use the new certificate."""
+        self.workers.reload_certificate()
+        self.hub.close()
+        for peer in self.peers.list_peers():
+            peer.endpoint.close()
+
+    def handle_applied(self) -> None:
+        """Wake whatever waits for the ledger, and plan newly integrated requests."""
+        super().handle_applied()
+        self.waiters.notify_key("applied")
+        if self.state.ledger.position != self._seen_position:
+            self._seen_position = self.state.ledger.position
+            self.on_ledger_change()
+            self._prepare_statistics(self._prepared_position)
+            if self._list_missing_snapshots():
+                self.waiters.notify_key("datasets")
+
+    def get_hub_silence_seconds(self) -> float | None:
+        """Return the time since the hub answered this leader, or since it began to lead."""
+        if not self._leader_tasks:
+            return None
+        return asyncio.get_running_loop().time() - max(self.hub_answered_at, self._led_since)
+
+    def get_problems(self) -> list[str]:
+        """Add the datasets, the workers, the hub link and the queue."""
+        problems = super().get_problems()
+        problems += [
+            f"snapshot {snapshot_id[:12]} is being verified or fetched"
+            for snapshot_id in self._list_missing_snapshots()
+        ]
+        if not self.workers.is_ready():
+            problems.append("no worker is running")
+        if (silence_seconds := self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS:
+            problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
+        if (age_seconds := self.dispatcher.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
+            problems.append(f"a run has waited {age_seconds:.0f} s for a worker")
+        return problems
+
+    def collect_metrics(self) -> list[Metric]:
+        """Add the budgets, the queue and the hub link."""
+        limits, spent = [], []
+        for dataset in self.state.governance.datasets:
+            budget = self.state.budgets.get_budget(dataset)
+            policy, labels = budget.policy, {"dataset": dataset}
+            epsilon = convert_to_epsilon(policy.accountant, budget.spent, policy.budget)
+            limits.append(Sample(policy.budget / 1e9, labels))
+            spent.append(Sample(epsilon / 1e9, labels))
+        results = [Sample(count, {"result": name}) for name, count in self.run_results.items()]
+        queue_age_seconds = self.dispatcher.get_queue_age_seconds()
+        silence_seconds = self.get_hub_silence_seconds() or 0
+        return [
+            *super().collect_metrics(),
+            Metric("budget_limit", "The open year's budget, as epsilon", "gauge", limits),
+            Metric("budget_spent", "The open year's held and settled debits", "gauge", spent),
+            Metric("runs", "Runs that this replica served as leader", "counter", results),
+            create_gauge("queue_age_seconds", "The longest wait for a worker", queue_age_seconds),
+            create_gauge("hub_silence_seconds", "Time since the hub answered", silence_seconds),
+            create_gauge("worker_backlog", "1 while a worker is busy", self.workers.has_backlog()),
+        ]
+
+    def _accept_connection(self, connection: Connection) -> None:
+        peer = connection.peer
+        if peer.group != self.config.group and peer.role != "admin":
+            raise PermissionDeniedError(f"{peer.name} is not a member of {self.config.group}")
+        limit_connection(connection)
+        connection.on_message = self._dispatch_call
+
+    def _dispatch_call(self, connection: Connection, call_id: int, body: bytes) -> None:
+        self.service.dispatch(connection.peer, connection, call_id, body)
+
+    def _handle_role_change(self) -> None:
+        if self.replica.is_leader and not self._leader_tasks:
+            self._led_since = asyncio.get_running_loop().time()
+            self._leader_tasks = [
+                self.start_task(serve_as_leader(self)),
+                self.start_task(self.peers.watch_peers(self.dispatcher.dispatch_tasks)),
+            ]
+        elif not self.replica.is_leader:
+            for task in self._leader_tasks:
+                task.cancel()
+            self._leader_tasks = []
+
+    def _prepare_recent_statistics(self) -> None:
+        self._prepare_statistics(0)
+
+    def _prepare_statistics(self, after_position: int) -> None:
+        governance = self.state.governance
+        self._prepared_position = self.state.ledger.position
+        integrations = governance.list_recent_integrations(after_position, MAX_PREPARED_COUNT // 2)
+        for request_id, dataset in integrations:
+            entry = governance.datasets.get(dataset)
+            if entry and self.snapshots.has_snapshot(entry.snapshot_id):
+                self.workers.prepare_statistic(request_id, dataset, entry.snapshot_id)
+
+    def _list_missing_snapshots(self) -> list[str]:
+        snapshot_ids = [entry.snapshot_id for entry in self.state.governance.datasets.values()]
+        return [name for name in snapshot_ids if not self.snapshots.has_snapshot(name)]
+
+    async def _maintain_snapshots(self) -> None:
+        """Verify or fetch each published snapshot, and delete the replaced ones."""
+        expired_ids: set[str] = set()
+        while True:
+            for snapshot_id in self._list_missing_snapshots():
+                if await self._obtain_snapshot(snapshot_id):
+                    self._prepare_recent_statistics()
+            if self._list_missing_snapshots():
+                await asyncio.sleep(_SNAPSHOT_RETRY_SECONDS)
+            elif not await self.waiters.wait_for_key("datasets", _SNAPSHOT_GRACE_SECONDS):
+                replaced_ids = self.state.governance.list_replaced_snapshots()
+                for snapshot_id in replaced_ids & expired_ids if self.replica.is_active else ():
+                    if (self.snapshots.get_age_seconds(snapshot_id) or 0) > _SNAPSHOT_GRACE_SECONDS:
+                        await self.snapshots.remove_snapshot(snapshot_id)
+                expired_ids = replaced_ids
+
+    async def _obtain_snapshot(self, snapshot_id: str) -> bool:
+        if await self.snapshots.install_snapshot(snapshot_id):
+            return True
+        for peer in self.peers.list_peers():
+            with contextlib.suppress(RiverbendError):
+                if await self.snapshots.fetch_snapshot(snapshot_id, peer.endpoint):
+                    _logger.info("fetched a snapshot", extra={"snapshot_id": snapshot_id})
+                    return True
+        return False

@@ -1,0 +1,168 @@
+"""Taking each pulled run to a hold or a decline before its deadline."""
+
+import asyncio
+import collections
+import contextlib
+import logging
+from typing import TYPE_CHECKING
+
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner import commands, release, tasks
+from riverbend.privacy.accountant import compute_cost
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RunDocument, compute_request_id, get_owner
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.protocol.ledger import IntegrationEntry
+
+if TYPE_CHECKING:
+    from riverbend.owner.session import HubSession
+
+_logger = logging.getLogger(__name__)
+_RETRY_SECONDS = 0.1
+# No hold is made this close to the deadline, or within the last tenth of a shorter one.
+_DEADLINE_MARGIN_SECONDS = 0.25
+# A run waits this long, or half of its remaining time, for room in the escrow allowance.
+_MAX_ESCROW_WAIT_SECONDS = 3.0
+
+
+class Scheduler:
+    """One task per run. Its checks save work; the state machine's checks are the ones that count."""
+
+    def __init__(self, session: "HubSession") -> None:
+        self._session = session
+        self._node = session.node
+        self._loop = asyncio.get_running_loop()
+        self._run_ids: set[str] = set()
+        self._integrations: dict[str, asyncio.Task[bool | None]] = {}
+        # The cost of holds that are proposed and not yet applied, by dataset.
+        self._proposed_costs: collections.Counter[str] = collections.Counter()
+
+    def add_run(self, signed: Signed, deadline: float) -> None:
+        """Start serving a run. deadline is on the event loop's clock."""
+        try:
+            run = decode(signed.payload, RunDocument)
+        except InvalidRequestError:
+            _logger.error("the hub sent a malformed run")
+            return
+        group = self._node.config.group
+        datasets = [dataset for dataset in run.datasets if get_owner(dataset) == group]
+        run_id = run.compute_id()
+        deadline -= min(_DEADLINE_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
+        if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._loop.time():
+            self._run_ids.add(run_id)
+            terms = commands.RunTerms(run_id, run.request_id, datasets[0], run.researcher, run.epsilon)
+            self._session.start_task(self._serve_run(signed, run, terms, deadline))
+
+    def prefetch_integrations(self, request_ids: list[str]) -> None:
+        """Integrate requests ahead of their first run."""
+        governance = self._node.state.governance
+        for request_id in request_ids:
+            for dataset in governance.datasets:
+                standing = governance.get_standing(request_id, dataset)
+                if standing.approval_position and not standing.integration_position:
+                    self._start_integration(request_id, dataset)
+
+    def handle_settlement(self) -> None:
+        """Wake the runs that wait for room in the escrow allowance."""
+        self._node.waiters.notify_key("escrow")
+
+    async def _serve_run(
+        self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
+    ) -> None:
+        result = None
+        try:
+            async with asyncio.timeout_at(deadline):
+                while result is None:
+                    with contextlib.suppress(UnavailableError):
+                        result = await self._try_run(signed, run, terms, deadline)
+                    if result is None:
+                        await asyncio.sleep(_RETRY_SECONDS)
+        except TimeoutError:
+            result = "deadline"
+        except RiverbendError as error:
+            _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
+            result = "failed" if isinstance(error, tasks.ExecutionError) else "invalid_run"
+        finally:
+            self._run_ids.discard(terms.run_id)
+        self._node.run_results[result] += 1
+        # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
+        if result not in (release.HELD, "deadline"):
+            self._session.decline_run(terms.run_id, result)
+
+    async def _try_run(
+        self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
+    ) -> str | None:
+        """Return HELD, a reason to decline, or None to try again."""
+        node = self._node
+        dataset = node.state.governance.datasets.get(terms.dataset)
+        if dataset is None:
+            return "unknown_dataset"
+        obstacle = node.state.release.find_obstacle(terms)
+        if obstacle == release.NOT_INTEGRATED:
+            integration = self._start_integration(terms.request_id, terms.dataset)
+            if (is_integrated := await asyncio.shield(integration)) is not True:
+                return None if is_integrated is None else release.NOT_INTEGRATED
+            obstacle = node.state.release.find_obstacle(terms)
+        if obstacle:
+            return None if obstacle == release.NOT_READY else obstacle
+        task = tasks.ComputePartial(terms.request_id, terms.dataset, dataset.snapshot_id, signed)
+        candidate = await node.dispatcher.compute_partial(task, terms.researcher)
+        now = self._loop.time()
+        strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
+        while True:
+            await self._session.wait_for_hub()
+            allows_strict = self._loop.time() >= strict_time
+            hold = commands.Hold(
+                get_unix_milliseconds(), terms, run.parameters, dataset.snapshot_id, candidate, allows_strict
+            )
+            result = await self._propose_hold(hold)
+            if result != release.ESCROW_FULL:
+                return result
+            await node.waiters.wait_for_key("escrow", strict_time - self._loop.time())
+
+    async def _propose_hold(self, hold: commands.Hold) -> str:
+        """Commit a hold, unless it is already clear that it must wait for escrow."""
+        dataset = hold.terms.dataset
+        budget = self._node.state.budgets.get_budget(dataset)
+        cost = compute_cost(budget.policy.accountant, hold.terms.epsilon)
+        mode = release.choose_mode(budget, cost, self._proposed_costs[dataset])
+        if mode == "wait" and not hold.allows_strict:
+            return release.ESCROW_FULL
+        self._proposed_costs[dataset] += cost
+        try:
+            result = str(await self._node.commit_command(hold))
+        finally:
+            self._proposed_costs[dataset] -= cost
+        if result not in (release.HELD, release.ESCROW_FULL):
+            self.handle_settlement()
+        return result
+
+    def _start_integration(self, request_id: str, dataset: str) -> "asyncio.Task[bool | None]":
+        key = f"{request_id}/{dataset}"
+        if key not in self._integrations:
+            task = self._session.start_task(self._integrate_request(request_id, dataset))
+            task.add_done_callback(lambda _: self._integrations.pop(key))
+            self._integrations[key] = task
+        return self._integrations[key]
+
+    async def _integrate_request(self, request_id: str, dataset: str) -> bool | None:
+        """Return whether the request is now integrated here, or None if that is unknown."""
+        node = self._node
+        governance = node.state.governance
+        if not governance.get_standing(request_id, dataset).approval_position:
+            return False
+        try:
+            integration = await self._session.call_hub(hub_calls.GetIntegration(request_id))
+            if compute_request_id(integration.request.payload) != request_id:
+                raise InvalidRequestError("the request's hash is not its id")
+            entry = IntegrationEntry(integration.request, integration.endorsements)
+            schema = governance.datasets[dataset].schema
+            await node.workers.run_task(tasks.VerifyIntegration(entry, schema))
+            await node.commit_command(commands.Integrate(get_unix_milliseconds(), entry, dataset))
+        except UnavailableError:
+            return None
+        except RiverbendError as error:
+            _logger.error("refused an integration", extra={"id": request_id, "reason": str(error)})
+            return False
+        return True

@@ -1,0 +1,154 @@
+"""An owner leader's session with the hub: recovery first, then pulling runs and reporting."""
+
+import asyncio
+import contextlib
+import datetime
+import logging
+import os
+from typing import TYPE_CHECKING
+
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner import commands
+from riverbend.owner.recovery import recover_ledger
+from riverbend.owner.reports import ReportBuilder
+from riverbend.owner.scheduler import Scheduler
+from riverbend.protocol import hub_calls
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.errors import RiverbendError, UnavailableError
+
+if TYPE_CHECKING:
+    from riverbend.owner.node import OwnerNode
+
+_logger = logging.getLogger(__name__)
+_RETRY_SECONDS = 0.2
+_CALL_TIMEOUT_SECONDS = 10.0
+_PULL_TIMEOUT_SECONDS = 4.0
+# No hold is made unless the hub has answered this recently.
+_FRESHNESS_SECONDS = 1.0
+
+
+async def serve_as_leader(node: "OwnerNode") -> None:
+    """Keep a session open until cancelled. A new session starts from state, not from a cursor."""
+    while True:
+        try:
+            await HubSession(node).run_until_error()
+        except* RiverbendError as errors:
+            _logger.warning("the hub session ended", extra={"reason": str(errors.exceptions[0])})
+        await asyncio.sleep(_RETRY_SECONDS)
+
+
+class HubSession:
+    """One session. The hub ignores reports of any earlier one, such as a deposed leader's."""
+
+    def __init__(self, node: "OwnerNode") -> None:
+        self.node = node
+        self._loop = asyncio.get_running_loop()
+        self._tasks = asyncio.TaskGroup()
+        self.start_task = self._tasks.create_task
+        self._has_news = asyncio.Event()
+        self._scheduler = Scheduler(self)
+        self._is_opening_year = False
+
+    async def run_until_error(self) -> None:
+        """Open the session and serve it."""
+        node = self.node
+        await node.replica.read_barrier()
+        session = await self.call_hub(hub_calls.OpenSession(os.urandom(16)))
+        # Whatever an earlier session reported was committed before this barrier.
+        await node.replica.read_barrier()
+        position = await recover_ledger(self, session)
+        sign = node.credentials.sign
+        self._reports = ReportBuilder(node.state, sign, session.number, position)
+        node.on_ledger_change = self._has_news.set
+        _logger.info("opened a hub session", extra={"session": session.number})
+        async with self._tasks:
+            self.start_task(self._pull_work())
+            self.start_task(self._send_reports())
+
+    async def call_hub(self, call: Call[Reply]) -> Reply:
+        """Call the hub until it answers."""
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await self.node.hub.call(call, _CALL_TIMEOUT_SECONDS)
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    def decline_run(self, run_id: str, reason: str) -> None:
+        """Tell the hub that this owner will not contribute to a run."""
+        self._reports.decline_run(run_id, reason)
+        self._has_news.set()
+
+    async def wait_for_hub(self) -> None:
+        """Return once the hub has just answered, so that a hold is likely to be accepted."""
+        while self._loop.time() - self.node.hub_answered_at > _FRESHNESS_SECONDS:
+            await self.node.waiters.wait_for_key("hub", _FRESHNESS_SECONDS)
+
+    async def _pull_work(self) -> None:
+        node = self.node
+        run_sequence = integration_sequence = 0
+        while True:
+            revocation_number = node.state.store.revocations.number
+            pull = hub_calls.PullWork(run_sequence, integration_sequence, revocation_number)
+            sent_at = self._loop.time()
+            try:
+                work = await node.hub.call(pull, _PULL_TIMEOUT_SECONDS, 0.7)
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            # The reply was written no earlier than this, however long it then lay in a buffer.
+            answered_at = min(sent_at + work.waited_seconds, self._loop.time())
+            if self._loop.time() - answered_at > _FRESHNESS_SECONDS:
+                continue
+            node.hub_answered_at = answered_at
+            node.waiters.notify_key("hub")
+            if work.revocation_list:
+                await node.commit_revocations(work.revocation_list)
+            self._check_year(work.clock)
+            for open_run in work.runs:
+                run_sequence = open_run.sequence
+                self._scheduler.add_run(open_run.run, answered_at + open_run.remaining_seconds)
+            integration_sequence = work.last_integration_sequence
+            self._scheduler.prefetch_integrations(work.integrated_request_ids)
+
+    def _check_year(self, hub_clock: float) -> None:
+        open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)
+        year = open_year + 1 if open_year else hub_year
+        clock_years = [get_utc_year(clock) for clock in self.node.peers.list_clocks()]
+        # After a year or more without service, the years open one by one.
+        is_agreed = (lambda other: other >= year) if open_year else year.__eq__
+        has_majority = sum(map(is_agreed, clock_years)) > len(self.node.replica.members) // 2
+        if has_majority and is_agreed(hub_year) and not self._is_opening_year:
+            self._is_opening_year = True
+            self.start_task(self._open_year(year))
+
+    async def _open_year(self, year: int) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self.node.commit_command(commands.OpenYear(get_unix_milliseconds(), year))
+        self._is_opening_year = False
+
+    async def _send_reports(self) -> None:
+        while True:
+            self._has_news.clear()
+            report = self._reports.build_report()
+            if report is None:
+                await self._has_news.wait()
+                continue
+            outcomes = await self.call_hub(report)
+            if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
+                self.start_task(self._commit_settlement(settle))
+
+    async def _commit_settlement(self, settle: commands.Settle) -> None:
+        try:
+            await self.node.commit_command(settle)
+        except UnavailableError:
+            await asyncio.sleep(_RETRY_SECONDS)
+        self._reports.finish_settlement(settle)
+        self._has_news.set()
+        self._scheduler.handle_settlement()
+
+
+def get_utc_year(unix_time: float) -> int:
+    """Return the year of a Unix time, or 0 for a time outside the calendar."""
+    try:
+        return datetime.datetime.fromtimestamp(unix_time, datetime.UTC).year
+    except (OverflowError, OSError, ValueError):
+        return 0

@@ -1,0 +1,187 @@
+"""A replica's snapshot files: verification, upload, fetching from peers and removal.
+
+A snapshot is used only after this process has checked every file against the manifest, so a
+damaged disk costs a download and never a wrong answer.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+import logging
+import os
+import shutil
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+
+from riverbend.engine.snapshot_format import MANIFEST_NAME, Manifest
+from riverbend.owner import tasks
+from riverbend.protocol.config import NodeConfig
+from riverbend.protocol.errors import NotFoundError, UnavailableError
+from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
+from riverbend.transport.group import Endpoint
+
+_logger = logging.getLogger(__name__)
+_CHUNK_TIMEOUT_SECONDS = 30.0
+_STAGING_PREFIX = "staging-"
+
+
+def get_snapshot_directory(config: NodeConfig) -> Path:
+    """Return the directory that holds one subdirectory per snapshot id."""
+    return Path(config.data_directory, "snapshots")
+
+
+def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
+    if hashlib.sha256(content).hexdigest() != snapshot_id:
+        raise ValueError("the manifest's SHA-256 is not the snapshot id")
+    manifest = msgspec.json.decode(content, type=Manifest)
+    for segment in manifest.segments:
+        msgspec.convert(segment.file_name, FileName)
+    return manifest
+
+
+def _is_intact(path: Path, sha256: str) -> bool:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest() == sha256
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class SnapshotStore:
+    """File operations run in threads, so they never delay consensus."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._directory = get_snapshot_directory(config)
+        self._directory.mkdir(exist_ok=True)
+        self._manifests: dict[str, Manifest] = {}
+        self._row_counts: dict[str, int] = {}
+        self._installation_lock = asyncio.Lock()
+        for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
+            shutil.rmtree(path, ignore_errors=True)
+
+    def has_snapshot(self, snapshot_id: str) -> bool:
+        """Tell whether the snapshot is here and verified."""
+        return snapshot_id in self._manifests
+
+    def list_snapshot_ids(self) -> frozenset[str]:
+        """Return the ids of the verified snapshots."""
+        return frozenset(self._manifests)
+
+    def get_manifest(self, snapshot_id: str) -> Manifest:
+        """Return the manifest of a verified snapshot."""
+        if snapshot_id not in self._manifests:
+            raise NotFoundError(f"this replica has no snapshot {snapshot_id}")
+        return self._manifests[snapshot_id]
+
+    def get_row_count(self, snapshot_id: str) -> int:
+        """Return the row count of a verified snapshot, or 0."""
+        return self._row_counts.get(snapshot_id, 0)
+
+    async def install_snapshot(self, snapshot_id: str) -> bool:
+        """Verify the installed or else the staged files, and tell whether the snapshot is here."""
+        async with self._installation_lock:
+            if snapshot_id not in self._manifests and (
+                manifest := await asyncio.to_thread(self._install_files, snapshot_id)
+            ):
+                self._manifests[snapshot_id] = manifest
+                self._row_counts[snapshot_id] = sum(part.row_count for part in manifest.segments)
+        return snapshot_id in self._manifests
+
+    def _install_files(self, snapshot_id: str) -> Manifest | None:
+        final_path = self._directory / snapshot_id
+        for path in (final_path, self._directory / f"{_STAGING_PREFIX}{snapshot_id}"):
+            if not (path / MANIFEST_NAME).exists():
+                continue
+            try:
+                manifest = _parse_manifest((path / MANIFEST_NAME).read_bytes(), snapshot_id)
+                for segment in manifest.segments:
+                    if not _is_intact(path / segment.file_name, segment.sha256):
+                        raise ValueError(f"the SHA-256 of {segment.file_name} is wrong")
+            except (OSError, ValueError, msgspec.DecodeError) as error:
+                _logger.error("a snapshot is damaged", extra={"path": path, "reason": str(error)})
+                continue
+            if path != final_path:
+                for file_path in (*path.iterdir(), path):
+                    _sync_path(file_path)
+                shutil.rmtree(final_path, ignore_errors=True)
+                path.rename(final_path)
+                _sync_path(self._directory)
+            return manifest
+        return None
+
+    async def write_chunk(self, snapshot_id: str, file_name: str, offset: int, data: bytes) -> None:
+        """Write into the staging directory. The manifest is written last."""
+
+        def write() -> None:
+            staging_path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
+            staging_path.mkdir(exist_ok=True)
+            descriptor = os.open(staging_path / file_name, os.O_WRONLY | os.O_CREAT, 0o600)
+            with open(descriptor, "wb") as file:
+                file.seek(offset)
+                file.write(data)
+
+        try:
+            if snapshot_id not in self._manifests:
+                await asyncio.to_thread(write)
+        except OSError as error:
+            raise UnavailableError(f"cannot store the snapshot: {error}") from None
+
+    async def read_chunk(self, call: tasks.ReadSnapshotChunk) -> bytes:
+        """Answer ReadSnapshotChunk."""
+
+        def read() -> bytes:
+            with (self._directory / call.snapshot_id / call.file_name).open("rb") as file:
+                file.seek(call.offset)
+                return file.read(SNAPSHOT_CHUNK_BYTES)
+
+        self.get_manifest(call.snapshot_id)
+        return await asyncio.to_thread(read)
+
+    async def fetch_snapshot(self, snapshot_id: str, peer: Endpoint) -> bool:
+        """Copy a snapshot from a peer, and tell whether it is now here."""
+
+        async def read_chunks(file_name: str) -> AsyncIterator[tuple[int, bytes]]:
+            for offset in itertools.count(0, SNAPSHOT_CHUNK_BYTES):
+                call = tasks.ReadSnapshotChunk(snapshot_id, file_name, offset)
+                chunk = await peer.call(call, _CHUNK_TIMEOUT_SECONDS)
+                yield offset, chunk
+                if len(chunk) < SNAPSHOT_CHUNK_BYTES:
+                    return
+
+        content = b"".join([chunk async for _, chunk in read_chunks(MANIFEST_NAME)])
+        try:
+            manifest = _parse_manifest(content, snapshot_id)
+        except (ValueError, msgspec.DecodeError):
+            return False
+        for segment in manifest.segments:
+            async for offset, chunk in read_chunks(segment.file_name):
+                await self.write_chunk(snapshot_id, segment.file_name, offset, chunk)
+        await self.write_chunk(snapshot_id, MANIFEST_NAME, 0, content)
+        return await self.install_snapshot(snapshot_id)
+
+    async def remove_snapshot(self, snapshot_id: str) -> None:
+        """Delete a snapshot. A worker that still maps it keeps its pages."""
+        self._manifests.pop(snapshot_id, None)
+        self._row_counts.pop(snapshot_id, None)
+        await asyncio.to_thread(shutil.rmtree, self._directory / snapshot_id, ignore_errors=True)
+
+    def get_age_seconds(self, snapshot_id: str) -> float | None:
+        """Return the time since the snapshot was installed or touched, or None if it is absent."""
+        try:
+            return time.time() - (self._directory / snapshot_id).stat().st_mtime
+        except OSError:
+            return None
+
+    def touch_snapshot(self, snapshot_id: str) -> None:
+        """Reset a snapshot's age, because it is about to be published."""
+        with contextlib.suppress(OSError):
+            os.utime(self._directory / snapshot_id)

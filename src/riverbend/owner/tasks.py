@@ -1,0 +1,87 @@
+"""The calls inside a hospital: from the leader to its peers, and from a node to its workers.
+
+Exact values travel only in these calls.
+"""
+
+import msgspec
+
+from riverbend.owner.commands import Candidate
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.errors import RiverbendError
+from riverbend.protocol.ledger import IntegrationEntry
+from riverbend.protocol.owner_calls import FileName, SnapshotId
+from riverbend.protocol.schema import Schema
+
+# (request id, snapshot id)
+StatisticKey = tuple[str, str]
+
+
+class ExecutionError(RiverbendError):
+    """A worker could not execute a plan. The message never depends on the data."""
+
+
+class VerifyIntegration(Call[None], frozen=True):
+    """Check the author's signature, every dataset's approval, and the SQL against schema."""
+
+    entry: IntegrationEntry
+    schema: Schema
+
+
+class PrepareStatistic(Call[None], frozen=True):
+    """Plan an integrated RequestDocument on a snapshot, and forget the plan under evicted_key."""
+
+    key: StatisticKey
+    request: bytes
+    evicted_key: StatisticKey | None
+
+
+class Computed(msgspec.Struct, frozen=True, array_like=True):
+    """A finished candidate, or the exact int64 values of one part."""
+
+    candidate: Candidate | None
+    exact_values: bytes
+    # The time of the scan alone, and of everything else.
+    scan_seconds: float
+    other_seconds: float
+
+
+class ComputePartial(Call[Computed], frozen=True):
+    """Check a signed run, and compute it.
+
+    With one part, the reply is the candidate. With more, each part's reply is its exact values,
+    and a last call with exact_parts adds them and makes the candidate.
+    """
+
+    request_id: Name
+    dataset: Name
+    snapshot_id: SnapshotId
+    run: Signed
+    part_index: Count = 0
+    part_count: Count = 1
+    exact_parts: list[bytes] = []
+    estimated_seconds: float = 0.0
+
+
+class ReloadCertificate(Call[None], frozen=True):
+    """Read the node's certificate again."""
+
+
+class PeerStatus(msgspec.Struct, frozen=True):
+    """What a replica can compute. clock is Unix time."""
+
+    worker_count: int
+    snapshot_ids: frozenset[str]
+    clock: float
+
+
+class GetPeerStatus(Call[PeerStatus], frozen=True):
+    """Also serves as the check that the peer is alive."""
+
+
+class ReadSnapshotChunk(Call[bytes], frozen=True):
+    """Read part of a file of a verified snapshot."""
+
+    snapshot_id: SnapshotId
+    file_name: FileName
+    offset: Count

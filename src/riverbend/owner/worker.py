@@ -1,0 +1,154 @@
+"""A query worker: the only process that reads patient rows.
+
+It checks a run, computes the exact values, and noises, seals and signs them. The result is only a
+candidate, which the hospital's log may drop.
+"""
+
+import contextlib
+import functools
+import gc
+import logging
+import os
+import socket
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from riverbend.engine.reference import PreparedStatistic, prepare_statistic
+from riverbend.engine.snapshot import Snapshot, open_snapshot
+from riverbend.node.children import run_template
+from riverbend.owner import tasks
+from riverbend.owner.commands import Candidate
+from riverbend.owner.snapshots import get_snapshot_directory
+from riverbend.privacy.noise import add_noise
+from riverbend.transport.approvals import verify_integration
+from riverbend.protocol.config import NodeConfig
+from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
+from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.envelope import seal_values
+from riverbend.protocol.errors import (
+    InvalidRequestError,
+    PermissionDeniedError,
+    RiverbendError,
+)
+from riverbend.protocol.request_file import validate_draft
+from riverbend.protocol.schema import Schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.plan import Plan
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+
+_logger = logging.getLogger(__name__)
+_TASK = (
+    tasks.ComputePartial | tasks.PrepareStatistic | tasks.VerifyIntegration | tasks.ReloadCertificate
+)
+# Workers yield the CPU to replicas, so that computing never starves consensus.
+_NICENESS = 15
+
+
+@dataclass(slots=True)
+class _Statistic:
+    limits: RunLimits
+    prepared: PreparedStatistic
+
+
+def _compile_request(request: RequestDocument, schema: Schema) -> Plan:
+    """Check the SQL here, and require the release that the data owners were shown."""
+    validate_draft(request.draft)
+    plan = compile_statistic(request.draft.statistic, schema)
+    if plan.release != request.release or tuple(plan.columns_read) != request.columns_read:
+        raise InvalidRequestError("the request's release does not follow from its SQL and schema")
+    return plan
+
+
+class _Worker:
+    def __init__(self, config: NodeConfig, credentials: Credentials, node: Connection) -> None:
+        self._config = config
+        self._credentials = credentials
+        self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
+        self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
+        node.on_message = self._handle_task
+
+    def _map_snapshot(self, snapshot_id: str) -> Snapshot:
+        return open_snapshot(Path(get_snapshot_directory(self._config), snapshot_id))
+
+    def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
+        task = decode_union(body, _TASK)
+        try:
+            node.reply(call_id, encode(self._run_task(task)))
+        except RiverbendError as error:
+            node.reply_error(call_id, error)
+        except Exception as error:
+            # An exception's text may quote a value, so only its type is logged.
+            _logger.error("a task failed", extra={"error_type": type(error).__name__})
+            node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
+        node.flush()
+
+    def _run_task(self, task: object) -> object:
+        match task:
+            case tasks.ComputePartial():
+                return self._compute_partial(task)
+            case tasks.PrepareStatistic():
+                self._prepare_statistic(task)
+            case tasks.VerifyIntegration():
+                request = verify_integration(self._credentials.verifier, task.entry)
+                _compile_request(request, task.schema)
+            case tasks.ReloadCertificate():
+                self._credentials.reload()
+        return None
+
+    def _prepare_statistic(self, task: tasks.PrepareStatistic) -> None:
+        if task.evicted_key:
+            self._statistics.pop(task.evicted_key, None)
+        request = decode(task.request, RequestDocument)
+        snapshot = self._open_snapshot(task.key[1])
+        try:
+            prepared = prepare_statistic(_compile_request(request, snapshot.schema), snapshot)
+            self._statistics[task.key] = _Statistic(RunLimits(request), prepared)
+        except RiverbendError as error:
+            self._statistics[task.key] = error.with_traceback(None)
+
+    def _compute_partial(self, task: tasks.ComputePartial) -> tasks.Computed:
+        started_at = time.thread_time()
+        statistic = self._statistics.get((task.request_id, task.snapshot_id))
+        if statistic is None:
+            raise tasks.ExecutionError("the statistic could not be prepared")
+        if isinstance(statistic, RiverbendError):
+            raise statistic.with_traceback(None)
+        signer = self._credentials.verifier.verify("run", task.run)
+        self._credentials.revocations.check_identity(signer)
+        run = decode(task.run.payload, RunDocument)
+        if (signer.name, task.request_id) != (run.researcher, run.request_id):
+            raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
+        parameters = statistic.limits.check_run(run)
+        scan_started_at = time.thread_time()
+        if task.exact_parts:
+            exact_values = np.sum([np.frombuffer(part, np.int64) for part in task.exact_parts], 0)
+        else:
+            exact_values = statistic.prepared.execute(parameters, task.part_index, task.part_count)
+        scan_seconds = time.thread_time() - scan_started_at
+        if task.part_count > 1:
+            return tasks.Computed(None, exact_values.tobytes(), scan_seconds, 0.0)
+        values = add_noise(statistic.limits.request.release, exact_values, run.epsilon)
+        document, plaintext = seal_values(
+            values, task.run.payload, run.partial_key, self._config.group
+        )
+        partial = encode(self._credentials.sign("partial", encode(document)))
+        candidate = Candidate(signer.serial_number, plaintext, document.commitment, partial)
+        other_seconds = time.thread_time() - started_at - scan_seconds
+        return tasks.Computed(candidate, b"", scan_seconds, other_seconds)
+
+
+def _start_worker(
+    config: NodeConfig, credentials: Credentials, node: Connection, _sockets: list[socket.socket]
+) -> _Worker:
+    with contextlib.suppress(OSError):
+        os.nice(_NICENESS)
+    gc.set_threshold(20_000)
+    return _Worker(config, credentials, node)
+
+
+if __name__ == "__main__":
+    run_template(_start_worker)

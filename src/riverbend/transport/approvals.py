@@ -1,0 +1,33 @@
+"""Verification that every dataset of a request has approved its exact hash."""
+
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    EndorsementDocument,
+    RequestDocument,
+    compute_request_id,
+    get_owner,
+)
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.errors import PermissionDeniedError
+from riverbend.protocol.ledger import IntegrationEntry
+from riverbend.transport.identity import Verifier
+
+
+def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> RequestDocument:
+    """Return the request if a data owner and a node of each hospital have signed its approval."""
+    request = decode(integration.request.payload, RequestDocument)
+    if verifier.verify("request", integration.request).name != request.author:
+        raise PermissionDeniedError(f"the request is not signed by its author, {request.author}")
+    request_id = compute_request_id(integration.request.payload)
+    unapproved_datasets = set(request.draft.datasets)
+    for signed in integration.endorsements:
+        node = verifier.verify("endorsement", signed)
+        endorsement = decode(signed.payload, EndorsementDocument)
+        data_owner = verifier.verify("decision", endorsement.decision)
+        decision = decode(endorsement.decision.payload, DecisionDocument)
+        is_own_hospital = node.group == data_owner.group == get_owner(decision.dataset)
+        if is_own_hospital and (decision.kind, decision.request_id) == ("approve", request_id):
+            unapproved_datasets.discard(decision.dataset)
+    if unapproved_datasets:
+        raise PermissionDeniedError(f"{min(unapproved_datasets)} has not approved {request_id}")
+    return request
