@@ -106,17 +106,22 @@ def _describe_component(component: Component) -> str:
     limit = f"A patient contributes at most {_format_count(component.max_contributions, 'row')}"
     if component.kind == "count":
         return f"A count: {component.label}. {limit}."
-    lower, upper = (
-        format_scalar(Decimal(end).scaleb(-component.scale))
-        for end in (component.lower, component.upper)
-    )
     subject = {
         "sum": "A total",
         "centered_sum": "A total for an average",
         "centered_square": "A total of squares for a variance",
         "histogram": f"A histogram of {component.bin_count:,} bins",
     }[component.kind]
-    return f"{subject}: {component.label}. {limit}, each limited to the range {lower} to {upper}."
+    return f"{subject}: {component.label}. {limit}, each limited to {describe_range(component)}."
+
+
+def describe_range(component: Component) -> str:
+    """Return the range to which component's values are clamped, in their natural unit."""
+    lower, upper = (
+        format_scalar(Decimal(end).scaleb(-component.scale))
+        for end in (component.lower, component.upper)
+    )
+    return f"the range {lower} to {upper}"
 
 
 def _format_count(count: int, noun: str) -> str:

@@ -139,14 +139,21 @@ class Evaluator:
 
     def decode_values(self, values: Floats, value_type: ValueType) -> list[Value]:
         """Return a one-dimensional array in the representation of value_type."""
-        strings = list(self._string_indexes)
-        converters: dict[str, Callable[[float], Value]] = {
-            "text": lambda index: strings[int(index)],
-            "boolean": bool,
-            "double": float,
-        }
-        convert = converters.get(value_type.kind, round)
-        return [convert(value) if value == value else None for value in values.tolist()]
+        is_null = np.isnan(values)
+        numbers = np.where(is_null, 0, values)
+        decoded: list[Value]
+        if value_type.kind == "double":
+            decoded = numbers.tolist()
+        elif value_type.kind == "boolean":
+            decoded = (numbers != 0).tolist()
+        elif value_type.kind == "text":
+            strings = np.array([*self._string_indexes, None], object)
+            decoded = strings[numbers.astype(np.intp)].tolist()
+        else:
+            decoded = list(map(int, np.rint(numbers).tolist()))
+        for row in np.flatnonzero(is_null).tolist():
+            decoded[row] = None
+        return decoded
 
     def convert_to_ordered(self, values: Floats, value_type: ValueType) -> Floats:
         """Return values such that numeric order is SQL order: for text, ranks by code point."""

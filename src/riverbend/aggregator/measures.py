@@ -75,7 +75,8 @@ def estimate_measure(
     first_index, last_index = measure.component_indexes[0], measure.component_indexes[-1]
     component = table.components[last_index]
     if measure.function in ("count", "sum"):
-        return components[first_index] * float(compute_sum_multiplier(measure, component))
+        multiplier = float(compute_sum_multiplier(measure, component))
+        return components[first_index] if multiplier == 1 else components[first_index] * multiplier
     unit = 10.0 ** (measure.type.scale - component.scale)
     if component.kind == "histogram":
         histograms = components[first_index].reshape(table.cell_count, component.bin_count, -1)
@@ -86,12 +87,13 @@ def estimate_measure(
         counts = components[first_index][:, 0]
         moments = [components[index] for index in measure.component_indexes]
         if measure.function == "mean":
-            values = (component.lower + component.upper + _divide(moments[1], moments[0])) / 2
+            values = _divide(moments[1], moments[0])
+            values += component.lower + component.upper
+            values *= unit / 2
             limits = (component.lower * unit, component.upper * unit)
         else:
-            values = _estimate_variance(moments, component, measure) * unit
+            values = _estimate_variance(moments, component, measure) * unit**2
             limits = (0.0, ((component.upper - component.lower) * unit) ** 2 / 2)
-        values *= unit
     np.clip(values, *limits, out=values)
 
     # A cell that may be empty has no estimate, and its interval is the whole range.
@@ -105,7 +107,8 @@ def estimate_measure(
 
 def _divide(sums: Floats, counts: Floats) -> Floats:
     # A replicate whose count is not positive stands for a tiny count, and so an extreme ratio.
-    return sums / np.maximum(counts, 0.5)
+    divisors = np.maximum(counts, 0.5)
+    return np.divide(sums, divisors, out=divisors)
 
 
 def _estimate_variance(moments: Sequence[Floats], component: Component, measure: Measure) -> Floats:

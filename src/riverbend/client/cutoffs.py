@@ -1,0 +1,105 @@
+"""Counts what a statistic's keys, per-patient bound and clamping cut off, on synthetic data."""
+
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Literal
+
+import msgspec
+
+from riverbend.aggregator.description import describe_range
+from riverbend.protocol.expressions import BOOLEAN, Constant, Expression, Operation, Operator
+from riverbend.protocol.release import CellTable, Component
+from riverbend.protocol.statistic import ParameterValue
+from riverbend.query.plan import Aggregation, Contribution, Plan
+
+if TYPE_CHECKING:
+    from riverbend.engine.snapshot import Snapshot
+
+_NO_BOUND = 2**31 - 1
+
+
+class Cutoff(msgspec.Struct, frozen=True):
+    """How many of total_count rows or values one declared limit drops or changes."""
+
+    description: str
+    affected_count: int
+    total_count: int
+
+    def describe_share(self) -> str:
+        """Return the cutoff in plain words."""
+        share = self.affected_count / max(self.total_count, 1)
+        return f"{self.description}: {self.affected_count:,} of {self.total_count:,} ({share:.1%})"
+
+
+def count_cutoffs(
+    plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue]
+) -> list[Cutoff]:
+    """Return one entry for each limit of each aggregation, whether or not it cuts anything."""
+    from riverbend.engine.reference import prepare_statistic
+
+    def execute_count(aggregation: Aggregation) -> int:
+        release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
+        count_plan = Plan((aggregation,), release, plan.columns_read)
+        return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
+
+    cutoffs = []
+    for aggregation in plan.aggregations:
+        for description, (total, kept) in _build_comparisons(aggregation).items():
+            total_count = execute_count(total)
+            cutoffs.append(Cutoff(description, total_count - execute_count(kept), total_count))
+    return cutoffs
+
+
+def _build_comparisons(aggregation: Aggregation) -> dict[str, tuple[Aggregation, Aggregation]]:
+    """Return, by description, the counts without and with each limit."""
+    comparisons = {}
+    all_rows = _build_count(aggregation, "count")
+    if aggregation.keys:
+        table = msgspec.structs.replace(all_rows.table, keys=())
+        without_keys = msgspec.structs.replace(all_rows, keys=(), table=table)
+        comparisons["Rows outside the declared keys"] = without_keys, all_rows
+    components = aggregation.table.components
+    if any(component.kind != "patient_count" for component in components):
+        comparisons[f"Rows beyond {aggregation.max_rows} per patient"] = (
+            all_rows,
+            _build_count(aggregation, "count", bound=aggregation.max_rows),
+        )
+    if aggregation.keys and any(component.kind == "patient_count" for component in components):
+        comparisons[f"Groups beyond {aggregation.max_cells} per patient"] = (
+            _build_count(aggregation, "patient_count"),
+            _build_count(aggregation, "patient_count", bound=aggregation.max_cells),
+        )
+    for component, contribution in zip(components, aggregation.contributions, strict=True):
+        if (value := contribution.value) is None:
+            continue
+        conditions = [] if contribution.condition is None else [contribution.condition]
+        in_range = [
+            _build_condition("greater_equal", value, Constant(component.lower, value.type)),
+            _build_condition("less_equal", value, Constant(component.upper, value.type)),
+        ]
+        is_present = _build_condition("not", _build_condition("is_null", value))
+        comparisons[f"Values of {component.label} clamped to {describe_range(component)}"] = (
+            _build_count(aggregation, "count", conditions=[*conditions, is_present]),
+            _build_count(aggregation, "count", conditions=[*conditions, *in_range]),
+        )
+    return comparisons
+
+
+def _build_condition(operator: Operator, *arguments: Expression) -> Expression:
+    return Operation(operator, arguments, BOOLEAN)
+
+
+def _build_count(
+    aggregation: Aggregation,
+    kind: Literal["count", "patient_count"],
+    bound: int = _NO_BOUND,
+    conditions: Sequence[Expression] = (),
+) -> Aggregation:
+    """Return aggregation with one count, of the rows that satisfy conditions, as its component."""
+    condition = _build_condition("and", *conditions) if len(conditions) > 1 else None
+    return msgspec.structs.replace(
+        aggregation,
+        table=CellTable(aggregation.table.keys, (Component(kind, kind, bound),), ()),
+        contributions=(Contribution(conditions[0] if len(conditions) == 1 else condition, None),),
+        max_rows=bound,
+        max_cells=bound,
+    )

@@ -1,0 +1,129 @@
+"""What a request would cost and return, worked out locally without spending any budget."""
+
+import tempfile
+from collections.abc import Mapping
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
+from riverbend.client.cutoffs import Cutoff, count_cutoffs
+from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.request_file import RequestDraft
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.statistic import (
+    EncodedParameters,
+    check_count,
+    decode_parameters,
+    encode_parameters,
+)
+
+DEFAULT_DRY_RUN_ROWS = 200_000
+MAX_DRY_RUN_ROWS = 20_000_000
+_TRIAL_VALUE = 10**6
+
+
+class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
+    """The cost and accuracy of a valid request. Costs are per dataset, by basic composition."""
+
+    title: str
+    datasets: list[str]
+    epsilon_per_run: Decimal
+    max_runs: int
+    total_epsilon: Decimal
+    cell_count: int
+    # The noised integers in one owner's partial.
+    value_count: int
+    columns: list[str]
+    columns_read: list[str]
+    # For a run at the request's epsilon to which every dataset contributes.
+    errors: list[ErrorEstimate]
+    summary: list[str]
+    # Why owners would execute it with DuckDB, which is slower; None if they would not.
+    fallback_reason: str | None
+
+
+class DryRun(msgspec.Struct, frozen=True, kw_only=True):
+    """A noised result as if each of dataset_count datasets held one synthetic table."""
+
+    row_count: int
+    dataset_count: int
+    parameters: EncodedParameters
+    columns: list[str]
+    rows: list[dict[str, Any]]
+    intervals: list[dict[str, Any]]
+    # Counted on one copy of the synthetic table. No interval includes these biases.
+    cutoffs: list[Cutoff]
+
+
+def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
+    """Return the cost and expected error of draft, or raise InvalidRequestError."""
+    from riverbend.engine.executor import get_fallback_reason
+    from riverbend.query.compiler import compile_statistic
+
+    plan = compile_statistic(draft.statistic, schema)
+    release = plan.release
+    # A trial combination finds an output plan that is past a limit before any budget is spent.
+    parameters = decode_parameters(draft.statistic.parameters, _complete_parameters(draft, {}))
+    combine_partials(release, [[_TRIAL_VALUE] * release.value_count], draft.epsilon, parameters)
+    return RequestCheck(
+        title=draft.title,
+        datasets=list(draft.datasets),
+        epsilon_per_run=to_decimal(draft.epsilon),
+        max_runs=draft.max_runs,
+        total_epsilon=to_decimal(draft.epsilon * draft.max_runs),
+        cell_count=sum(table.cell_count for table in release.tables),
+        value_count=release.value_count,
+        columns=[column.name for column in release.columns],
+        columns_read=list(plan.columns_read),
+        errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
+        summary=describe_release(release),
+        fallback_reason=get_fallback_reason(plan),
+    )
+
+
+def dry_run_draft(
+    draft: RequestDraft,
+    schema: Schema,
+    parameters: Mapping[str, object] | None = None,
+    row_count: int = DEFAULT_DRY_RUN_ROWS,
+) -> DryRun:
+    """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
+    from riverbend.engine.reference import prepare_statistic
+    from riverbend.engine.snapshot import open_snapshot
+    from riverbend.engine.synthetic import create_synthetic_snapshot
+    from riverbend.privacy.noise import add_noise
+    from riverbend.query.compiler import compile_statistic
+
+    check_count(row_count, "row_count", MAX_DRY_RUN_ROWS)
+    plan = compile_statistic(draft.statistic, schema)
+    encoded = _complete_parameters(draft, parameters or {})
+    decoded = decode_parameters(draft.statistic.parameters, encoded)
+    with tempfile.TemporaryDirectory(prefix="riverbend-dry-run-") as directory:
+        snapshot_id = create_synthetic_snapshot(schema, row_count, 0, Path(directory))
+        snapshot = open_snapshot(Path(directory, snapshot_id))
+        exact_values = prepare_statistic(plan, snapshot).execute(decoded)
+        cutoffs = count_cutoffs(plan, snapshot, decoded)
+    partials = [add_noise(plan.release, exact_values, draft.epsilon) for _ in draft.datasets]
+    table = combine_partials(plan.release, partials, draft.epsilon, decoded)
+    return DryRun(
+        row_count=row_count,
+        dataset_count=len(draft.datasets),
+        parameters=encoded,
+        columns=table.columns,
+        rows=table.rows,
+        intervals=table.intervals,
+        cutoffs=cutoffs,
+    )
+
+
+def _complete_parameters(draft: RequestDraft, values: Mapping[str, object]) -> EncodedParameters:
+    domains = draft.statistic.parameters
+    defaults: dict[str, object] = {}
+    for name, domain in domains.items():
+        value = domain.values[0] if domain.values else domain.minimum
+        defaults[name] = [value] if domain.is_list else value
+    return encode_parameters(domains, defaults | dict(values))
