@@ -1,0 +1,433 @@
+"""The Raft core: terms, elections, the follower's side of replication, and the recovery rule.
+
+The core performs no I/O. Its driver feeds it events and carries out its effects:
+
+- Messages in outbox may be sent at once. One that depends on the disk enters outbox only after
+  handle_synced.
+- The batch from take_write_batch must be synced, and the witness updated, before handle_synced.
+- Entries through commit_index may be applied.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from riverbend.consensus import messages, timing
+from riverbend.consensus.election import Election
+from riverbend.consensus.leadership import Leadership
+from riverbend.consensus.log import RaftLog
+from riverbend.consensus.records import (
+    Entry,
+    HardState,
+    Position,
+    SnapshotInfo,
+    Standing,
+    WriteBatch,
+)
+from riverbend.protocol.config import Member
+
+# Vouching may start a history that conflicts with a lost one. The term jumps by a random multiple
+# of this number, so that an index and a term still identify one entry.
+_VOUCH_TERM_STEP = 1_000_000
+
+
+class DivergedError(Exception):
+    """This replica has committed entries that its leader lacks."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "this replica has committed entries that the rest of its group has lost, because an "
+            "older disk was vouched for or a majority of the disks were rolled back. Its data is "
+            "untouched. To rejoin, move the consensus directory elsewhere and start it again"
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class StoredState:
+    """What a starting replica has found on its disk."""
+
+    hard_state: HardState
+    log: RaftLog
+    snapshot: SnapshotInfo
+    # Whether the disk has the record that the witness names. None if there is no witness.
+    matches_witness: bool | None
+    is_damaged: bool = False
+
+
+def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
+    """Resume the stored incarnation if the witness proves the disk current, else start one."""
+    state = stored.hard_state
+    if stored.matches_witness and not stored.is_damaged:
+        return state
+    is_stale = (
+        stored.matches_witness is False or stored.is_damaged or state.standing is Standing.STALE
+    )
+    standing = Standing.STALE if is_stale else Standing.RECOVERING
+    return HardState(state.term, state.vote, new_nonce, standing)
+
+
+class RaftCore:
+    """One replica's protocol state. draw_random returns uniform numbers in [0, 1)."""
+
+    def __init__(
+        self,
+        name: str,
+        founding_members: tuple[Member, ...],
+        stored: StoredState,
+        clock: timing.Clock,
+        draw_random: Callable[[], float],
+    ) -> None:
+        self.name = name
+        self.clock = clock
+        self.log = stored.log
+        self._founding_members = founding_members
+        self._draw_random = draw_random
+        state = choose_hard_state(stored, self.draw_id())
+        self.term = state.term
+        self.nonce = state.nonce
+        # The standing that is on disk. Only this one is reported to peers.
+        self.standing = state.standing
+        self._next_standing = state.standing
+        self._vote = state.vote
+        self.commit_index = 0
+        self.synced_index = self.log.last_index
+        self.leader: str | None = None
+        self.leadership: Leadership | None = None
+        self.election: Election | None = None
+        self.is_removed = False
+        self.members: tuple[Member, ...] = ()
+        self.member_names: tuple[str, ...] = ()
+        # The standing and the time of each peer's last message.
+        self.contacts: dict[str, tuple[Standing, float]] = {}
+        self.outbox: list[tuple[str, messages.Message]] = []
+        # The peer from which the driver should fetch a snapshot. The driver clears it.
+        self.snapshot_source: str | None = None
+        # The log equals the current leader's through this index.
+        self._verified_index = 0
+        self._leader_contact_time = 0.0
+        self._campaign_time = 0.0
+        self._is_campaign_extended = False
+        self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
+        self._is_dirty = True
+        self._unwritten_reset: Position | None = None
+        self._unwritten_entries: list[Entry] = []
+        self._batch_in_flight: WriteBatch | None = None
+        self._in_flight_index = 0
+        self._synced_batch_count = 0
+        # The batch count and the term at which each deferred action may run.
+        self._deferred_actions: deque[tuple[int, int, Callable[[], None]]] = deque()
+        self.restore_snapshot(stored.snapshot)
+        self._schedule_campaign(self._draw_random() * timing.CAMPAIGN_RETRY_SECONDS)
+
+    def draw_id(self) -> int:
+        """Return a random positive identifier."""
+        return int(self._draw_random() * 2**53) + 1
+
+    def send(self, receiver: str, message: messages.Message) -> None:
+        """Queue a message, stamped with this replica's state."""
+        message.term = self.term
+        message.nonce = self.nonce
+        message.standing = self.standing
+        self.outbox.append((receiver, message))
+
+    # Persistence
+
+    def append_entry(self, entry: Entry) -> None:
+        """Add an entry to the log and to the next write, replacing any conflicting suffix."""
+        is_truncation = entry.index <= self.log.last_index
+        if is_truncation:
+            if entry.index <= self.commit_index:
+                raise DivergedError
+            self.synced_index = min(self.synced_index, entry.index - 1)
+            self._in_flight_index = min(self._in_flight_index, entry.index - 1)
+            while self._unwritten_entries and self._unwritten_entries[-1].index >= entry.index:
+                self._unwritten_entries.pop()
+        self.log.append(entry)
+        self._unwritten_entries.append(entry)
+        self._is_dirty = True
+        if is_truncation or entry.members:
+            self._update_members()
+
+    def _update_members(self) -> None:
+        self.members = self.log.memberships[-1].members or self._founding_members
+        self.member_names = tuple(member.name for member in self.members)
+
+    def take_write_batch(self) -> WriteBatch | None:
+        """Return all unwritten changes as one batch, unless a batch is still being synced."""
+        if self._batch_in_flight or not self._is_dirty:
+            return None
+        state = HardState(self.term, self._vote, self.nonce, self._next_standing)
+        self._batch_in_flight = WriteBatch(state, self._unwritten_reset, self._unwritten_entries)
+        self._in_flight_index = self.log.last_index
+        self._is_dirty = False
+        self._unwritten_reset = None
+        self._unwritten_entries = []
+        return self._batch_in_flight
+
+    def handle_synced(self) -> None:
+        """Record that the last batch is durable, and release what waited for it."""
+        assert self._batch_in_flight
+        self.standing = self._batch_in_flight.hard_state.standing
+        self.synced_index = self._in_flight_index
+        self._batch_in_flight = None
+        self._synced_batch_count += 1
+        while self._deferred_actions and self._deferred_actions[0][0] <= self._synced_batch_count:
+            _, term, action = self._deferred_actions.popleft()
+            if term == self.term:
+                action()
+
+    def _run_after_sync(self, action: Callable[[], None]) -> None:
+        """Run action once all changes so far are durable, unless the term has changed by then."""
+        pending_batch_count = bool(self._batch_in_flight) + self._is_dirty
+        if pending_batch_count:
+            batch_count = self._synced_batch_count + pending_batch_count
+            self._deferred_actions.append((batch_count, self.term, action))
+        else:
+            action()
+
+    def _send_after_sync(self, receiver: str, message: messages.Message) -> None:
+        self._run_after_sync(partial(self.send, receiver, message))
+
+    def restore_snapshot(self, snapshot: SnapshotInfo) -> None:
+        """Continue from a snapshot that the driver has made durable."""
+        if snapshot.current_term > self.term:
+            self._enter_term(snapshot.current_term)
+        if self.log.adopt_snapshot(snapshot):
+            self._unwritten_reset = snapshot.position
+            self._unwritten_entries = []
+            self._is_dirty = True
+            self.synced_index = self._in_flight_index = self.commit_index = 0
+        self.commit_index = max(self.commit_index, snapshot.position.index)
+        self._update_members()
+
+    # Recovery
+
+    def activate(self) -> None:
+        """End the recovery. The replica may have voted in this term before it lost its disk."""
+        if self._next_standing is not Standing.ACTIVE:
+            self._next_standing = Standing.ACTIVE
+            self._vote = self._vote or self.leader or self.name
+            self._is_dirty = True
+
+    def vouch(self) -> None:
+        """Become active on an operator's word that the disk is current."""
+        self._enter_term(self.term + _VOUCH_TERM_STEP * (1 + int(self._draw_random() * 1000)))
+        self.activate()
+        self._run_after_sync(self._expedite_campaign)
+
+    # Timers and hints
+
+    def _schedule_campaign(self, delay_seconds: float, is_extended: bool = False) -> None:
+        self._campaign_time = self.clock.now + delay_seconds
+        self._is_campaign_extended = is_extended
+
+    def _restart_election_timer(self) -> None:
+        jitter_seconds = self._draw_random() * timing.HEARTBEAT_SECONDS
+        self._schedule_campaign(timing.ELECTION_TIMEOUT_SECONDS + jitter_seconds, is_extended=True)
+
+    def _expedite_campaign(self) -> None:
+        self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
+        self._schedule_campaign(self._draw_random() * timing.CAMPAIGN_RETRY_SECONDS)
+
+    def get_tick_delay(self) -> float:
+        """Return the number of seconds after which tick is due."""
+        if self.leadership:
+            due_time = self.leadership.heartbeat_time
+        else:
+            due_time = self._campaign_time
+            if self._is_campaign_extended:
+                due_time += self.clock.extension_seconds
+        return max(0.0, min(due_time - self.clock.now, timing.HEARTBEAT_SECONDS))
+
+    def tick(self) -> None:
+        """Act on the timeouts that have expired."""
+        if self.leadership:
+            if not self.leadership.has_quorum():
+                self.leadership = self.leader = None
+                self._restart_election_timer()
+        elif self.get_tick_delay() == 0:
+            self._start_pre_vote()
+
+    def handle_peer_connected(self) -> None:
+        """Campaign soon if no leader is known or expected, since a quorum may now exist."""
+        if not self.leader and not self._is_campaign_extended:
+            self._expedite_campaign()
+
+    def handle_peer_disconnected(self, name: str) -> None:
+        """Suspect a leader whose connection has closed. The pre-vote refutes a wrong suspicion."""
+        if name == self.leader and not self.leadership:
+            self.leader = None
+            rank = sum(other != name and other < self.name for other in self.member_names)
+            self._schedule_campaign((rank + 0.25) * timing.CAMPAIGN_STAGGER_SECONDS)
+
+    # Elections
+
+    def _enter_term(self, term: int) -> None:
+        if self.leadership:
+            self._restart_election_timer()
+        self.term = term
+        self._vote = ""
+        self._is_dirty = True
+        self._verified_index = 0
+        self.leader = self.leadership = self.election = None
+
+    def _start_pre_vote(self) -> None:
+        self.leader = self.election = None
+        retry_seconds = self._campaign_retry_seconds
+        self._campaign_retry_seconds = min(2 * retry_seconds, timing.ELECTION_TIMEOUT_SECONDS)
+        self._schedule_campaign(retry_seconds * (1 + self._draw_random()))
+        if self.name in self.member_names:
+            self._count_own_vote(self._request_votes(is_pre_vote=True))
+
+    def _start_election(self, prior_nonces: dict[str, int]) -> None:
+        self._enter_term(self.term + 1)
+        self._vote = self.name
+        self._restart_election_timer()
+        # The requests need not wait for the disk, because no later process has this election id.
+        election = self._request_votes(is_pre_vote=False)
+        election.prior_nonces = prior_nonces
+        self._run_after_sync(partial(self._count_own_vote, election))
+
+    def _request_votes(self, is_pre_vote: bool) -> Election:
+        election_id = self.draw_id()
+        self.election = Election(election_id, is_pre_vote, self.name, self.member_names)
+        last_position = self.log.get_last_position()
+        for name in self.member_names:
+            if name != self.name:
+                self.send(name, messages.VoteRequest(election_id, is_pre_vote, last_position))
+        return self.election
+
+    def _count_own_vote(self, election: Election) -> None:
+        if election is self.election:
+            self._count_vote(election, self.name, self.nonce, self.standing)
+
+    def _count_vote(self, election: Election, name: str, nonce: int, standing: Standing) -> None:
+        election.grants[name] = (nonce, standing)
+        has_active_majority = election.has_active_majority()
+        if not has_active_majority and not election.is_unanimous():
+            return
+        if election.is_pre_vote:
+            self._start_election(election.get_nonces())
+            return
+        self.election = None
+        self.leader = self.name
+        self.is_removed = False
+        self.leadership = Leadership(self, {} if has_active_majority else election.get_nonces())
+
+    def _compare_log(self, other: Position) -> int:
+        """Return 1 if a log that ends at other is more complete than this one, -1 if less."""
+        own = self.log.get_last_position()
+        other_key, own_key = (other.term, other.index), (own.term, own.index)
+        return (other_key > own_key) - (other_key < own_key)
+
+    def _handle_pre_vote_request(self, sender: str, request: messages.VoteRequest) -> None:
+        if sender == self.leader:
+            self.handle_peer_disconnected(sender)
+        has_leader = bool(self.leadership) or (
+            self.leader is not None
+            and self.clock.is_recent(self._leader_contact_time, timing.LEADER_STICKINESS_SECONDS)
+        )
+        comparison = self._compare_log(request.last_position)
+        is_granted = comparison >= 0 and not has_leader
+        # Of two simultaneous pre-candidates one yields, which avoids a split vote.
+        is_preferred = comparison > 0 or sender < self.name
+        if is_granted and is_preferred and self.election and self.election.is_pre_vote:
+            self.election = None
+        is_removed = bool(self.leadership) and sender not in self.member_names
+        self.send(sender, messages.VoteResponse(request.election_id, is_granted, is_removed))
+
+    def _handle_vote_request(self, sender: str, request: messages.VoteRequest) -> None:
+        # A vote is never repeated: the candidate may have lost its disk after it led this term.
+        is_granted = not self._vote and self._compare_log(request.last_position) >= 0
+        if is_granted:
+            self._vote = sender
+            self._is_dirty = True
+            self.election = None
+            self._restart_election_timer()
+        self._send_after_sync(sender, messages.VoteResponse(request.election_id, is_granted))
+
+    def _handle_vote_response(self, sender: str, response: messages.VoteResponse) -> None:
+        election = self.election
+        if not election or election.election_id != response.election_id:
+            return
+        if response.is_granted:
+            self._count_vote(election, sender, response.nonce, response.standing)
+        elif response.is_removed:
+            self.is_removed = True
+        elif not election.is_pre_vote:
+            # The vote may be split, so the full election timeout would be wasted.
+            self._schedule_campaign(self._campaign_retry_seconds * (0.5 + self._draw_random()))
+
+    # Messages
+
+    def handle_message(self, sender: str, message: messages.Message) -> None:
+        """Handle a message from another replica, or a request to this one as leader."""
+        self.contacts[sender] = (message.standing, self.clock.now)
+        if message.term > self.term:
+            self._enter_term(message.term)
+        if message.term < self.term:
+            if isinstance(message, messages.Heartbeat | messages.VoteRequest):
+                # Tells the sender the current term.
+                self.send(sender, messages.VoteResponse(0, is_granted=False))
+        elif isinstance(message, messages.VoteRequest):
+            if message.is_pre_vote:
+                self._handle_pre_vote_request(sender, message)
+            else:
+                self._handle_vote_request(sender, message)
+        elif isinstance(message, messages.VoteResponse):
+            self._handle_vote_response(sender, message)
+        elif self.leadership:
+            self.leadership.handle_message(sender, message)
+        else:
+            self._handle_leader_message(sender, message)
+
+    def _handle_leader_message(self, sender: str, message: messages.Message) -> None:
+        if isinstance(message, messages.Append):
+            self._follow_leader(sender)
+            self._handle_append(sender, message)
+        elif isinstance(message, messages.Heartbeat):
+            self._follow_leader(sender)
+            if self.log.has_position(message.commit_position):
+                self._advance_commit(message.commit_position.index, message.commit_position.index)
+            self.send(sender, messages.HeartbeatResponse(message.read_round))
+        elif isinstance(message, messages.Activate) and message.receiver_nonce == self.nonce:
+            self._follow_leader(sender)
+            self.activate()
+            self._send_after_sync(sender, messages.HeartbeatResponse(0))
+        elif isinstance(message, messages.TimeoutNow) and self.name in self.member_names:
+            self._start_election({})
+        elif isinstance(message, messages.Diverged):
+            raise DivergedError
+
+    def _follow_leader(self, leader: str) -> None:
+        if leader == self.leader:
+            silence_seconds = self.clock.now - self._leader_contact_time
+            self.clock.observe_delay(silence_seconds - timing.HEARTBEAT_SECONDS)
+        self.leader = leader
+        self.election = None
+        self.is_removed = False
+        self._leader_contact_time = self.clock.now
+        self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
+        self._restart_election_timer()
+
+    def _advance_commit(self, verified_index: int, leader_commit_index: int) -> None:
+        self._verified_index = max(self._verified_index, verified_index)
+        self.commit_index = max(self.commit_index, min(leader_commit_index, self._verified_index))
+
+    def _handle_append(self, leader: str, message: messages.Append) -> None:
+        log = self.log
+        if not log.has_position(message.previous):
+            if message.offers_snapshot and message.previous.index > self.commit_index:
+                self.snapshot_source = leader
+            elif log.base.index <= message.previous.index <= self.commit_index:
+                raise DivergedError
+            positions = log.get_last_position(), log.get_position(self.commit_index)
+            self.send(leader, messages.AppendRejected(message.epoch, *positions))
+            return
+        for entry in message.entries:
+            if entry.index > log.last_index or log.get_position(entry.index).term != entry.term:
+                self.append_entry(entry)
+        self._advance_commit(message.previous.index + len(message.entries), message.commit_index)
+        if message.expects_response:
+            self._send_after_sync(leader, messages.AppendAccepted(self._verified_index))

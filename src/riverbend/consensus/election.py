@@ -1,0 +1,51 @@
+"""Counting the votes of one election."""
+
+from dataclasses import dataclass, field
+
+from riverbend.consensus.records import Standing
+
+
+def get_majority(member_count: int) -> int:
+    """Return the size of a majority of member_count."""
+    return member_count // 2 + 1
+
+
+@dataclass(slots=True)
+class Election:
+    """A pre-vote or a vote among member_names, including the candidate."""
+
+    election_id: int
+    is_pre_vote: bool
+    candidate_name: str
+    member_names: tuple[str, ...]
+    # The nonce and standing of each member that has granted its vote.
+    grants: dict[str, tuple[int, Standing]] = field(default_factory=dict)
+    # The nonces from the pre-vote, which all predate this election.
+    prior_nonces: dict[str, int] = field(default_factory=dict)
+
+    def get_nonces(self) -> dict[str, int]:
+        """Return the nonce of each member that has granted its vote."""
+        return {name: nonce for name, (nonce, _) in self.grants.items()}
+
+    def _count_grants(self, standing: Standing) -> int:
+        return sum(grant[1] is standing for grant in self.grants.values())
+
+    def has_active_majority(self) -> bool:
+        """Return whether an active candidate has the votes of a majority of active members."""
+        own_grant = self.grants.get(self.candidate_name)
+        if own_grant is None or own_grant[1] is not Standing.ACTIVE:
+            return False
+        return self._count_grants(Standing.ACTIVE) >= get_majority(len(self.member_names))
+
+    def is_unanimous(self) -> bool:
+        """Return whether the candidate may lead although no majority is active.
+
+        Every member must have voted, so that the candidate's log is at least as complete as every
+        intact log. A voter that restarted during the election does not count: it may have
+        forgotten a later term, which the earlier voters entered after they had voted.
+        """
+        if len(self.grants) < len(self.member_names):
+            return False
+        if not self.is_pre_vote and self.get_nonces() != self.prior_nonces:
+            return False
+        return self._count_grants(Standing.STALE) < get_majority(len(self.member_names))

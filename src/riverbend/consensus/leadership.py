@@ -1,0 +1,398 @@
+"""What a leader does during its term: replication, commitment, reads and rejoins."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from riverbend.consensus import messages
+from riverbend.consensus.election import get_majority
+from riverbend.consensus.records import Entry, Standing
+from riverbend.consensus.timing import CONTACT_TIMEOUT_SECONDS, HEARTBEAT_SECONDS
+from riverbend.protocol.config import Member
+
+if TYPE_CHECKING:
+    from riverbend.consensus.core import RaftCore
+
+MAX_APPEND_BYTES = 2**20
+MAX_IN_FLIGHT_BYTES = 32 * 2**20
+MAX_MEMBER_COUNT = 7
+# A membership request is dropped if its sender has not repeated it for this long.
+_MEMBERSHIP_EXPIRY_SECONDS = 3.0
+
+
+@dataclass(slots=True)
+class Progress:
+    """The leader's knowledge of one follower."""
+
+    next_index: int
+    contact_time: float
+    # Distinguishes the rejections of appends that were sent before next_index last moved back.
+    epoch: int = 0
+    # The last index and the size of each unacknowledged append.
+    in_flight: deque[tuple[int, int]] = field(default_factory=deque)
+    in_flight_byte_count: int = 0
+    sent_commit_index: int = 0
+    # The remaining fields describe the incarnation with this nonce.
+    nonce: int = 0
+    is_active: bool = False
+    match_index: int = 0
+    read_round: int = 0
+    # An entry that was appended after the leader had learned the nonce, or 0.
+    rejoin_index: int = 0
+
+
+class Leadership:
+    """The state of one term as leader.
+
+    unanimous_nonces lists the voters if the election was won without an active majority.
+    """
+
+    def __init__(self, core: "RaftCore", unanimous_nonces: dict[str, int]) -> None:
+        self.followers: dict[str, Progress] = {}
+        # A replica that is catching up before it is added. It counts toward nothing.
+        self.learner: Member | None = None
+        self.first_index = core.log.last_index + 1
+        self.heartbeat_time = core.clock.now
+        self._core = core
+        self._unanimous_nonces = unanimous_nonces
+        self._start_time = core.clock.now
+        self._read_round = 0
+        self._has_new_reads = False
+        # The round, requester and request id of each unconfirmed read.
+        self._reads: deque[tuple[int, str, int]] = deque()
+        self._membership_requests: dict[tuple[str, int], tuple[messages.MembershipRequest, float]]
+        self._membership_requests = {}
+        self._transfer_deadline: float | None = None
+        self._has_sent_timeout_now = False
+        self._update_followers()
+        self._append_entry()
+
+    def _append_entry(
+        self, command: bytes | None = None, proposal_id: int = 0, members: tuple[Member, ...] = ()
+    ) -> int:
+        core = self._core
+        index = core.log.last_index + 1
+        core.append_entry(Entry(index, core.term, command, proposal_id, members))
+        return index
+
+    def _update_followers(self) -> None:
+        core = self._core
+        names = [name for name in core.member_names if name != core.name]
+        if self.learner:
+            names.append(self.learner.name)
+        self.followers = {
+            name: self.followers.get(name) or Progress(core.log.last_index + 1, core.clock.now)
+            for name in names
+        }
+
+    def is_reachable(self, progress: Progress) -> bool:
+        """Return whether the follower has responded recently."""
+        return self._core.clock.is_recent(progress.contact_time, CONTACT_TIMEOUT_SECONDS)
+
+    def get_slowest_match_index(self) -> int:
+        """Return the index after which a reachable follower still needs entries."""
+        indexes = (item.match_index for item in self.followers.values() if self.is_reachable(item))
+        return min(indexes, default=self._core.log.last_index)
+
+    def _get_active_voters(self) -> dict[str, Progress]:
+        member_names = self._core.member_names
+        return {
+            name: progress
+            for name, progress in self.followers.items()
+            if progress.is_active and name in member_names
+        }
+
+    def _find_majority_value(self, own_value: int, follower_values: list[int]) -> int:
+        """Return the highest value that a majority has reached, counting active members only."""
+        core = self._core
+        if core.standing is Standing.ACTIVE:
+            follower_values.append(own_value)
+        majority = get_majority(len(core.member_names))
+        return sorted(follower_values)[-majority] if len(follower_values) >= majority else 0
+
+    def has_quorum(self) -> bool:
+        """Return whether a majority is reachable, and active or about to become so."""
+        member_names = self._core.member_names
+        follower_count = sum(
+            progress.is_active or progress.nonce in (0, self._unanimous_nonces.get(name))
+            for name, progress in self.followers.items()
+            if name in member_names and self.is_reachable(progress)
+        )
+        return follower_count + 1 >= get_majority(len(member_names))
+
+    def handle_message(self, sender: str, message: messages.Message) -> None:
+        """Handle a message of this term, from a follower or from the leader's own replica."""
+        if isinstance(message, messages.Propose):
+            self._handle_proposals(sender, message)
+        elif isinstance(message, messages.ReadRequest):
+            self._has_new_reads = True
+            self._reads.append((self._read_round + 1, sender, message.request_id))
+        elif isinstance(message, messages.MembershipRequest):
+            self._membership_requests[sender, message.request_id] = (message, self._core.clock.now)
+        elif progress := self.followers.get(sender):
+            self._observe_follower(sender, progress, message)
+            if isinstance(message, messages.AppendAccepted):
+                self._handle_acceptance(sender, progress, message)
+            elif isinstance(message, messages.AppendRejected):
+                self._handle_rejection(sender, progress, message)
+            elif isinstance(message, messages.HeartbeatResponse):
+                progress.read_round = max(progress.read_round, message.read_round)
+
+    def _handle_proposals(self, sender: str, message: messages.Propose) -> None:
+        if self._transfer_deadline is not None:
+            return
+        for proposal_id, command in message.proposals:
+            self._append_entry(command, proposal_id)
+        self._core.send(sender, messages.ProposeResponse([item[0] for item in message.proposals]))
+
+    def _observe_follower(self, name: str, progress: Progress, message: messages.Message) -> None:
+        progress.contact_time = self._core.clock.now
+        if message.nonce != progress.nonce:
+            progress.nonce = message.nonce
+            progress.is_active = False
+            progress.match_index = progress.read_round = progress.rejoin_index = 0
+        if message.standing is Standing.ACTIVE:
+            progress.is_active = True
+        elif not progress.is_active and not progress.rejoin_index:
+            is_voter = self._unanimous_nonces.get(name) == message.nonce
+            progress.rejoin_index = self.first_index if is_voter else self._append_entry()
+
+    def _handle_acceptance(
+        self, name: str, progress: Progress, message: messages.AppendAccepted
+    ) -> None:
+        progress.match_index = max(progress.match_index, message.match_index)
+        progress.next_index = max(progress.next_index, progress.match_index + 1)
+        while progress.in_flight and progress.in_flight[0][0] <= progress.match_index:
+            progress.in_flight_byte_count -= progress.in_flight.popleft()[1]
+        self._send_activation(name, progress)
+
+    def _handle_rejection(
+        self, name: str, progress: Progress, message: messages.AppendRejected
+    ) -> None:
+        if message.epoch != progress.epoch:
+            return
+        log = self._core.log
+        commit_position = message.commit_position
+        if commit_position.index >= log.base.index and not log.has_position(commit_position):
+            self._core.send(name, messages.Diverged())
+            return
+        is_prefix = log.has_position(message.last_position)
+        common_index = message.last_position.index if is_prefix else commit_position.index
+        progress.next_index = max(common_index, progress.match_index) + 1
+        progress.epoch += 1
+        progress.in_flight.clear()
+        progress.in_flight_byte_count = 0
+
+    def _has_recovered(self, name: str, progress: Progress) -> bool:
+        """Return whether a recovering follower has met the conditions of the recovery rule."""
+        if not 0 < progress.rejoin_index <= progress.match_index:
+            return False
+        is_voter = self._unanimous_nonces.get(name) == progress.nonce
+        return is_voter or progress.rejoin_index <= self._core.commit_index
+
+    def _send_activation(self, name: str, progress: Progress) -> None:
+        if not progress.is_active and self._has_recovered(name, progress):
+            self._core.send(name, messages.Activate(progress.nonce))
+
+    def flush(self) -> None:
+        """Act on all the events since the last call, so that they share messages."""
+        core = self._core
+        if core.synced_index >= self.first_index:
+            core.activate()
+        self._advance_commit_index()
+        if self._membership_requests:
+            self._advance_membership()
+        is_heartbeat_due = core.clock.now >= self.heartbeat_time
+        if is_heartbeat_due or self._has_new_reads:
+            self._send_heartbeats()
+        if is_heartbeat_due:
+            self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
+        for name, progress in self.followers.items():
+            if self.is_reachable(progress):
+                self._replicate(name, progress, is_heartbeat_due)
+        if self._reads:
+            self._release_reads()
+        if self._transfer_deadline is not None:
+            self._advance_transfer(self._transfer_deadline)
+
+    def _advance_commit_index(self) -> None:
+        core = self._core
+        if core.commit_index == core.log.last_index:
+            return
+        match_indexes = [progress.match_index for progress in self._get_active_voters().values()]
+        index = self._find_majority_value(core.synced_index, match_indexes)
+        # Counting replicas commits only an entry of the current term (Raft, figure 8).
+        if index > core.commit_index and index >= self.first_index:
+            core.commit_index = index
+            for name, progress in self.followers.items():
+                self._send_activation(name, progress)
+
+    def _send_heartbeats(self) -> None:
+        core = self._core
+        self._read_round += 1
+        self._has_new_reads = False
+        commit_position = core.log.get_position(core.commit_index)
+        for name in self.followers:
+            core.send(name, messages.Heartbeat(self._read_round, commit_position))
+
+    def _replicate(self, name: str, progress: Progress, is_heartbeat_due: bool) -> None:
+        core = self._core
+        log = core.log
+        if is_heartbeat_due:
+            self._send_activation(name, progress)
+        if progress.next_index <= log.base.index:
+            if is_heartbeat_due:
+                offer = messages.Append(progress.epoch, log.base, [], 0, offers_snapshot=True)
+                core.send(name, offer)
+        elif (
+            progress.next_index <= log.last_index
+            and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
+        ):
+            self._send_append(name, progress, self._take_entries(progress))
+        elif is_heartbeat_due and progress.match_index < log.last_index:
+            # If an append or its response was lost, this one is rejected or acknowledged.
+            self._send_append(name, progress, [])
+        elif progress.sent_commit_index < min(core.commit_index, progress.next_index - 1):
+            self._send_append(name, progress, [], expects_response=False)
+
+    def has_unsent_entries(self) -> bool:
+        """Return whether another flush would send entries. Each sends one append per follower."""
+        log = self._core.log
+        return any(
+            log.base.index < progress.next_index <= log.last_index
+            and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
+            and self.is_reachable(progress)
+            for progress in self.followers.values()
+        )
+
+    def _take_entries(self, progress: Progress) -> list[Entry]:
+        log = self._core.log
+        entries = []
+        byte_count = 0
+        while progress.next_index <= log.last_index and byte_count < MAX_APPEND_BYTES:
+            entry = log.get_entry(progress.next_index)
+            entries.append(entry)
+            byte_count += entry.get_size()
+            progress.next_index += 1
+        progress.in_flight.append((progress.next_index - 1, byte_count))
+        progress.in_flight_byte_count += byte_count
+        return entries
+
+    def _send_append(
+        self, name: str, progress: Progress, entries: list[Entry], expects_response: bool = True
+    ) -> None:
+        core = self._core
+        previous = core.log.get_position(progress.next_index - len(entries) - 1)
+        progress.sent_commit_index = min(core.commit_index, progress.next_index - 1)
+        core.send(
+            name,
+            messages.Append(progress.epoch, previous, entries, core.commit_index, expects_response),
+        )
+
+    def has_committed(self) -> bool:
+        """Return whether the commit index covers all that earlier leaders committed."""
+        return self._core.commit_index >= self.first_index
+
+    def _find_confirmed_round(self) -> int:
+        rounds = [progress.read_round for progress in self._get_active_voters().values()]
+        return self._find_majority_value(self._read_round, rounds)
+
+    def _release_reads(self) -> None:
+        if not self.has_committed():
+            return
+        core = self._core
+        confirmed_round = self._find_confirmed_round()
+        while self._reads and self._reads[0][0] <= confirmed_round:
+            _, name, request_id = self._reads.popleft()
+            core.send(name, messages.ReadResponse(request_id, core.commit_index))
+
+    def start_transfer(self) -> None:
+        """Refuse proposals, and hand over to the first active follower that has every entry."""
+        if self._transfer_deadline is None:
+            self._transfer_deadline = self._core.clock.now + CONTACT_TIMEOUT_SECONDS
+            self._has_sent_timeout_now = False
+
+    def get_successors(self) -> list[str]:
+        """Return the names of the followers that could take over."""
+        return [name for name, item in self._get_active_voters().items() if self.is_reachable(item)]
+
+    def _advance_transfer(self, deadline: float) -> None:
+        core = self._core
+        if core.clock.now > deadline:
+            self._transfer_deadline = None
+            return
+        for name in self.get_successors():
+            is_current = self.followers[name].match_index == core.log.last_index
+            if is_current and not self._has_sent_timeout_now:
+                self._has_sent_timeout_now = True
+                core.send(name, messages.TimeoutNow())
+
+    def _can_change_membership(self) -> bool:
+        """Return whether the previous change, by any leader, is settled."""
+        core = self._core
+        return self.has_committed() and core.log.memberships[-1].index <= core.commit_index
+
+    def _advance_membership(self) -> None:
+        core = self._core
+        learner = None
+        for key, (request, receipt_time) in list(self._membership_requests.items()):
+            membership_index = core.log.memberships[-1].index
+            if not core.clock.is_recent(receipt_time, _MEMBERSHIP_EXPIRY_SECONDS):
+                del self._membership_requests[key]
+            elif not self._can_change_membership():
+                continue
+            elif (error := self._get_membership_outcome(request)) is not None:
+                del self._membership_requests[key]
+                core.send(key[0], messages.MembershipResponse(key[1], membership_index, error))
+            elif request.membership_index != membership_index:
+                del self._membership_requests[key]
+            elif request.new_member is None:
+                self._remove_member(request.name)
+            elif learner is None:
+                learner = self._add_member(request.new_member)
+        self.learner = learner if learner and learner.name not in core.member_names else None
+        self._update_followers()
+
+    def _get_membership_outcome(self, request: messages.MembershipRequest) -> str | None:
+        """Return "" if the request is satisfied, the reason if it is refused, and else None."""
+        core = self._core
+        existing = next((item for item in core.members if item.name == request.name), None)
+        if existing == request.new_member:
+            return ""
+        if request.new_member is None:
+            is_known = not core.clock.is_recent(self._start_time, CONTACT_TIMEOUT_SECONDS)
+            if is_known and not self._keeps_majority_without(request.name):
+                return f"without {request.name}, no majority of the members would be active"
+        elif existing:
+            return f"{request.name} is already a member, with other addresses"
+        elif len(core.members) >= MAX_MEMBER_COUNT:
+            return f"a group has at most {MAX_MEMBER_COUNT} members"
+        return None
+
+    def _keeps_majority_without(self, name: str) -> bool:
+        core = self._core
+        remaining_names = {core.name, *self.get_successors()} - {name}
+        return len(remaining_names) >= get_majority(len(core.members) - 1)
+
+    def _remove_member(self, name: str) -> None:
+        core = self._core
+        if not self._keeps_majority_without(name):
+            return
+        if name == core.name:
+            # The next leader makes the change, so a leader is always a member.
+            self.start_transfer()
+        else:
+            self._append_entry(members=tuple(item for item in core.members if item.name != name))
+
+    def _add_member(self, member: Member) -> Member | None:
+        """Add a learner that has become active. Return it if it must catch up further.
+
+        Adding it earlier would enlarge the majority that has to commit its rejoin entry.
+        """
+        progress = self.followers.get(member.name)
+        if member != self.learner or not progress:
+            return member
+        if not progress.is_active or not progress.match_index or not self.is_reachable(progress):
+            return member
+        self._append_entry(members=(*self._core.members, member))
+        return None

@@ -1,0 +1,150 @@
+"""The messages between replicas. They may be lost, duplicated, delayed and reordered."""
+
+import msgspec
+
+from riverbend.consensus.records import Entry, Position, Standing
+from riverbend.protocol.config import Member
+
+
+class Message(msgspec.Struct, array_like=True, kw_only=True, gc=False):
+    """The sender's state, which the core fills in. The transport identifies the sender."""
+
+    term: int = 0
+    nonce: int = 0
+    standing: Standing = Standing.RECOVERING
+
+
+class VoteRequest(Message, tag=1):
+    """Asks for a vote in the sender's term or, as a pre-vote, about the next term."""
+
+    election_id: int
+    is_pre_vote: bool
+    last_position: Position
+
+
+class VoteResponse(Message, tag=2):
+    """is_removed is a leader's notice that the candidate is not a member."""
+
+    election_id: int
+    is_granted: bool
+    is_removed: bool = False
+
+
+class Append(Message, tag=3):
+    """Entries that follow previous. epoch is echoed in a rejection."""
+
+    epoch: int
+    previous: Position
+    entries: list[Entry]
+    commit_index: int
+    # False if the message only announces commit_index.
+    expects_response: bool = True
+    # True if the leader has compacted its log through previous.
+    offers_snapshot: bool = False
+
+
+class AppendAccepted(Message, tag=4):
+    """The sender has synced a log that equals the leader's through match_index."""
+
+    match_index: int
+
+
+class AppendRejected(Message, tag=5):
+    """The sender lacks the previous entry. The positions are hints and acknowledge nothing."""
+
+    epoch: int
+    last_position: Position
+    commit_position: Position
+
+
+class Heartbeat(Message, tag=6):
+    """Asserts leadership. The response never waits for the disk."""
+
+    read_round: int
+    commit_position: Position
+
+
+class HeartbeatResponse(Message, tag=7):
+    """Confirms the leader for the reads of read_round and earlier rounds."""
+
+    read_round: int
+
+
+class Activate(Message, tag=8):
+    """Tells the incarnation with receiver_nonce that it has completed its recovery."""
+
+    receiver_nonce: int
+
+
+class Diverged(Message, tag=9):
+    """The receiver has committed an entry that the leader lacks."""
+
+
+class TimeoutNow(Message, tag=10):
+    """Hands over leadership: the receiver starts an election without a pre-vote."""
+
+
+class Propose(Message, tag=11):
+    """Commands for the leader, each with its proposal id."""
+
+    proposals: list[tuple[int, bytes]]
+
+
+class ProposeResponse(Message, tag=12):
+    """The leader has appended these proposals, so they need no retransmission in this term."""
+
+    proposal_ids: list[int]
+
+
+class ReadRequest(Message, tag=13):
+    """Asks for the index that a linearizable read must wait for."""
+
+    request_id: int
+
+
+class ReadResponse(Message, tag=14):
+    """The answer to a ReadRequest."""
+
+    request_id: int
+    read_index: int
+
+
+class MembershipRequest(Message, tag=15):
+    """Adds new_member or, if that is None, removes name.
+
+    It has no effect once the membership at membership_index has been replaced, so a delayed
+    duplicate cannot undo a later change.
+    """
+
+    request_id: int
+    membership_index: int
+    name: str
+    new_member: Member | None
+
+
+class MembershipResponse(Message, tag=16):
+    """The committed membership at index satisfies the request, unless error is set."""
+
+    request_id: int
+    index: int
+    error: str = ""
+
+
+AnyMessage = (
+    VoteRequest
+    | VoteResponse
+    | Append
+    | AppendAccepted
+    | AppendRejected
+    | Heartbeat
+    | HeartbeatResponse
+    | Activate
+    | Diverged
+    | TimeoutNow
+    | Propose
+    | ProposeResponse
+    | ReadRequest
+    | ReadResponse
+    | MembershipRequest
+    | MembershipResponse
+)

@@ -1,0 +1,191 @@
+"""A whole replica without I/O: the core, the local requests and the state machine.
+
+The asyncio driver and the simulator both run this class. After any event they call flush.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from riverbend.consensus import messages
+from riverbend.consensus.core import RaftCore, StoredState
+from riverbend.consensus.records import SnapshotInfo, Standing, WriteBatch
+from riverbend.consensus.requests import Completion, RequestTracker
+from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.status import describe_problem
+from riverbend.consensus.timing import Clock
+from riverbend.protocol.config import Member
+from riverbend.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+
+MAX_COMMAND_BYTES = 32 * 2**20
+_MAX_CACHED_BYTES = 96 * 2**20
+# Timers may fire slightly early, and must not spin when they do.
+_MIN_TICK_SECONDS = 0.002
+_RESPONSE_TYPES = (messages.ProposeResponse, messages.ReadResponse, messages.MembershipResponse)
+
+
+@dataclass(slots=True)
+class Effects:
+    """What the driver must do next."""
+
+    # The receiver's name with each message. They may be sent at once.
+    outgoing: list[tuple[str, messages.Message]]
+    # To be synced and recorded in the witness, before a call of core.handle_synced.
+    write_batch: WriteBatch | None
+    # The peer from which to fetch a snapshot for restore_snapshot, unless a fetch is running.
+    snapshot_source: str | None
+    # True if flush must be called again without a further event.
+    has_more: bool
+
+
+class ConsensusNode:
+    """One replica. founding_members is empty if it joins an existing group.
+
+    The driver advances clock before each event, and calls tick at tick_time.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        founding_members: tuple[Member, ...],
+        stored: StoredState,
+        state_machine: StateMachine,
+        monotonic_time: float,
+        draw_random: Callable[[], float],
+    ) -> None:
+        self.clock = Clock(monotonic_time)
+        self.core = RaftCore(name, founding_members, stored, self.clock, draw_random)
+        self.applied_index = stored.snapshot.position.index
+        self.tick_time = monotonic_time
+        self._applied_term = stored.snapshot.position.term
+        self._state_machine = state_machine
+        self._requests = RequestTracker(self.core)
+
+    @property
+    def is_active(self) -> bool:
+        """Whether this replica is a member that has recovered, and so may serve clients."""
+        core = self.core
+        is_member = core.name in core.member_names and not core.is_removed
+        return is_member and core.standing is Standing.ACTIVE
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this replica leads and has applied every entry of earlier terms."""
+        leadership = self.core.leadership
+        return bool(leadership and self.applied_index >= leadership.first_index and self.is_active)
+
+    def propose(self, command: bytes, timeout_seconds: float, complete: Completion) -> None:
+        """Replicate a command. After UnavailableError it may still be applied."""
+        if len(command) > MAX_COMMAND_BYTES:
+            message = f"the command has {len(command)} bytes, and the limit is {MAX_COMMAND_BYTES}"
+            complete(None, InvalidRequestError(message))
+        elif self._admit_request(complete):
+            deadline = self.clock.monotonic_time + timeout_seconds
+            self._requests.add_proposal(command, deadline, complete)
+
+    def request_read(self, timeout_seconds: float, complete: Completion) -> None:
+        """Complete once the applied state includes all that was committed before this call."""
+        if self._admit_request(complete):
+            self._requests.add_read(self.clock.monotonic_time + timeout_seconds, complete)
+
+    def change_membership(
+        self, name: str, new_member: Member | None, timeout_seconds: float, complete: Completion
+    ) -> None:
+        """Add new_member or, if that is None, remove name."""
+        if self._admit_request(complete):
+            deadline = self.clock.monotonic_time + timeout_seconds
+            self._requests.add_membership_change(name, new_member, deadline, complete)
+
+    def _admit_request(self, complete: Completion) -> bool:
+        if not self.is_active:
+            complete(None, UnavailableError(self._describe_failure()))
+        return self.is_active
+
+    def _describe_failure(self) -> str:
+        problem = describe_problem(self.core) or "the group did not commit before the timeout"
+        return f"{self.core.name} is unavailable: {problem}"
+
+    def abort_requests(self) -> None:
+        """Fail all pending requests, because the replica is stopping."""
+        self._requests.expire_requests(math.inf, lambda: f"{self.core.name} is stopping")
+
+    def check_vouch(self) -> None:
+        """Raise ConflictError unless this replica depends on an operator to become active."""
+        core = self.core
+        if core.standing is Standing.ACTIVE:
+            raise ConflictError(f"{core.name} has already recovered")
+        if core.name not in core.member_names:
+            raise ConflictError(f"{core.name} is not a member of its group")
+        if core.leader:
+            raise ConflictError(f"{core.name} is recovering from {core.leader} by itself")
+
+    def handle_message(self, sender: str, message: messages.Message) -> None:
+        """Handle a message from the replica named sender."""
+        if isinstance(message, _RESPONSE_TYPES):
+            self._requests.handle_response(message)
+        else:
+            self.core.handle_message(sender, message)
+
+    def tick(self) -> None:
+        """Act on the timeouts that have expired."""
+        self.clock.observe_delay(self.clock.monotonic_time - self.tick_time)
+        self.tick_time = math.inf
+        self.core.tick()
+        self._requests.expire_requests(self.clock.monotonic_time, self._describe_failure)
+
+    def flush(self) -> Effects:
+        """Collect the effects of all events since the last call, and update tick_time."""
+        core = self.core
+        has_more = self._requests.flush(self._applied_term)
+        if core.leadership:
+            self._deliver_local_messages()
+            core.leadership.flush()
+            self._deliver_local_messages()
+            has_more = has_more or core.leadership.has_unsent_entries()
+        self._requests.complete_queries(self.applied_index)
+        core.log.evict_entries(self.get_needed_index(self.applied_index))
+        core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
+        tick_delay = max(core.get_tick_delay(), _MIN_TICK_SECONDS)
+        self.tick_time = min(self.tick_time, self.clock.monotonic_time + tick_delay)
+        effects = Effects(core.outbox, core.take_write_batch(), core.snapshot_source, has_more)
+        core.outbox = []
+        core.snapshot_source = None
+        return effects
+
+    def _deliver_local_messages(self) -> None:
+        core = self.core
+        while local := [message for name, message in core.outbox if name == core.name]:
+            core.outbox = [item for item in core.outbox if item[0] != core.name]
+            for message in local:
+                self.handle_message(core.name, message)
+
+    def apply_next_entry(self) -> int:
+        """Apply one entry, while applied_index is below core.commit_index. Return its size."""
+        entry = self.core.log.get_entry(self.applied_index + 1)
+        result = None
+        if entry.command is not None:
+            result = self._state_machine.apply(entry.index, entry.command)
+        self.applied_index = entry.index
+        self._applied_term = entry.term
+        self._requests.complete_proposal(entry.proposal_id, result)
+        return entry.get_size()
+
+    def get_needed_index(self, limit: int) -> int:
+        """Return the index, at most limit, through which no write or follower needs the log."""
+        core = self.core
+        if core.leadership:
+            limit = min(limit, core.leadership.get_slowest_match_index())
+        return min(limit, core.synced_index)
+
+    def describe_snapshot(self) -> SnapshotInfo:
+        """Return the description of a snapshot of the state that is applied now."""
+        log = self.core.log
+        index = self.applied_index
+        return SnapshotInfo(log.get_position(index), log.get_membership(index), self.core.term)
+
+    def restore_snapshot(self, snapshot: SnapshotInfo) -> None:
+        """Continue from a durable snapshot beyond applied_index, which the driver has opened."""
+        self.core.restore_snapshot(snapshot)
+        self.applied_index = snapshot.position.index
+        self._applied_term = snapshot.position.term
+        self._requests.requeue_proposals()

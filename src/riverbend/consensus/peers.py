@@ -1,0 +1,260 @@
+"""Connections between the replicas of one group.
+
+Each replica dials two connections to every peer and sends only on those: one for log entries and
+one for everything else, so that a heartbeat never queues behind megabytes of entries.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, Literal
+
+import msgspec
+
+from riverbend.consensus import messages
+from riverbend.protocol.config import Member, NodeConfig
+from riverbend.protocol.encoding import Count, decode_union, encode
+from riverbend.protocol.errors import PermissionDeniedError, RiverbendError, UnavailableError
+from riverbend.transport import sockets
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+
+_Purpose = Literal["control", "bulk"]
+_PURPOSES: tuple[_Purpose, ...] = ("control", "bulk")
+_MIN_REDIAL_SECONDS = 0.05
+_MAX_REDIAL_SECONDS = 1.0
+_PING_INTERVAL_SECONDS = 2.0
+_IDLE_PING_INTERVAL_COUNT = 10
+_CALL_TIMEOUT_SECONDS = 5
+# Extends the timeout of a call that is queued behind data.
+_MIN_BYTES_PER_SECOND = 2**20
+_logger = logging.getLogger(__name__)
+
+
+class _Greeting(msgspec.Struct, array_like=True, tag=100):
+    """The first message. A joining replica learns its leader's address from it."""
+
+    member: Member
+    purpose: _Purpose
+
+
+class _Ping(msgspec.Struct, array_like=True, tag=101):
+    """A call with an empty reply."""
+
+
+class SnapshotRequest(msgspec.Struct, array_like=True, tag=102):
+    """A call for the part of the database file at offset, or to have the file verified."""
+
+    offset: Count
+    is_damage_report: bool = False
+
+
+_Inbound = messages.AnyMessage | _Greeting | _Ping | SnapshotRequest
+
+
+@dataclass(frozen=True, slots=True)
+class PeerHandlers:
+    """The callbacks of a PeerNetwork. A str argument is the peer's name."""
+
+    on_message: Callable[[str, messages.Message], None]
+    on_connected: Callable[[], None]
+    on_disconnected: Callable[[str], None]
+    on_snapshot_request: Callable[[Connection, int, SnapshotRequest], None]
+    # Runs a coroutine as a task that ends with the replica.
+    start_task: Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
+
+
+@dataclass(slots=True)
+class _Link:
+    """The outgoing connections to one peer."""
+
+    member: Member
+    task: "asyncio.Task[None] | None" = None
+    # Empty unless both are open.
+    connections: dict[_Purpose, Connection] = field(default_factory=dict)
+    unconfirmed_byte_count: int = 0
+    wake_event: asyncio.Event = field(default_factory=asyncio.Event)
+
+    async def sleep(self, duration_seconds: float) -> None:
+        """Wait for duration_seconds, or until wake_event is set."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(duration_seconds):
+                await self.wake_event.wait()
+        self.wake_event.clear()
+
+
+async def wait_for_reply(reply: "asyncio.Future[bytes]", timeout_seconds: int) -> bytes:
+    """Return the reply to a call. A pause of this process uses at most a second of the timeout."""
+    for _ in range(timeout_seconds):
+        await asyncio.wait([reply], timeout=1.0)
+        if reply.done():
+            return reply.result()
+    raise UnavailableError(f"no reply within {timeout_seconds} seconds")
+
+
+class PeerNetwork:
+    """Listens on the own peer_address, and keeps connections to the peers."""
+
+    def __init__(self, config: NodeConfig, credentials: Credentials, handlers: PeerHandlers):
+        self._config = config
+        self._credentials = credentials
+        self._handlers = handlers
+        self._own_member = config.get_own_member()
+        self._members: dict[str, Member] = {}
+        self._links: dict[str, _Link] = {}
+        self._accepted: set[Connection] = set()
+        self._greetings: dict[Connection, _Greeting] = {}
+        self._server: asyncio.Server | None = None
+
+    async def start(self) -> None:
+        """Start to accept connections."""
+        listener = sockets.bind_socket(self._own_member.peer_address, self._config.listen_host)
+        self._server = await sockets.listen(listener, self._credentials, self._accept)
+
+    def close(self) -> None:
+        """Stop listening, and close every connection."""
+        if self._server:
+            self._server.close()
+            self._server = None
+        self._greetings.clear()
+        self.set_members(())
+        for connection in list(self._accepted):
+            connection.close()
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        """Keep links to these members, besides any replica that has dialed this one."""
+        self._members = {member.name: member for member in members}
+        self._update_links()
+
+    def _update_links(self) -> None:
+        callers = {greeting.member.name: greeting.member for greeting in self._greetings.values()}
+        peers = callers | self._members
+        peers.pop(self._config.name, None)
+        for name, link in list(self._links.items()):
+            if peers.get(name) != link.member and link.task:
+                link.task.cancel()
+                del self._links[name]
+        for name in peers.keys() - self._links.keys():
+            link = self._links[name] = _Link(peers[name])
+            link.task = self._handlers.start_task(self._maintain_link(link))
+
+    def send_messages(self, outgoing: list[tuple[str, messages.Message]]) -> None:
+        """Write messages now. Those for a peer that is not connected are dropped."""
+        used_connections = set()
+        for name, message in outgoing:
+            link = self._links.get(name)
+            if link and link.connections:
+                is_bulk = isinstance(message, messages.Append | messages.Propose)
+                connection = link.connections["bulk" if is_bulk else "control"]
+                body = encode(message)
+                link.unconfirmed_byte_count += len(body)
+                connection.send(body)
+                used_connections.add(connection)
+        for connection in used_connections:
+            connection.flush()
+
+    async def dial_peer(self, name: str) -> Connection:
+        """Open a new connection to a known peer, or raise UnavailableError."""
+        if name not in self._links:
+            raise UnavailableError(f"the address of {name} is unknown")
+        address = self._links[name].member.peer_address
+        config = self._config
+        connection = await sockets.dial(address, self._credentials, config.group, config.peer_proxy)
+        if connection.peer.name != name:
+            connection.close()
+            raise UnavailableError(f"{address} is {connection.peer.name}, expected {name}")
+        return connection
+
+    async def _maintain_link(self, link: _Link) -> None:
+        redial_seconds = _MIN_REDIAL_SECONDS
+        logged_reason = ""
+        while True:
+            connections: dict[_Purpose, Connection] = {}
+            try:
+                for purpose in _PURPOSES:
+                    connection = connections[purpose] = await self.dial_peer(link.member.name)
+                    connection.on_close = lambda _: link.wake_event.set()
+                    greeting = encode(_Greeting(self._own_member, purpose))
+                    await wait_for_reply(connection.call(greeting), _CALL_TIMEOUT_SECONDS)
+                link.connections = connections
+                redial_seconds, logged_reason = _MIN_REDIAL_SECONDS, ""
+                self._handlers.on_connected()
+                await self._monitor_link(link)
+            except RiverbendError as error:
+                if str(error) != logged_reason:
+                    logged_reason = str(error)
+                    fields = {"peer": link.member.name, "reason": logged_reason}
+                    _logger.info("a peer is not connected", extra=fields)
+            finally:
+                link.connections = {}
+                for connection in connections.values():
+                    connection.close()
+            if connections:
+                link.wake_event.clear()
+            await link.sleep(redial_seconds)
+            redial_seconds = min(2 * redial_seconds, _MAX_REDIAL_SECONDS)
+
+    async def _monitor_link(self, link: _Link) -> None:
+        """Raise when a connection closes or stalls. After a partition TCP retries too slowly."""
+        idle_interval_count = 0
+        while True:
+            connections = link.connections.values()
+            is_closed = any(connection.is_closed for connection in connections)
+            idle_interval_count += 1
+            is_keepalive_due = idle_interval_count >= _IDLE_PING_INTERVAL_COUNT
+            if is_closed or link.unconfirmed_byte_count or is_keepalive_due:
+                queue_seconds = link.unconfirmed_byte_count // _MIN_BYTES_PER_SECOND
+                link.unconfirmed_byte_count = idle_interval_count = 0
+                replies = [connection.call(encode(_Ping())) for connection in connections]
+                for reply in replies:
+                    # Keeps an unread exception out of the log.
+                    reply.add_done_callback(asyncio.Future.exception)
+                await wait_for_reply(replies[0], _CALL_TIMEOUT_SECONDS)
+                await wait_for_reply(replies[1], _CALL_TIMEOUT_SECONDS + queue_seconds)
+            await link.sleep(_PING_INTERVAL_SECONDS)
+
+    def _accept(self, connection: Connection) -> None:
+        peer, own = connection.peer, self._credentials.identity
+        if peer.role != own.role or peer.group != self._config.group or peer.name == own.name:
+            raise PermissionDeniedError(f"{peer.name} is not another node of {self._config.group}")
+        if self._server is None:
+            raise UnavailableError(f"{own.name} is stopping")
+        self._accepted.add(connection)
+        connection.on_message = partial(self._handle_frame, peer.name)
+        connection.on_close = self._handle_close
+
+    def _handle_frame(self, name: str, connection: Connection, call_id: int, body: bytes) -> None:
+        self._credentials.revocations.check_identity(connection.peer)
+        message = decode_union(body, _Inbound)
+        if isinstance(message, messages.Message):
+            self._handlers.on_message(name, message)
+        elif isinstance(message, SnapshotRequest):
+            self._handlers.on_snapshot_request(connection, call_id, message)
+        else:
+            if isinstance(message, _Greeting):
+                self._handle_greeting(name, connection, message)
+            connection.reply(call_id, b"")
+
+    def _handle_greeting(self, name: str, connection: Connection, greeting: _Greeting) -> None:
+        if greeting.member.name != name:
+            raise PermissionDeniedError(f"the certificate of {name} cannot act as another member")
+        for earlier_connection, earlier in list(self._greetings.items()):
+            if (earlier.member.name, earlier.purpose) == (name, greeting.purpose):
+                del self._greetings[earlier_connection]
+                earlier_connection.close()
+        self._greetings[connection] = greeting
+        self._update_links()
+        link = self._links[name]
+        if link.connections:
+            self._handlers.on_connected()
+        else:
+            link.wake_event.set()
+
+    def _handle_close(self, connection: Connection) -> None:
+        self._accepted.discard(connection)
+        if greeting := self._greetings.pop(connection, None):
+            self._update_links()
+            self._handlers.on_disconnected(greeting.member.name)

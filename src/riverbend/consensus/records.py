@@ -1,0 +1,79 @@
+"""The values that a replica stores."""
+
+import enum
+
+import msgspec
+
+from riverbend.protocol.config import Member
+
+_ENTRY_OVERHEAD_BYTES = 128
+
+
+class Standing(enum.IntEnum):
+    """How far a replica's disk is trusted."""
+
+    # The disk holds all that this replica has acknowledged. Only these count toward a majority.
+    ACTIVE = 0
+    # The disk may be an old copy.
+    RECOVERING = 1
+    # The disk is known to have lost records.
+    STALE = 2
+
+
+class Position(msgspec.Struct, frozen=True, array_like=True):
+    """The index and term of a log entry."""
+
+    index: int = 0
+    term: int = 0
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A command, a new member list, or neither (a leader's first entry, or a rejoin entry)."""
+
+    index: int
+    term: int
+    command: bytes | None = None
+    # Lets the proposing replica recognize its command.
+    proposal_id: int = 0
+    members: tuple[Member, ...] = ()
+
+    def get_size(self) -> int:
+        """Return the approximate number of bytes, for flow control and cache limits."""
+        return len(self.command or b"") + _ENTRY_OVERHEAD_BYTES
+
+
+class HardState(msgspec.Struct, frozen=True, array_like=True):
+    """What a replica must remember besides its log. A new nonce starts a new incarnation."""
+
+    term: int = 0
+    vote: str = ""
+    nonce: int = 0
+    standing: Standing = Standing.RECOVERING
+
+
+class WriteBatch(msgspec.Struct, frozen=True, array_like=True):
+    """One atomic log write.
+
+    If reset is set, the log is first emptied and continues after that position. entries are
+    consecutive, and replace any stored entries at or after the first one's index.
+    """
+
+    hard_state: HardState
+    reset: Position | None
+    entries: list[Entry]
+
+
+class Membership(msgspec.Struct, frozen=True, array_like=True):
+    """A member list and the index of its entry. Index 0 stands for the founding members."""
+
+    index: int = 0
+    members: tuple[Member, ...] = ()
+
+
+class SnapshotInfo(msgspec.Struct, frozen=True, array_like=True):
+    """Describes a copy of the applied state."""
+
+    position: Position = Position()
+    membership: Membership = Membership()
+    # Every leader of this term or a later one has the entries that the snapshot covers.
+    current_term: int = 0

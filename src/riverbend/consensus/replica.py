@@ -1,0 +1,375 @@
+"""The asyncio driver: runs a ConsensusNode on real sockets, files and time."""
+
+import asyncio
+import logging
+import os
+import random
+import sqlite3
+import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+from riverbend.consensus import messages
+from riverbend.consensus.log_storage import RecordLocation
+from riverbend.consensus.node import ConsensusNode
+from riverbend.consensus.peers import PeerHandlers, PeerNetwork, SnapshotRequest
+from riverbend.consensus.records import Standing, WriteBatch
+from riverbend.consensus.requests import Completion
+from riverbend.consensus.snapshots import SnapshotManager
+from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.status import build_status, get_role
+from riverbend.consensus.storage import Storage
+from riverbend.consensus.witness import Witness
+from riverbend.protocol.config import Member, NodeConfig, split_address
+from riverbend.protocol.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.protocol.replica_status import ReplicaStatus
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+
+FATAL_EXIT_CODE = 70
+_HANDOVER_TIMEOUT_SECONDS = 2.0
+_POLL_SECONDS = 0.005
+_logger = logging.getLogger(__name__)
+
+
+def _complete_future(
+    future: "asyncio.Future[Any]", result: object, error: RiverbendError | None
+) -> None:
+    if future.done():
+        return
+    if error:
+        future.set_exception(error)
+        # A caller that has stopped waiting must not cause a "never retrieved" log line.
+        future.exception()
+    else:
+        future.set_result(result)
+
+
+class Replica:
+    """One member of a replicated group. All methods and callbacks run on the event loop.
+
+    A storage failure or an exception from the state machine ends the process.
+    """
+
+    _loop: asyncio.AbstractEventLoop
+    _node: ConsensusNode
+    _snapshots: SnapshotManager
+
+    def __init__(
+        self, config: NodeConfig, credentials: Credentials, state_machine: StateMachine
+    ) -> None:
+        identity = credentials.identity
+        if (identity.name, identity.group) != (config.name, config.group):
+            raise InvalidRequestError(
+                f"the certificate is for {identity.name} of {identity.group}, but the "
+                f"configuration is for {config.name} of {config.group}"
+            )
+        # Called after each batch of applied entries.
+        self.on_applied: Callable[[], None] | None = None
+        # Called when is_leader, is_active or the known leader has changed.
+        self.on_role_change: Callable[[], None] | None = None
+        # Called after a snapshot has replaced the applied state.
+        self.on_restored: Callable[[], None] | None = None
+        self._config = config
+        self._state_machine = state_machine
+        witness = Witness(Path(config.witness_directory), config.group, config.name)
+        self._storage = Storage(Path(config.data_directory) / "consensus", witness)
+        handlers = PeerHandlers(
+            self._handle_message,
+            self._handle_peer_connected,
+            self._handle_peer_disconnected,
+            self._handle_snapshot_request,
+            self._start_task,
+        )
+        self._network = PeerNetwork(config, credentials, handlers)
+        self._log_writer = ThreadPoolExecutor(1, thread_name_prefix="consensus-log")
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._checkpoint_task: asyncio.Task[None] | None = None
+        self._fetch_task: asyncio.Task[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = 0.0
+        self._is_running = False
+        self._is_flush_scheduled = False
+        self._linked_members: tuple[object, ...] = ()
+        self._reported_role: tuple[object, ...] = ()
+
+    async def start(self) -> None:
+        """Load the disk, open the state machine and join the group. It may not be active yet."""
+        self._loop = asyncio.get_running_loop()
+        config = self._config
+        try:
+            stored = await asyncio.to_thread(self._storage.load)
+            self._node = ConsensusNode(
+                config.name,
+                () if config.joining else tuple(config.members),
+                stored,
+                self._state_machine,
+                time.monotonic(),
+                random.Random().random,
+            )
+            self._snapshots = SnapshotManager(
+                self._storage, self._node, self._state_machine, self._schedule_flush
+            )
+            self._snapshots.open_state()
+            await self._snapshots.save_schema()
+            await self._network.start()
+        except BaseException as error:
+            self._discard_witness(error)
+            self._storage.close()
+            raise
+        self._is_running = True
+        self._advance_clock()
+        self._node.tick_time = self._node.clock.monotonic_time
+        self._flush()
+
+    async def stop(self) -> None:
+        """Hand over leadership, fail the pending requests and close the files."""
+        if not self._is_running:
+            return
+        await self._hand_over_leadership()
+        self._is_running = False
+        self._node.abort_requests()
+        self._network.close()
+        if self._timer:
+            self._timer.cancel()
+        async with self._snapshots.file_lock:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.to_thread(self._log_writer.shutdown)
+        await self._run_guarded(self._snapshots.write_checkpoint())
+        self._storage.close()
+
+    async def _hand_over_leadership(self) -> None:
+        core = self._node.core
+        if not core.leadership or not core.leadership.get_successors():
+            return
+        core.leadership.start_transfer()
+        self._schedule_flush()
+        deadline = time.monotonic() + _HANDOVER_TIMEOUT_SECONDS
+        while core.leader in (core.name, None) and time.monotonic() < deadline:
+            await asyncio.sleep(_POLL_SECONDS)
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this replica leads and has applied an entry of its term."""
+        return self._is_running and self._node.is_leader
+
+    @property
+    def is_active(self) -> bool:
+        """Whether this replica has recovered and is a member, and so accepts requests."""
+        return self._is_running and self._node.is_active
+
+    @property
+    def members(self) -> list[Member]:
+        """The current members. A joining replica knows none until it has been added."""
+        return list(self._node.core.members)
+
+    def get_status(self) -> ReplicaStatus:
+        """Return this replica's view of itself and its group."""
+        return build_status(self._node.core, self._config.group, self._node.applied_index)
+
+    def propose(self, command: bytes, timeout_seconds: float = 5.0) -> "asyncio.Future[object]":
+        """Replicate an idempotent command, and resolve with the result of applying it here.
+
+        After UnavailableError the command may still be applied.
+        """
+        return self._submit(partial(self._node.propose, command, timeout_seconds))
+
+    async def read_barrier(self, timeout_seconds: float = 5.0) -> None:
+        """Wait until the applied state includes everything that was committed before this call."""
+        await self._submit(partial(self._node.request_read, timeout_seconds))
+
+    async def add_member(self, member: Member, timeout_seconds: float = 120.0) -> None:
+        """Bring a running replica that has joining = true up to date, then make it a member."""
+        split_address(member.address)
+        split_address(member.peer_address)
+        change_membership = self._node.change_membership
+        await self._submit(partial(change_membership, member.name, member, timeout_seconds))
+
+    async def remove_member(self, name: str, timeout_seconds: float = 10.0) -> None:
+        """Remove a member, if it is one. Raise ConflictError if no majority would remain."""
+        await self._submit(partial(self._node.change_membership, name, None, timeout_seconds))
+
+    async def vouch(self, operator_name: str) -> None:
+        """Make this recovering replica active, on an operator's word that its disk is current."""
+        core = self._node.core
+        self._node.check_vouch()
+        position = core.log.get_last_position()
+        await asyncio.to_thread(self._storage.record_vouch, operator_name, position)
+        self._node.check_vouch()
+        fields = {"operator": operator_name, "last_index": position.index}
+        _logger.warning("an operator vouched for this disk", extra=fields)
+        core.vouch()
+        self._schedule_flush()
+        while self._is_running and core.standing is not Standing.ACTIVE:
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def _submit(self, request: Callable[[Completion], None]) -> "asyncio.Future[object]":
+        future: asyncio.Future[object] = self._loop.create_future()
+        if self._is_running:
+            self._advance_clock()
+            request(partial(_complete_future, future))
+            self._schedule_flush()
+        else:
+            _complete_future(future, None, UnavailableError(f"{self._config.name} has stopped"))
+        return future
+
+    # Failures
+
+    def _discard_witness(self, error: BaseException) -> None:
+        """After a failed write, the page cache may hold records that the disk lacks."""
+        if isinstance(error, OSError | sqlite3.OperationalError):
+            self._storage.witness.delete()
+
+    def _exit_process(self, error: Exception) -> NoReturn:
+        try:
+            self._discard_witness(error)
+            _logger.critical("the replica cannot continue: %s", error, exc_info=error)
+        finally:
+            os._exit(FATAL_EXIT_CODE)
+
+    async def _run_guarded(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        try:
+            await coroutine
+        except Exception as error:
+            self._exit_process(error)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: "asyncio.Task[None]") -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and isinstance(error := task.exception(), Exception):
+            self._exit_process(error)
+
+    # Events
+
+    def _advance_clock(self) -> None:
+        self._node.clock.advance(time.monotonic())
+
+    def _handle_event(self, handler: Callable[..., None], *arguments: object) -> None:
+        if not self._is_running:
+            return
+        self._advance_clock()
+        try:
+            handler(*arguments)
+        except Exception as error:
+            self._exit_process(error)
+        self._schedule_flush()
+
+    def _handle_message(self, sender: str, message: messages.Message) -> None:
+        self._handle_event(self._node.handle_message, sender, message)
+
+    def _handle_peer_connected(self) -> None:
+        self._handle_event(self._node.core.handle_peer_connected)
+
+    def _handle_peer_disconnected(self, name: str) -> None:
+        self._handle_event(self._node.core.handle_peer_disconnected, name)
+
+    def _handle_snapshot_request(
+        self, connection: Connection, call_id: int, request: SnapshotRequest
+    ) -> None:
+        self._start_task(self._snapshots.serve_chunk(connection, call_id, request))
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._handle_event(self._node.tick)
+
+    def _write_batch(self, batch: WriteBatch) -> None:
+        """Runs in the log writer's thread."""
+        try:
+            location = self._storage.write_batch(batch)
+        except Exception as error:
+            self._exit_process(error)
+        self._loop.call_soon_threadsafe(self._handle_event, self._finish_write, batch, location)
+
+    def _finish_write(self, batch: WriteBatch, location: RecordLocation) -> None:
+        self._storage.log.register_batch(batch, location)
+        self._node.core.handle_synced()
+
+    # Effects
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._is_flush_scheduled = False
+        if not self._is_running:
+            return
+        try:
+            self._advance_clock()
+            self._execute_effects()
+            has_backlog = self._snapshots.has_backlog()
+            if has_backlog:
+                self._snapshots.apply_entries()
+                self._schedule_flush()
+            self._start_checkpoint_if_due()
+        except Exception as error:
+            self._exit_process(error)
+        self._report_role()
+        if has_backlog:
+            self._notify(self.on_applied)
+
+    def _execute_effects(self) -> None:
+        node = self._node
+        effects = node.flush()
+        if effects.write_batch:
+            self._log_writer.submit(self._write_batch, effects.write_batch)
+        self._update_links()
+        self._network.send_messages(effects.outgoing)
+        if effects.snapshot_source and (not self._fetch_task or self._fetch_task.done()):
+            self._fetch_task = self._start_task(self._fetch_snapshot(effects.snapshot_source))
+        if effects.has_more:
+            self._schedule_flush()
+        if self._timer is None or node.tick_time != self._timer_time:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_time = node.tick_time
+            # The event loop rounds timers to milliseconds, and may fire them that much early.
+            delay_seconds = node.tick_time - time.monotonic() + 0.001
+            self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
+
+    def _update_links(self) -> None:
+        core = self._node.core
+        learner = core.leadership.learner if core.leadership else None
+        members = (*core.members, learner) if learner else core.members
+        if members != self._linked_members:
+            self._linked_members = members
+            self._network.set_members(members)
+
+    def _start_checkpoint_if_due(self) -> None:
+        is_idle = not self._checkpoint_task or self._checkpoint_task.done()
+        if is_idle and self._snapshots.is_checkpoint_due(self._node.clock.monotonic_time):
+            self._checkpoint_task = self._start_task(self._snapshots.write_checkpoint())
+
+    async def _fetch_snapshot(self, source: str) -> None:
+        if await self._snapshots.fetch_snapshot(self._network, source):
+            self._notify(self.on_restored)
+            self._schedule_flush()
+            await self._snapshots.save_schema()
+        await self._snapshots.delete_unused_files()
+
+    def _report_role(self) -> None:
+        core = self._node.core
+        role = (self._node.is_leader, self._node.is_active, core.leader)
+        if role != self._reported_role:
+            self._reported_role = role
+            fields = {"role": get_role(core), "term": core.term, "leader": core.leader}
+            _logger.info("the role or the leader changed", extra=fields)
+            self._notify(self.on_role_change)
+
+    def _notify(self, callback: Callable[[], None] | None) -> None:
+        try:
+            if callback:
+                callback()
+        except Exception:
+            _logger.exception("a callback of the replica failed")

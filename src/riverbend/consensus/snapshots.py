@@ -1,0 +1,192 @@
+"""Applies entries to the database, and checkpoints, compacts, serves and installs snapshots."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from riverbend.consensus.node import ConsensusNode
+from riverbend.consensus.peers import PeerNetwork, SnapshotRequest, wait_for_reply
+from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.storage import Storage
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.transport.rpc import Connection
+
+# A checkpoint starts at any of these amounts of work, which bounds the replay after a restart.
+CHECKPOINT_BYTES = 32 * 2**20
+CHECKPOINT_APPLY_SECONDS = 1.0
+CHECKPOINT_IDLE_SECONDS = 10.0
+# The log is kept for lagging followers up to the size of the database, and at most this size.
+MAX_RETAINED_LOG_BYTES = 64 * 2**20
+# The WAL restarts only after a checkpoint during which nothing was applied. Past this size,
+# applying waits for one checkpoint.
+MAX_WAL_BYTES = 2**30
+# Past this size a follower that is catching up no longer delays checkpoints and compaction.
+_MAX_PINNED_LOG_BYTES = 4 * 2**30
+_APPLY_SLICE_SECONDS = 0.02
+_CHUNK_BYTES = 4 * 2**20
+_CHUNK_TIMEOUT_SECONDS = 30
+_TRANSFER_PIN_SECONDS = 10.0
+_FETCH_RETRY_SECONDS = 0.5
+_logger = logging.getLogger(__name__)
+
+
+class _SnapshotChunk(msgspec.Struct, array_like=True):
+    """Part of the database file that has this checksum. data is empty at its end."""
+
+    checksum: int
+    data: bytes
+
+
+class SnapshotManager:
+    """Owns the state database. on_progress is called when the driver has new work."""
+
+    def __init__(
+        self,
+        storage: Storage,
+        node: ConsensusNode,
+        state_machine: StateMachine,
+        on_progress: Callable[[], None],
+    ) -> None:
+        self._storage = storage
+        self._state = storage.state
+        self._node = node
+        self._state_machine = state_machine
+        self._on_progress = on_progress
+        # Held while the database file is being read, changed or replaced.
+        self.file_lock = asyncio.Lock()
+        self._is_apply_suspended = False
+        self._unsaved_byte_count = 0
+        self._unsaved_apply_seconds = 0.0
+        self._last_apply_time = 0.0
+        self._pin_deadline = 0.0
+
+    def open_state(self) -> None:
+        """Connect to the current database file, and hand the connection to the state machine."""
+        self._state.open_database()
+        self._state_machine.open(self._state.database)
+
+    async def save_schema(self) -> None:
+        """Checkpoint whatever the state machine has committed in open."""
+        if self._state.get_wal_size():
+            await self.write_checkpoint()
+
+    def has_backlog(self) -> bool:
+        """Return whether apply_entries has work."""
+        node = self._node
+        return node.applied_index < node.core.commit_index and not self._is_apply_suspended
+
+    def apply_entries(self) -> None:
+        """Apply committed entries for one time slice."""
+        self._state.begin_transaction()
+        start_time = now = time.monotonic()
+        while self.has_backlog() and now - start_time < _APPLY_SLICE_SECONDS:
+            self._unsaved_byte_count += self._node.apply_next_entry()
+            now = time.monotonic()
+        if not self._state.database.in_transaction:
+            raise RuntimeError("the state machine ended the replica's transaction")
+        self._unsaved_apply_seconds += now - start_time
+        self._last_apply_time = now
+
+    def is_checkpoint_due(self, now: float) -> bool:
+        """Return whether a checkpoint should start at the monotonic time now."""
+        is_due = self._unsaved_byte_count > 0 and (
+            self._unsaved_byte_count >= CHECKPOINT_BYTES
+            or self._unsaved_apply_seconds >= CHECKPOINT_APPLY_SECONDS
+            or now - self._last_apply_time >= CHECKPOINT_IDLE_SECONDS
+        )
+        return is_due and (now >= self._pin_deadline or self._is_log_oversized())
+
+    def _is_log_oversized(self) -> bool:
+        return self._storage.log.get_byte_count() > _MAX_PINNED_LOG_BYTES
+
+    async def write_checkpoint(self) -> None:
+        """Make the applied state the snapshot, and compact the log."""
+        async with self.file_lock:
+            snapshot = self._node.describe_snapshot()
+            if not self._state.commit_transaction(snapshot):
+                await asyncio.sleep(_APPLY_SLICE_SECONDS)
+                return
+            self._unsaved_byte_count = 0
+            self._unsaved_apply_seconds = 0.0
+            self._is_apply_suspended = self._state.get_wal_size() > MAX_WAL_BYTES
+            await asyncio.to_thread(self._state.write_checkpoint, snapshot)
+            self._state.truncate_wal()
+            self._is_apply_suspended = False
+            self._on_progress()
+            await self._compact_log()
+
+    async def _compact_log(self) -> None:
+        core = self._node.core
+        max_index = min(self._state.snapshot.position.index, core.synced_index)
+        if not self._is_log_oversized():
+            max_index = self._node.get_needed_index(max_index)
+        retained_byte_count = min(self._state.get_file_size(), MAX_RETAINED_LOG_BYTES)
+        last_index, paths = self._storage.log.detach_segments(max_index, retained_byte_count)
+        if last_index > core.log.base.index:
+            core.log.compact(last_index)
+        if paths:
+            await asyncio.to_thread(self._storage.log.delete_segments, paths)
+
+    async def serve_chunk(
+        self, connection: Connection, call_id: int, request: SnapshotRequest
+    ) -> None:
+        """Reply with part of the database file, and keep the file unchanged for the next part."""
+        async with self.file_lock:
+            data = b""
+            if request.is_damage_report:
+                await asyncio.to_thread(self._state.verify_file)
+            else:
+                data = await asyncio.to_thread(self._state.read_file, request.offset, _CHUNK_BYTES)
+            self._pin_deadline = time.monotonic() + _TRANSFER_PIN_SECONDS
+            connection.reply(call_id, encode(_SnapshotChunk(self._state.checksum, data)))
+
+    async def fetch_snapshot(self, network: PeerNetwork, source: str) -> bool:
+        """Download the snapshot of the peer named source. Return whether it was installed."""
+        connection = None
+        try:
+            connection = await network.dial_peer(source)
+            checksum = await self._download_file(connection)
+            snapshot = await asyncio.to_thread(self._state.inspect_download, checksum)
+            if snapshot is None:
+                await self._call_peer(connection, SnapshotRequest(0, is_damage_report=True))
+                raise UnavailableError("the file does not match its checksum")
+        except RiverbendError as error:
+            _logger.warning("cannot fetch a snapshot", extra={"peer": source, "reason": str(error)})
+            await asyncio.sleep(_FETCH_RETRY_SECONDS)
+            return False
+        finally:
+            if connection:
+                connection.close()
+        async with self.file_lock:
+            if snapshot.position.index <= self._node.applied_index:
+                return False
+            self._is_apply_suspended = True
+            await asyncio.to_thread(self._state.install_download, checksum)
+            self.open_state()
+            self._node.restore_snapshot(snapshot)
+            self._is_apply_suspended = False
+        _logger.info("installed a snapshot", extra={"index": snapshot.position.index})
+        return True
+
+    async def delete_unused_files(self) -> None:
+        """Delete what a fetch has left behind."""
+        await asyncio.to_thread(self._state.delete_unused_files)
+
+    async def _call_peer(self, connection: Connection, request: SnapshotRequest) -> _SnapshotChunk:
+        reply = await wait_for_reply(connection.call(encode(request)), _CHUNK_TIMEOUT_SECONDS)
+        return decode(reply, _SnapshotChunk)
+
+    async def _download_file(self, connection: Connection) -> int:
+        chunk = await self._call_peer(connection, SnapshotRequest(0))
+        checksum = chunk.checksum
+        with self._state.download_path.open("wb") as stream:
+            while chunk.data:
+                await asyncio.to_thread(stream.write, chunk.data)
+                chunk = await self._call_peer(connection, SnapshotRequest(stream.tell()))
+                if chunk.checksum != checksum:
+                    raise UnavailableError("the snapshot changed during the transfer")
+        return checksum

@@ -1,0 +1,235 @@
+"""The applied state on disk. The SQLite database file itself is the snapshot.
+
+Commands are applied inside one long transaction, whose pages reach only SQLite's write-ahead log
+(WAL). A checkpoint commits that transaction with the applied position, syncs the WAL, stores the
+checksum that the file will have in the manifest, and only then copies the changed pages into the
+file. So the file either matches the manifest, or does so once the WAL has been recovered.
+"""
+
+import contextlib
+import os
+import sqlite3
+import struct
+import time
+from pathlib import Path
+
+import msgspec
+
+from riverbend.consensus import files
+from riverbend.consensus.files import DamagedStorageError
+from riverbend.consensus.page_checksum import (
+    PAGE_BYTES,
+    WalPosition,
+    compute_checksum,
+    predict_checksum,
+)
+from riverbend.consensus.records import SnapshotInfo
+
+_MAGIC = b"RBSTATE_"
+# The generation, which names the database file, and that file's checksum.
+_MANIFEST = struct.Struct("!QQ")
+_CACHE_KIBIBYTES = 16 * 1024
+_CHECKPOINT_RETRY_SECONDS = 0.1
+
+
+def _read_snapshot_info(database: sqlite3.Connection) -> SnapshotInfo:
+    [(encoded,)] = database.execute("SELECT info FROM consensus_snapshot").fetchall()
+    return msgspec.msgpack.decode(encoded, type=SnapshotInfo)
+
+
+def _compute_file_checksum(path: Path) -> int:
+    with path.open("rb") as stream:
+        return compute_checksum(stream.fileno())
+
+
+def _copy_wal_into_file(path: Path) -> None:
+    """Run SQLite's checkpoint on a connection of the calling thread.
+
+    SQLite before 3.51.3 can corrupt a database if the WAL restarts while a checkpoint begins. It
+    restarts only when it is fully copied, which it never is when this function is called.
+    """
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA synchronous = FULL")
+        while True:
+            result = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+            is_busy, frame_count, copied_frame_count = result
+            if not is_busy and frame_count == copied_frame_count:
+                return
+            time.sleep(_CHECKPOINT_RETRY_SECONDS)
+
+
+class StateStorage:
+    """The manifest and the database in one directory.
+
+    The methods marked as blocking may run in another thread, one at a time.
+    """
+
+    database: sqlite3.Connection
+
+    def __init__(self, directory: Path) -> None:
+        self.snapshot = SnapshotInfo()
+        self.checksum = 0
+        self.download_path = directory / "state-download.sqlite"
+        self._directory = directory
+        self._manifest_path = directory / "manifest"
+        self._generation = 0
+        self._wal_position = WalPosition()
+        # Stays open, because closing any descriptor of a file drops SQLite's locks on it.
+        self._descriptor: int | None = None
+
+    def _get_path(self, suffix: str = "") -> Path:
+        return self._directory / f"state-{self._generation}.sqlite{suffix}"
+
+    def has_manifest(self) -> bool:
+        """Return whether a database has been created."""
+        return self._manifest_path.exists()
+
+    def _write_manifest(self, generation: int, checksum: int) -> None:
+        body = _MANIFEST.pack(generation, checksum)
+        files.write_atomically(self._manifest_path, files.pack_header(_MAGIC, body))
+        self._generation, self.checksum = generation, checksum
+
+    def create_database(self) -> None:
+        """Create an empty database. Blocking."""
+        self.delete_unused_files()
+        with contextlib.closing(sqlite3.connect(self.download_path, isolation_level=None)) as new:
+            new.execute(f"PRAGMA page_size = {PAGE_BYTES}")
+            new.execute("PRAGMA synchronous = OFF")
+            new.execute("PRAGMA auto_vacuum = NONE")
+            new.execute("PRAGMA journal_mode = WAL")
+            new.execute("CREATE TABLE consensus_snapshot (info BLOB NOT NULL)")
+            encoded = msgspec.msgpack.encode(self.snapshot)
+            new.execute("INSERT INTO consensus_snapshot VALUES (?)", (encoded,))
+        files.sync_path(self.download_path)
+        self.install_download(_compute_file_checksum(self.download_path))
+
+    def recover_database(self) -> None:
+        """Verify the file, and first complete a checkpoint that a crash interrupted. Blocking."""
+        body = files.unpack_header(_MAGIC, self._manifest_path.read_bytes(), self._manifest_path)
+        self._generation, self.checksum = _MANIFEST.unpack(body)
+        path = self._get_path()
+        if not path.exists():
+            raise DamagedStorageError(f"{path} is missing")
+        self._get_path("-shm").unlink(missing_ok=True)
+        if _compute_file_checksum(path) != self.checksum:
+            try:
+                _copy_wal_into_file(path)
+            except sqlite3.DatabaseError as error:
+                if error.sqlite_errorname.startswith(("SQLITE_IOERR", "SQLITE_FULL")):
+                    raise
+            if _compute_file_checksum(path) != self.checksum:
+                raise DamagedStorageError(f"{path} does not match its checksum")
+        # A killed process may have left the file or the manifest's name in the page cache only.
+        files.sync_path(path)
+        files.sync_path(self._directory)
+        self._get_path("-wal").unlink(missing_ok=True)
+        self.snapshot = self._inspect_file(path)
+        self.delete_unused_files()
+
+    @staticmethod
+    def _inspect_file(path: Path) -> SnapshotInfo:
+        uri = f"{path.absolute().as_uri()}?immutable=1"
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+            return _read_snapshot_info(database)
+
+    def delete_unused_files(self) -> None:
+        """Delete earlier generations and an unfinished download. Blocking."""
+        for path in self._directory.glob("state-*"):
+            if not path.name.startswith(self._get_path().name):
+                path.unlink()
+
+    def open_database(self) -> None:
+        """Connect to the current generation, in place of any earlier connection."""
+        self.close()
+        path = self._get_path()
+        self._descriptor = os.open(path, os.O_RDONLY)
+        self._wal_position = WalPosition()
+        self.database = sqlite3.connect(path, isolation_level=None, cached_statements=256)
+        self.database.execute("PRAGMA synchronous = OFF")
+        self.database.execute("PRAGMA wal_autocheckpoint = 0")
+        self.database.execute("PRAGMA secure_delete = ON")
+        self.database.execute("PRAGMA temp_store = MEMORY")
+        self.database.execute(f"PRAGMA cache_size = -{_CACHE_KIBIBYTES}")
+        self.snapshot = _read_snapshot_info(self.database)
+        self._has_open_cursor()
+
+    def _has_open_cursor(self) -> bool:
+        """Return whether a half-read cursor would keep a checkpoint from completing."""
+        # SQLite refuses to redefine a function while any statement is active.
+        try:
+            self.database.create_function("consensus_probe", 0, int)
+        except sqlite3.OperationalError:
+            return True
+        return False
+
+    def begin_transaction(self) -> None:
+        """Open the long transaction, unless it is open."""
+        if not self.database.in_transaction:
+            self.database.execute("BEGIN IMMEDIATE")
+
+    def get_wal_size(self) -> int:
+        """Return the size of the WAL file."""
+        return self._get_path("-wal").stat().st_size
+
+    def get_file_size(self) -> int:
+        """Return the size of the database file."""
+        return self._get_path().stat().st_size
+
+    def commit_transaction(self, snapshot: SnapshotInfo) -> bool:
+        """Commit the applied state for write_checkpoint, or return False if a cursor is open."""
+        if self._has_open_cursor():
+            return False
+        self.begin_transaction()
+        encoded = msgspec.msgpack.encode(snapshot)
+        self.database.execute("UPDATE consensus_snapshot SET info = ?", (encoded,))
+        self.database.execute("COMMIT")
+        return True
+
+    def write_checkpoint(self, snapshot: SnapshotInfo) -> None:
+        """Make the committed state durable. Blocking, but the next transaction may proceed."""
+        assert self._descriptor is not None
+        with self._get_path("-wal").open("rb") as wal:
+            checksum, self._wal_position = predict_checksum(
+                self.checksum, self._descriptor, wal.fileno(), self._wal_position
+            )
+            os.fsync(wal.fileno())
+        self._write_manifest(self._generation, checksum)
+        _copy_wal_into_file(self._get_path())
+        self.snapshot = snapshot
+
+    def truncate_wal(self) -> None:
+        """Empty the WAL after a checkpoint, unless the next transaction has begun."""
+        if not self.database.in_transaction and not self._has_open_cursor():
+            self.database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+
+    def read_file(self, offset: int, byte_count: int) -> bytes:
+        """Return part of the database file. Blocking."""
+        assert self._descriptor is not None
+        return os.pread(self._descriptor, byte_count, offset)
+
+    def verify_file(self) -> None:
+        """Raise DamagedStorageError if the open database file has been damaged. Blocking."""
+        assert self._descriptor is not None
+        if compute_checksum(self._descriptor) != self.checksum:
+            raise DamagedStorageError(f"{self._get_path()} does not match its checksum")
+
+    def inspect_download(self, checksum: int) -> SnapshotInfo | None:
+        """Sync and describe the downloaded file, or return None if it is damaged. Blocking."""
+        if _compute_file_checksum(self.download_path) != checksum:
+            return None
+        files.sync_path(self.download_path)
+        return self._inspect_file(self.download_path)
+
+    def install_download(self, checksum: int) -> None:
+        """Make the downloaded file the next generation, for open_database. Blocking."""
+        generation = self._generation + 1
+        self.download_path.replace(self._directory / f"state-{generation}.sqlite")
+        files.sync_path(self._directory)
+        self._write_manifest(generation, checksum)
+
+    def close(self) -> None:
+        """Close the connection, discarding what was applied since the last checkpoint."""
+        if self._descriptor is not None:
+            self.database.close()
+            os.close(self._descriptor)
+            self._descriptor = None

@@ -1,0 +1,109 @@
+"""Describes a replica's state for operators."""
+
+from typing import Literal
+
+from riverbend.consensus.core import RaftCore
+from riverbend.consensus.election import get_majority
+from riverbend.consensus.records import Standing
+from riverbend.protocol.replica_status import MemberStatus, ReplicaRole, ReplicaStatus
+
+_MemberState = Literal["active", "recovering", "stale", "unreachable", "unknown"]
+_STATES: dict[Standing, _MemberState] = {
+    Standing.ACTIVE: "active",
+    Standing.RECOVERING: "recovering",
+    Standing.STALE: "stale",
+}
+# Longer than the longest interval between two campaigns.
+_UNREACHABLE_SECONDS = 2.0
+
+
+def _get_member_state(core: RaftCore, name: str) -> _MemberState:
+    if name == core.name:
+        return _STATES[core.standing]
+    if core.leader and core.leader not in (core.name, name):
+        return "unknown"
+    contact = core.contacts.get(name)
+    if contact and core.clock.is_recent(contact[1], _UNREACHABLE_SECONDS):
+        return _STATES[contact[0]]
+    return "unreachable"
+
+
+def get_role(core: RaftCore) -> ReplicaRole:
+    """Return the role that the replica reports."""
+    if core.is_removed:
+        return "removed"
+    if core.name not in core.member_names:
+        return "joining"
+    if core.standing is not Standing.ACTIVE:
+        return "recovering"
+    if core.leadership:
+        return "leader"
+    return "follower" if core.leader else "candidate"
+
+
+def describe_problem(core: RaftCore) -> str:
+    """Return why the replica cannot serve and what an operator can do, or "" if it can."""
+    role = get_role(core)
+    if role == "removed":
+        return "It has been removed from its group and can be shut down."
+    if role == "joining":
+        return "It is waiting to be added to its group with `riverbend group add`."
+    if core.leader:
+        is_recovering = role == "recovering"
+        return f"It is catching up with {core.leader} before it serves." if is_recovering else ""
+    states = {name: _get_member_state(core, name) for name in core.member_names}
+    active, stale, unreachable = (
+        [name for name, state in states.items() if state == expected_state]
+        for expected_state in ("active", "stale", "unreachable")
+    )
+    majority = get_majority(len(states))
+    if len(active) >= majority or (not unreachable and len(stale) < majority):
+        return "The group is electing a leader."
+    summary = (
+        f"Too few replicas remain to elect a leader safely: {len(active)} of {len(states)} are "
+        f"known to have a current disk, and {majority} are needed."
+    )
+    vouch_advice = (
+        f"run `riverbend node vouch` on the {majority - len(active)} recovering replica(s) with "
+        "the newest data. Whatever only the other disks held is then lost."
+    )
+    if len(stale) >= majority:
+        return (
+            f"{summary} The disks of {', '.join(stale)} are old, empty or damaged. Put their "
+            f"current disks back or, if those are gone, {vouch_advice}"
+        )
+    return (
+        f"{summary} Start or reconnect {', '.join(unreachable)}. If a machine is gone for good, "
+        "start its replica elsewhere under the same name and address with an empty data "
+        f"directory. As a last resort, {vouch_advice}"
+    )
+
+
+def build_status(core: RaftCore, group: str, applied_index: int) -> ReplicaStatus:
+    """Return the replica's view of itself and its group."""
+    match_indexes = {}
+    if core.leadership:
+        match_indexes = {name: item.match_index for name, item in core.leadership.followers.items()}
+        match_indexes[core.name] = core.synced_index
+    lags = {name: core.log.last_index - index for name, index in match_indexes.items()}
+    members = [
+        MemberStatus(
+            name=member.name,
+            address=member.address,
+            peer_address=member.peer_address,
+            state=_get_member_state(core, member.name),
+            lag=lags.get(member.name),
+        )
+        for member in core.members
+    ]
+    return ReplicaStatus(
+        name=core.name,
+        group=group,
+        role=get_role(core),
+        term=core.term,
+        leader=core.leader,
+        commit_index=core.commit_index,
+        applied_index=applied_index,
+        members=members,
+        detail=describe_problem(core),
+    )

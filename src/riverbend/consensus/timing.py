@@ -1,0 +1,49 @@
+"""Timeouts, and a clock that adapts them to an overloaded machine."""
+
+HEARTBEAT_SECONDS = 0.2
+# A follower campaigns after this much silence, plus a random share of HEARTBEAT_SECONDS.
+ELECTION_TIMEOUT_SECONDS = 0.8
+# A replica that has heard from its leader this recently refuses pre-votes.
+LEADER_STICKINESS_SECONDS = 0.6
+# A peer that has been silent for this long is unreachable.
+CONTACT_TIMEOUT_SECONDS = 1.2
+# The first interval between campaigns. It doubles up to ELECTION_TIMEOUT_SECONDS.
+CAMPAIGN_RETRY_SECONDS = 0.05
+# The gap between successive members' campaigns after the leader's connection has closed.
+CAMPAIGN_STAGGER_SECONDS = 0.02
+
+_MAX_STEP_SECONDS = 1.25 * HEARTBEAT_SECONDS
+_DELAY_FACTOR = 3.0
+_MAX_EXTENSION_SECONDS = 4.0
+_EXTENSION_HALF_LIFE_SECONDS = 5.0
+
+
+class Clock:
+    """The time during which this process was able to run.
+
+    The driver advances it at least once per HEARTBEAT_SECONDS. A longer step is a local stall,
+    during which the silence of peers proves nothing, so the excess does not count.
+    """
+
+    def __init__(self, monotonic_time: float) -> None:
+        self.now = 0.0
+        self.monotonic_time = monotonic_time
+        # Added to every failure detection timeout.
+        self.extension_seconds = 0.0
+
+    def advance(self, monotonic_time: float) -> None:
+        """Move to the driver's current time."""
+        step = monotonic_time - self.monotonic_time
+        if step > 0:
+            self.monotonic_time = monotonic_time
+            self.now += min(step, _MAX_STEP_SECONDS)
+            self.extension_seconds *= 0.5 ** (step / _EXTENSION_HALF_LIFE_SECONDS)
+
+    def observe_delay(self, delay_seconds: float) -> None:
+        """Extend the timeouts because a timer or a heartbeat was late by delay_seconds."""
+        extension_seconds = min(_DELAY_FACTOR * delay_seconds, _MAX_EXTENSION_SECONDS)
+        self.extension_seconds = max(self.extension_seconds, extension_seconds)
+
+    def is_recent(self, event_time: float, timeout_seconds: float) -> bool:
+        """Return whether less than the extended timeout has passed since event_time."""
+        return self.now - event_time < timeout_seconds + self.extension_seconds

@@ -1,0 +1,48 @@
+"""The witness: the digest of the last synced log record, kept outside the data directory."""
+
+import os
+from pathlib import Path
+from urllib.parse import quote
+
+from riverbend.consensus.files import DamagedStorageError, pack_header, unpack_header, write_fully
+
+_MAGIC = b"RBWITNES"
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+class Witness:
+    """One replica's witness file.
+
+    It includes the kernel's boot id. Even outside tmpfs it therefore ends with the page cache,
+    and cannot come back with a restored disk image.
+    """
+
+    def __init__(self, directory: Path, group: str, name: str) -> None:
+        self.path = directory / f"{quote(group, safe='')}@{quote(name, safe='')}.witness"
+        self._boot_id = _BOOT_ID_PATH.read_bytes() if _BOOT_ID_PATH.exists() else b""
+        self._descriptor: int | None = None
+
+    def read_digest(self) -> bytes | None:
+        """Return the recorded digest, or None if there is no valid witness from this boot."""
+        try:
+            body = unpack_header(_MAGIC, self.path.read_bytes(), self.path)
+        except (FileNotFoundError, DamagedStorageError):
+            return None
+        return body.removeprefix(self._boot_id) if body.startswith(self._boot_id) else None
+
+    def write_digest(self, digest: bytes) -> None:
+        """Record a digest in one small write, which a killed process cannot leave half done."""
+        if self._descriptor is None:
+            self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        write_fully(self._descriptor, pack_header(_MAGIC, self._boot_id + digest), 0)
+
+    def delete(self) -> None:
+        """Delete the witness, so that the next start distrusts the disk."""
+        self.path.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        """Close the file and keep it."""
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
