@@ -1,0 +1,86 @@
+"""The safety properties of one group, checked after every step of every replica."""
+
+from riverbend.consensus import messages
+from riverbend.consensus.records import Position, Standing
+
+_COUNTED_MESSAGES = {
+    messages.AppendRejected: "append rejected",
+    messages.Activate: "activation",
+    messages.TimeoutNow: "leadership transfer",
+    messages.Propose: "proposal forwarded",
+}
+
+
+class SafetyChecker:
+    """Observes replicas from outside, and raises AssertionError at the first violation."""
+
+    def __init__(self, simulation):
+        # Entry i + 1 of the one true log, with the term in which it was first seen committed.
+        self.committed = []
+        self.max_applied_index = 0
+        self.members = ()
+        self._path_counts = simulation.path_counts
+        self._leaderships = {}
+        self._commit_indexes = {}
+        self._last_indexes = {}
+
+    def observe_start(self, replica):
+        self._commit_indexes[replica.name] = 0
+        self._last_indexes[replica.name] = replica.node.core.log.last_index
+
+    def observe_flush(self, replica, effects):
+        core = replica.node.core
+        if core.leadership and self._leaderships.get(core.term) is not core.leadership:
+            self._check_new_leader(core)
+        if core.commit_index != self._commit_indexes[replica.name]:
+            self._check_commits(core)
+        for _, message in effects.outgoing:
+            if description := _COUNTED_MESSAGES.get(type(message)):
+                self._path_counts[description] += 1
+        batch = effects.write_batch
+        if batch:
+            if batch.entries and batch.entries[0].index <= self._last_indexes[replica.name]:
+                self._path_counts["log truncation"] += 1
+            self._last_indexes[replica.name] = core.log.last_index
+
+    def _check_new_leader(self, core):
+        assert core.term not in self._leaderships, f"two leaders in term {core.term}"
+        self._leaderships[core.term] = core.leadership
+        is_active = core.standing is Standing.ACTIVE
+        self._path_counts["election" if is_active else "election of a recovering replica"] += 1
+        entry = next((entry for entry, term in reversed(self.committed) if term < core.term), None)
+        if entry and entry.index >= core.log.base.index:
+            has_entry = core.log.has_position(Position(entry.index, entry.term))
+            assert has_entry, f"leader {core.name} lacks committed entry {entry.index}"
+
+    def _check_commits(self, core):
+        previous_index = self._commit_indexes[core.name]
+        assert core.commit_index > previous_index, f"the commit index of {core.name} decreased"
+        self._commit_indexes[core.name] = core.commit_index
+        base = core.log.base
+        if base.index:
+            assert self.committed[base.index - 1][0].term == base.term, "a snapshot diverges"
+        for index in range(max(previous_index, base.index) + 1, core.commit_index + 1):
+            entry = core.log.get_entry(index)
+            if index > len(self.committed):
+                self.committed.append((entry, core.term))
+                if entry.members:
+                    self.members = entry.members
+                    self._path_counts["membership change"] += 1
+            assert self.committed[index - 1][0] == entry, f"two entries committed at {index}"
+
+    def observe_apply(self, replica):
+        self.max_applied_index = max(self.max_applied_index, replica.node.applied_index)
+
+    def track_read(self, replica, complete):
+        """Return a completion that checks that the read sees all that was applied before it."""
+        expected_index = self.max_applied_index
+
+        def check_read(result, error):
+            if not error:
+                index = replica.node.applied_index
+                assert index >= expected_index, f"stale read at {index}, expected {expected_index}"
+                self._path_counts["read"] += 1
+            complete(result, error)
+
+        return check_read

@@ -1,0 +1,70 @@
+"""A simulated group. Any number of them can share one Simulation."""
+
+from riverbend.consensus.election import get_majority
+from riverbend.protocol.config import Member
+from tests.simulation.checker import SafetyChecker
+from tests.simulation.replica import SimulatedReplica
+
+CONVERGENCE_TIMEOUT_SECONDS = 60
+
+
+class SimulatedGroup:
+    """Replicas named <name>-1, <name>-2 and so on, which the caller starts.
+
+    create_state_machine(replica_name) returns a new StateMachine for each process start.
+    snapshot_interval is the number of applied entries between checkpoints.
+    """
+
+    def __init__(self, simulation, name, member_count, create_state_machine, snapshot_interval=20):
+        self.simulation = simulation
+        self.name = name
+        self.create_state_machine = create_state_machine
+        self.snapshot_interval = snapshot_interval
+        self.checker = SafetyChecker(simulation)
+        members = tuple(self._create_member(number + 1) for number in range(member_count))
+        self.checker.members = members
+        self.replicas = {item.name: SimulatedReplica(self, item.name, members) for item in members}
+
+    def _create_member(self, number):
+        return Member(f"{self.name}-{number}", "", "")
+
+    def start(self):
+        for replica in self.replicas.values():
+            replica.start()
+
+    def create_joining_replica(self):
+        """Return a replica that is not started and not a member, and its Member."""
+        member = self._create_member(len(self.replicas) + 1)
+        self.replicas[member.name] = SimulatedReplica(self, member.name, ())
+        return self.replicas[member.name], member
+
+    def get_members(self):
+        """Return the replicas of the committed membership."""
+        return [self.replicas[member.name] for member in self.checker.members]
+
+    def find_leader(self):
+        """Return the leader with the highest term, or None."""
+        leaders = [replica for replica in self.replicas.values() if replica.is_leader]
+        return max(leaders, key=lambda replica: replica.node.core.term, default=None)
+
+    def can_lose_disk(self, replica, min_member_count):
+        """Return whether fewer than a majority would then have unrecovered disks."""
+        lost_count = sum(item.has_lost_disk or item is replica for item in self.replicas.values())
+        return lost_count < get_majority(min_member_count)
+
+    def is_converged(self):
+        """Return whether every member is active and has applied the leader's whole log."""
+        leader = self.find_leader()
+        return leader is not None and all(
+            replica.is_active
+            and replica.node.core.leader == leader.name
+            and replica.node.applied_index == leader.node.core.log.last_index
+            for replica in self.get_members()
+        )
+
+    def wait_until_converged(self):
+        """Require convergence, with equal databases on all members."""
+        is_converged = self.simulation.run_until(self.is_converged, CONVERGENCE_TIMEOUT_SECONDS)
+        assert is_converged, f"{self.name} did not converge"
+        dumps = {tuple(sorted(replica.database.iterdump())) for replica in self.get_members()}
+        assert len(dumps) == 1, f"the databases of {self.name} differ"
