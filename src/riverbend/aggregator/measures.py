@@ -139,7 +139,7 @@ def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Comp
     """Return the value of the row at each 0-based rank.
 
     Noised cumulative counts are not monotonic. Counting the bins below the rank sorts them in
-    effect, whereas the first crossing would be biased low.
+    effect. Clamping negative bins to 0 instead would pull every quantile toward the middle.
     """
     targets = ranks[:, None, :] + 0.5
     is_below = cumulative_counts < targets
