@@ -70,7 +70,8 @@ class Catalog:
             "SELECT state, run_count, submitted_at FROM requests WHERE sequence = ?", (sequence,)
         ).fetchone()
         rows = execute(
-            "SELECT dataset, state, data_owner, reason FROM decisions WHERE request = ?", (sequence,)
+            "SELECT dataset, state, data_owner, reason FROM decisions WHERE request = ?",
+            (sequence,),
         )
         decisions = {dataset: hub_calls.Decision(*fields) for dataset, *fields in rows}
         return hub_calls.RequestStatus(state, decisions, run_count, submitted_at)

@@ -58,7 +58,9 @@ class _Gateway:
         reply = self._node.call(encode(ForwardedCall(caller, body)))
         reply.add_done_callback(functools.partial(_relay_reply, connection, call_id))
 
-    def _check_signer(self, caller: Identity, kind: DocumentKind, signed: Signed, name: str) -> None:
+    def _check_signer(
+        self, caller: Identity, kind: DocumentKind, signed: Signed, name: str
+    ) -> None:
         if self._credentials.verifier.verify(kind, signed) != caller or name != caller.name:
             raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
 

@@ -43,7 +43,9 @@ class OwnerApi:
 
     def _list_open_runs(self, owner: str, after_sequence: int) -> list[hub_calls.OpenRun]:
         newest_first = reversed(self._node.state.runs.inboxes[owner].values())
-        new_runs = list(itertools.takewhile(lambda run: run.sequence > after_sequence, newest_first))
+        new_runs = list(
+            itertools.takewhile(lambda run: run.sequence > after_sequence, newest_first)
+        )
         get_remaining_seconds = self._node.deadlines.get_remaining_seconds
         return [
             hub_calls.OpenRun(run.sequence, get_remaining_seconds(run.id) or 0.0, run.signed)

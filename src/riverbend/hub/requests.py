@@ -93,7 +93,9 @@ def apply_decision(store: Store, owner: str, signed: Signed) -> str:
         if (request_state, decision_state) != ("pending", "pending"):
             return decision.request_id
         decision_state = "approved"
-        store.execute("INSERT INTO endorsements VALUES (?, ?, ?)", (sequence, owner, encode(signed)))
+        store.execute(
+            "INSERT INTO endorsements VALUES (?, ?, ?)", (sequence, owner, encode(signed))
+        )
         if missing_approval_count == 1:
             request_state = "integrated"
             store.execute(

@@ -174,5 +174,7 @@ class RunTable:
             run.state = "complete"
         else:
             run.state = "incomplete" if delivered_count else "failed"
-        self._store.execute("UPDATE runs SET state = ? WHERE sequence = ?", (run.state, run.sequence))
+        self._store.execute(
+            "UPDATE runs SET state = ? WHERE sequence = ?", (run.state, run.sequence)
+        )
         self._on_change(run)

@@ -137,7 +137,9 @@ class UserApi:
             raise PermissionDeniedError(f"run {run.id} belongs to another researcher")
         return state.runs.get_status(run)
 
-    async def _list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
+    async def _list_runs(
+        self, caller: Identity, call: hub_calls.ListRuns
+    ) -> list[hub_calls.RunRow]:
         await self._read_barrier()
         return self._catalog.list_runs(caller, call)
 

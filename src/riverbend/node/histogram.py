@@ -26,5 +26,8 @@ class DurationHistogram:
         """Return the cumulative buckets, the count and the sum."""
         buckets = zip((*_BOUNDS_SECONDS, "+Inf"), itertools.accumulate(self._counts), strict=True)
         samples = [Sample(count, {"le": str(bound)}, "_bucket") for bound, count in buckets]
-        samples += [Sample(sum(self._counts), {}, "_count"), Sample(self._total_seconds, {}, "_sum")]
+        samples += [
+            Sample(sum(self._counts), {}, "_count"),
+            Sample(self._total_seconds, {}, "_sum"),
+        ]
         return Metric(self._name, self._description, "histogram", samples)

@@ -70,7 +70,12 @@ class Service:
         task.add_done_callback(self._tasks.discard)
 
     async def _answer(
-        self, handler: _Handler, caller: Identity, call: object, connection: Connection, call_id: int
+        self,
+        handler: _Handler,
+        caller: Identity,
+        call: object,
+        connection: Connection,
+        call_id: int,
     ) -> None:
         try:
             connection.reply(call_id, encode(await handler(caller, call)))

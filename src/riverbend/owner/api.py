@@ -92,7 +92,9 @@ class OwnerApi:
         self._check_dataset(caller, call.dataset)
         author = (caller.name, caller.public_key)
         await self._node.commit_command(
-            commands.SetPolicy(get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes)
+            commands.SetPolicy(
+                get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes
+            )
         )
         return self._state.budgets.get_budget(call.dataset)
 
@@ -123,7 +125,9 @@ class OwnerApi:
         await self._begin_ledger_read(caller)
         ledger = self._state.ledger
         head = owner_calls.LedgerHeadDocument(
-            position=ledger.position, record_hash=ledger.record_hash, signed_at=get_unix_milliseconds()
+            position=ledger.position,
+            record_hash=ledger.record_hash,
+            signed_at=get_unix_milliseconds(),
         )
         return self._node.credentials.sign("audit", encode(head))
 

@@ -72,7 +72,9 @@ class Debits:
         """Record a held debit, and charge its budget."""
         position = self._ledger.append_entry(entry)
         row = (position, entry.run_id, entry.dataset, entry.request_id, entry.researcher)
-        self._execute("INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow))
+        self._execute(
+            "INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow)
+        )
         self._execute("INSERT INTO plaintexts VALUES (?, ?)", (position, plaintext))
         self._execute("INSERT INTO outbox VALUES (?, ?)", (position, partial))
         self._governance.count_debit(entry.request_id, entry.dataset)
@@ -129,7 +131,13 @@ class Debits:
             f"SELECT record, {_SETTLED_PLAINTEXT}, state FROM debits JOIN ledger USING (position)"
             " WHERE debits.position < ?1 AND dataset = ?2 AND (?3 IS NULL OR researcher = ?3)"
             " AND (?4 IS NULL OR request_id = ?4) ORDER BY debits.position DESC LIMIT ?5",
-            (call.before_position or 2**62, call.dataset, call.researcher, call.request_id, call.limit),
+            (
+                call.before_position or 2**62,
+                call.dataset,
+                call.researcher,
+                call.request_id,
+                call.limit,
+            ),
         )
         debits = []
         for encoded_record, plaintext, state in _limit_page(rows):

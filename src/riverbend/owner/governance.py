@@ -68,7 +68,9 @@ class Governance:
 
     def check_data_owner(self, name: str, public_key: bytes, dataset: str | None) -> None:
         """Raise unless this key is listed under name, and for dataset if one is given."""
-        row = self._store.execute("SELECT entry FROM data_owners WHERE name = ?", (name,)).fetchone()
+        row = self._store.execute(
+            "SELECT entry FROM data_owners WHERE name = ?", (name,)
+        ).fetchone()
         entry = decode(row[0], DataOwnerEntry) if row else None
         if entry is None or entry.public_key != public_key:
             raise PermissionDeniedError(f"{name} is not a listed data owner of this hospital")
@@ -96,7 +98,9 @@ class Governance:
             )
         self.datasets[entry.dataset] = entry
         position = self._ledger.append_entry(entry)
-        self._store.execute("INSERT OR REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position))
+        self._store.execute(
+            "INSERT OR REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position)
+        )
 
     def list_replaced_snapshots(self) -> set[str]:
         """Return the ids of snapshots that were published once and are no longer."""

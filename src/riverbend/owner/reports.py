@@ -74,7 +74,9 @@ class ReportBuilder:
                 self._budgets[name] = budget
         if not (receipt or answers or schemas or budgets or self._needs_settle):
             return None
-        return Report(self._session, receipt, self._position, endorsements, answers, schemas, budgets)
+        return Report(
+            self._session, receipt, self._position, endorsements, answers, schemas, budgets
+        )
 
     def build_settlement(self, outcomes: list[Outcome], recorded_at: int) -> Settle | None:
         """Return the command that records the hub's reply to the last report, if one is needed."""

@@ -51,7 +51,9 @@ class Scheduler:
         deadline -= min(_DEADLINE_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
         if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._loop.time():
             self._run_ids.add(run_id)
-            terms = commands.RunTerms(run_id, run.request_id, datasets[0], run.researcher, run.epsilon)
+            terms = commands.RunTerms(
+                run_id, run.request_id, datasets[0], run.researcher, run.epsilon
+            )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
 
     def prefetch_integrations(self, request_ids: list[str]) -> None:
@@ -114,7 +116,12 @@ class Scheduler:
             await self._session.wait_for_hub()
             allows_strict = self._loop.time() >= strict_time
             hold = commands.Hold(
-                get_unix_milliseconds(), terms, run.parameters, dataset.snapshot_id, candidate, allows_strict
+                get_unix_milliseconds(),
+                terms,
+                run.parameters,
+                dataset.snapshot_id,
+                candidate,
+                allows_strict,
             )
             result = await self._propose_hold(hold)
             if result != release.ESCROW_FULL:

@@ -23,7 +23,6 @@ from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
 from riverbend.owner.snapshots import get_snapshot_directory
 from riverbend.privacy.noise import add_noise
-from riverbend.transport.approvals import verify_integration
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import decode, decode_union, encode
@@ -37,12 +36,16 @@ from riverbend.protocol.request_file import validate_draft
 from riverbend.protocol.schema import Schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.plan import Plan
+from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
 _TASK = (
-    tasks.ComputePartial | tasks.PrepareStatistic | tasks.VerifyIntegration | tasks.ReloadCertificate
+    tasks.ComputePartial
+    | tasks.PrepareStatistic
+    | tasks.VerifyIntegration
+    | tasks.ReloadCertificate
 )
 # Workers yield the CPU to replicas, so that computing never starves consensus.
 _NICENESS = 15

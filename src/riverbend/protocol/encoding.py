@@ -12,7 +12,8 @@ T = TypeVar("T")
 # Every decoded integer and name is bounded, so that SQLite can store whatever a decoder accepts.
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-Reason = Annotated[str, msgspec.Meta(max_length=2000)]
+MAX_REASON_LENGTH = 2000
+Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
 
 encode = msgspec.msgpack.Encoder(order="deterministic").encode
 

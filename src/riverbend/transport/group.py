@@ -119,7 +119,9 @@ class GroupClient:
                 for attempt in done:
                     attempt_index = attempts.pop(attempt)
                     error = attempt.exception()
-                    if isinstance(error, OverloadedError) or not isinstance(error, UnavailableError):
+                    if isinstance(error, OverloadedError) or not isinstance(
+                        error, UnavailableError
+                    ):
                         self._current_index = attempt_index
                         return call.decode_reply(attempt.result())
                     cause = str(error)

@@ -1,0 +1,193 @@
+"""A profile's connections, and the calls that every role can make."""
+
+import asyncio
+import functools
+import os
+import re
+from collections.abc import Callable, Sequence
+from typing import Literal, Self
+
+from riverbend.client import models
+from riverbend.protocol import calls, hub_calls
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.config import HUB_GROUP, Profile, load_config
+from riverbend.protocol.documents import RequestDocument, RunLimits, compute_request_id
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.protocol.statistic import check_count
+from riverbend.protocol.text import quote_value
+from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Endpoint, GroupClient
+from riverbend.transport.identity import Credentials, Role
+
+WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + 0.5
+_ID_LENGTHS = {"request": 64, "run": 32}
+_ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
+_MAX_CACHED_REQUESTS = 256
+
+
+class BaseClient:
+    """name, role and group are those of the profile's certificate.
+
+    address pins one replica: of the profile's hospital if it has one and the address is not the
+    hub's, and otherwise of the hub. timeout_seconds limits each call, retries included.
+    """
+
+    def __init__(
+        self, profile: str | os.PathLike[str], address: str | None, timeout_seconds: float
+    ) -> None:
+        self.profile = load_config(profile, Profile)
+        self.credentials = Credentials(self.profile)
+        identity = self.credentials.identity
+        self.name, self.role, self.group = identity.name, identity.role, identity.group
+        self.credentials.revocations.check_identity(identity)
+        self._timeout_seconds = timeout_seconds
+        hub_addresses, owner_addresses = self.profile.hub_addresses, self.profile.owner_addresses
+        if address and owner_addresses and address not in hub_addresses:
+            owner_addresses = [address]
+        elif address:
+            hub_addresses = [address]
+        self._hub = GroupClient(hub_addresses, self.credentials, HUB_GROUP, self.profile.proxy)
+        self._hospital = (
+            GroupClient(owner_addresses, self.credentials, self.group) if owner_addresses else None
+        )
+        self._requests: dict[str, tuple[Signed, RunLimits]] = {}
+        self._fetches: dict[str, asyncio.Future[Signed]] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close every connection."""
+        for fetch in self._fetches.values():
+            fetch.cancel()
+        self._hub.close()
+        if self._hospital:
+            self._hospital.close()
+
+    def _require_role(self, action: str, *roles: Role) -> None:
+        if self.role not in roles:
+            raise PermissionDeniedError(
+                f"{self.name} has the role {self.role}, and only {' or '.join(roles)} can {action}"
+            )
+
+    def _get_hospital(self) -> GroupClient:
+        if self._hospital is None:
+            raise PermissionDeniedError(
+                f"{self.name} has the role {self.role}, and only a hospital's data owners and "
+                "operators can call it"
+            )
+        return self._hospital
+
+    async def call_hub(
+        self, call: Call[Reply], hedge_seconds: float = DEFAULT_HEDGE_SECONDS
+    ) -> Reply:
+        """Make one of protocol.hub_calls."""
+        return await self._hub.call(call, self._timeout_seconds, hedge_seconds)
+
+    async def call_hospital(self, call: Call[Reply]) -> Reply:
+        """Make one of protocol.owner_calls to the profile's hospital."""
+        return await self._get_hospital().call(call, self._timeout_seconds)
+
+    async def _call_node(
+        self, call: Call[Reply], address: str, group: str, timeout_seconds: float
+    ) -> Reply:
+        proxy = self.profile.proxy if group == HUB_GROUP else ""
+        endpoint = Endpoint(address, self.credentials, group, proxy)
+        try:
+            return await endpoint.call(call, timeout_seconds)
+        finally:
+            endpoint.close()
+
+    async def get_node_status(
+        self, address: str, group: str, timeout_seconds: float = 3.0
+    ) -> calls.NodeStatus:
+        """Ask the node of group at address for its own view, in one attempt."""
+        return await self._call_node(calls.GetNodeStatus(), address, group, timeout_seconds)
+
+    async def resolve_id(self, kind: Literal["request", "run"], prefix: str) -> str:
+        """Return the whole id for an id or a unique prefix of one."""
+        if not isinstance(prefix, str) or not _ID_PATTERN.fullmatch(
+            prefix := prefix.strip().lower()
+        ):
+            raise InvalidRequestError(f"a {kind} id is hexadecimal text, got {quote_value(prefix)}")
+        if len(prefix) == _ID_LENGTHS[kind]:
+            return prefix
+        return await self.call_hub(hub_calls.ResolveId(kind, prefix))
+
+    async def _load_request(self, request_id: str) -> tuple[Signed, RunLimits]:
+        """Return a request's document, checked against its id. Concurrent callers share a fetch."""
+        if request_id in self._requests:
+            return self._requests[request_id]
+        if request_id not in self._fetches:
+            fetch = asyncio.ensure_future(self.call_hub(hub_calls.GetRequestDocument(request_id)))
+            fetch.add_done_callback(lambda _: self._fetches.pop(request_id))
+            self._fetches[request_id] = fetch
+        signed = await asyncio.shield(self._fetches[request_id])
+        if request_id not in self._requests:
+            if compute_request_id(signed.payload) != request_id:
+                raise PermissionDeniedError(f"the hub's document is not request {request_id}")
+            if len(self._requests) >= _MAX_CACHED_REQUESTS:
+                del self._requests[next(iter(self._requests))]
+            self._requests[request_id] = (signed, _decode_request(signed.payload))
+        return self._requests[request_id]
+
+    async def list_datasets(self, names: Sequence[str] | None = None) -> list[models.Dataset]:
+        """Return the named datasets, or all, with schemas and remaining budgets."""
+        call = hub_calls.ListDatasets(None if names is None else list(names))
+        return [models.build_dataset(status) for status in await self.call_hub(call)]
+
+    async def get_request(self, request_id: str) -> models.Request:
+        """Return a request with every decision that has been acknowledged."""
+        return await self._get_request(await self.resolve_id("request", request_id), wait=False)
+
+    async def _get_request(self, request_id: str, *, wait: bool) -> models.Request:
+        _, limits = await self._load_request(request_id)
+        call = hub_calls.GetRequestStatus(request_id, wait)
+        status = await self.call_hub(call, WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
+        return models.build_request(request_id, limits.request, status)
+
+    async def wait_for_request(
+        self,
+        request_id: str,
+        timeout_seconds: float | None = None,
+        on_progress: Callable[[models.Request], None] | None = None,
+    ) -> models.Request:
+        """Return the request once it is no longer pending, or raise UnavailableError."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                request = await self.get_request(request_id)
+                while request.state == "pending":
+                    if on_progress:
+                        on_progress(request)
+                    request = await self._get_request(request.id, wait=True)
+                return request
+        except TimeoutError:
+            raise UnavailableError(
+                f"request {request_id[:12]} has no known outcome after {timeout_seconds:g} s"
+            ) from None
+
+    async def list_requests(
+        self,
+        *,
+        state: hub_calls.RequestState | None = None,
+        author: str | None = None,
+        decision: hub_calls.DecisionState | None = None,
+        before: str | None = None,
+        limit: int = 1000,
+    ) -> list[models.RequestSummary]:
+        """Return the requests that the profile may see, newest first.
+
+        decision selects by the decision of the profile's hospital, so that state="pending" and
+        decision="pending" are a data owner's inbox. before is the last id of the previous page.
+        """
+        check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
+        rows = await self.call_hub(hub_calls.ListRequests(state, author, decision, before, limit))
+        return [models.build_request_summary(row) for row in rows]
+
+
+@functools.lru_cache(maxsize=64)
+def _decode_request(payload: bytes) -> RunLimits:
+    return RunLimits(decode(payload, RequestDocument))

@@ -1,0 +1,246 @@
+"""What the client returns, other than results. Amounts of epsilon are Decimals."""
+
+import datetime
+from decimal import Decimal
+
+import msgspec
+
+from riverbend.privacy.accountant import Accountant, convert_to_epsilon
+from riverbend.protocol import hub_calls, owner_calls
+from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
+from riverbend.protocol.envelope import read_values
+from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.statistic import EncodedParameters
+
+_EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+
+
+def convert_time(unix_milliseconds: int) -> datetime.datetime:
+    """Return a UTC datetime."""
+    return _EPOCH + datetime.timedelta(milliseconds=unix_milliseconds)
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True):
+    """A request as the hub's log had it when it was read. decisions is keyed by dataset."""
+
+    id: str
+    state: hub_calls.RequestState
+    title: str
+    purpose: str
+    author: str
+    sql: str
+    datasets: list[str]
+    epsilon: Decimal
+    max_runs: int
+    run_count: int
+    submitted_at: datetime.datetime
+    decisions: dict[str, hub_calls.Decision]
+    # Everything that the id covers.
+    document: RequestDocument
+
+    def __repr__(self) -> str:
+        approval_count = sum(item.state == "approved" for item in self.decisions.values())
+        return (
+            f"Request(id={self.id!r}, title={self.title!r}, state={self.state!r}, "
+            f"approvals={approval_count}/{len(self.datasets)})"
+        )
+
+
+def build_request(
+    request_id: str, document: RequestDocument, status: hub_calls.RequestStatus
+) -> Request:
+    """Join a request's document and status."""
+    draft = document.draft
+    return Request(
+        id=request_id,
+        state=status.state,
+        title=draft.title,
+        purpose=draft.purpose,
+        author=document.author,
+        sql=draft.statistic.sql,
+        datasets=list(draft.datasets),
+        epsilon=to_decimal(draft.epsilon),
+        max_runs=draft.max_runs,
+        run_count=status.run_count,
+        submitted_at=convert_time(status.submitted_at),
+        decisions=status.decisions,
+        document=document,
+    )
+
+
+class RequestSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """One line of a request list. dataset and decision are those of the caller's hospital."""
+
+    id: str
+    title: str
+    author: str
+    state: hub_calls.RequestState
+    epsilon: Decimal
+    max_runs: int
+    run_count: int
+    dataset_count: int
+    approval_count: int
+    submitted_at: datetime.datetime
+    dataset: str | None
+    decision: hub_calls.DecisionState | None
+
+
+def build_request_summary(row: hub_calls.RequestRow) -> RequestSummary:
+    """Convert a row's units."""
+    fields = msgspec.structs.asdict(row)
+    fields.update(epsilon=to_decimal(row.epsilon), submitted_at=convert_time(row.submitted_at))
+    return RequestSummary(**fields)
+
+
+class Run(msgspec.Struct, frozen=True, kw_only=True):
+    """A run as the hub's log had it when it was read."""
+
+    id: str
+    request_id: str
+    state: hub_calls.RunState
+    parameters: EncodedParameters
+    datasets: list[str]
+    epsilon: Decimal
+    deadline_seconds: float
+    submitted_at: datetime.datetime
+    # The request's title. Only list_runs sets it.
+    title: str = ""
+    # By owner: "pending", "accepted" (not yet delivered), "delivered", or the reason for its
+    # exclusion. list_runs leaves it empty.
+    owners: dict[str, str] = {}
+
+
+def build_run(
+    run_id: str,
+    document: RunDocument,
+    status: hub_calls.RunStatus | hub_calls.RunRow,
+) -> Run:
+    """Join a run's document and status."""
+    title, owners = "", {}
+    if isinstance(status, hub_calls.RunRow):
+        title = status.title
+    else:
+        owners = dict(zip(map(get_owner, document.datasets), status.answers, strict=True))
+    return Run(
+        id=run_id,
+        request_id=document.request_id,
+        state=status.state,
+        parameters=document.parameters,
+        datasets=list(document.datasets),
+        epsilon=to_decimal(document.epsilon),
+        deadline_seconds=document.deadline_milliseconds / 1000,
+        submitted_at=convert_time(status.admitted_at),
+        title=title,
+        owners=owners,
+    )
+
+
+class Budget(msgspec.Struct, frozen=True, kw_only=True):
+    """A dataset's budget in one year. Under zCDP, amounts are shares of the filter's cap."""
+
+    dataset: str
+    year: int
+    accountant: Accountant
+    limit: Decimal
+    # spent includes held.
+    spent: Decimal
+    held: Decimal
+    remaining: Decimal
+    escrow_allowance: Decimal
+    # Held in escrow, or voided from it.
+    escrow_used: Decimal
+    request_cap: Decimal | None
+    researcher_cap: Decimal | None
+
+
+def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
+    """Return a cost under a budget's accountant as epsilon."""
+    return to_decimal(convert_to_epsilon(status.policy.accountant, cost, status.policy.budget))
+
+
+def build_budget(status: hub_calls.BudgetStatus) -> Budget:
+    """Convert a budget's units."""
+    policy = status.policy
+    limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
+    return Budget(
+        dataset=status.dataset,
+        year=status.year,
+        accountant=policy.accountant,
+        limit=limit,
+        spent=spent,
+        held=convert_cost(status, status.held),
+        remaining=max(limit - spent, Decimal(0)),
+        escrow_allowance=to_decimal(policy.get_escrow_allowance()),
+        escrow_used=convert_cost(status, status.escrow_held + status.escrow_voided),
+        request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
+        researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
+    )
+
+
+class Dataset(msgspec.Struct, frozen=True, kw_only=True):
+    """A dataset, with the budget that its owner last reported to the hub."""
+
+    name: str
+    owner: str
+    schema: Schema
+    budget: Budget
+
+
+def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
+    """Convert a dataset's units."""
+    name = status.budget.dataset
+    budget = build_budget(status.budget)
+    return Dataset(name=name, owner=get_owner(name), schema=status.schema, budget=budget)
+
+
+class Debit(msgspec.Struct, frozen=True, kw_only=True):
+    """One debit. partial is None unless it is settled, and for a debit recovered from a receipt."""
+
+    position: int
+    run_id: str
+    request_id: str
+    researcher: str
+    parameters: EncodedParameters
+    year: int
+    epsilon: Decimal
+    state: owner_calls.DebitState
+    is_escrow: bool
+    recorded_at: datetime.datetime
+    partial: list[int] | None
+
+
+def build_debit(row: owner_calls.DebitRow) -> Debit:
+    """Convert a debit's units, and unpack its values."""
+    hold = row.hold
+    return Debit(
+        position=row.position,
+        run_id=hold.run_id,
+        request_id=hold.request_id,
+        researcher=hold.researcher,
+        parameters=hold.parameters,
+        year=hold.year,
+        epsilon=to_decimal(hold.epsilon),
+        state=row.state,
+        is_escrow=hold.is_escrow,
+        recorded_at=convert_time(row.recorded_at),
+        partial=read_values(row.plaintext, hold.commitment) if row.plaintext else None,
+    )
+
+
+class Spending(msgspec.Struct, frozen=True, kw_only=True):
+    """What was spent of a budget, by UTC day in ISO form, by researcher and by request id."""
+
+    budget: Budget
+    by_day: dict[str, Decimal]
+    by_researcher: dict[str, Decimal]
+    by_request: dict[str, Decimal]
+
+
+def build_spending(rows: owner_calls.SpendingRows) -> Spending:
+    """Convert the units of each total."""
+    totals = {
+        name: {key: convert_cost(rows.budget, cost) for key, cost in getattr(rows, name).items()}
+        for name in ("by_day", "by_researcher", "by_request")
+    }
+    return Spending(budget=build_budget(rows.budget), **totals)

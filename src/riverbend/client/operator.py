@@ -1,0 +1,157 @@
+"""The calls of operators and of the consortium's admin."""
+
+import asyncio
+import os
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from riverbend.client.base import BaseClient
+from riverbend.client.researcher import Epsilon
+from riverbend.protocol import calls, hub_calls, owner_calls
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.config import HUB_GROUP, Member
+from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.protocol.request_file import check_dataset_name
+from riverbend.transport.group import Endpoint
+
+_MANIFEST_NAME = "manifest.json"
+_INSTALL_TIMEOUT_SECONDS = 1800.0
+_INSTALL_POLL_SECONDS = 5.0
+
+
+def _read_file(path: str | os.PathLike[str]) -> bytes:
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        raise InvalidRequestError(f"cannot read {path}: {error}") from None
+
+
+class OperatorClient(BaseClient):
+    """Group calls go to the profile's hospital, or to the hub for its operators and the admin."""
+
+    def _get_operated_group(self) -> str:
+        return self.group if self._hospital else HUB_GROUP
+
+    async def _call_group(self, call: Call[Reply]) -> Reply:
+        return await (self.call_hospital(call) if self._hospital else self.call_hub(call))
+
+    async def get_group_status(self) -> dict[str, calls.NodeStatus | None]:
+        """Return the status of each member by address, or None for one that does not answer."""
+        group = self._get_operated_group()
+        statuses: dict[str, calls.NodeStatus | None] = {}
+
+        async def query_node(address: str) -> None:
+            statuses[address] = None
+            try:
+                status = statuses[address] = await self.get_node_status(address, group)
+            except UnavailableError:
+                return
+            addresses = {member.address for member in status.replica.members} - statuses.keys()
+            await asyncio.gather(*map(query_node, addresses))
+
+        endpoints = (self._hospital or self._hub).endpoints
+        await asyncio.gather(*(query_node(endpoint.address) for endpoint in endpoints))
+        return dict(sorted(statuses.items()))
+
+    async def add_member(self, member: Member) -> None:
+        """Add a running replica that was configured with joining = true."""
+        await self._call_group(calls.AddMember(member))
+
+    async def remove_member(self, name: str) -> None:
+        """Remove a replica from the group."""
+        await self._call_group(calls.RemoveMember(name))
+
+    async def vouch(self, address: str) -> None:
+        """Declare that the disk of the replica at address has lost nothing."""
+        group = self._get_operated_group()
+        await self._call_node(calls.Vouch(), address, group, self._timeout_seconds)
+
+    async def list_data_owners(self) -> list[owner_calls.DataOwner]:
+        """Return the data owners that the hospital's log lists."""
+        return await self.call_hospital(owner_calls.ListDataOwners())
+
+    async def add_data_owner(
+        self, certificate_path: str | os.PathLike[str], datasets: Sequence[str] = ()
+    ) -> None:
+        """List a data owner's key, for the given datasets or else for all of the hospital's."""
+        try:
+            certificate = x509.load_pem_x509_certificate(_read_file(certificate_path))
+        except ValueError:
+            raise InvalidRequestError(f"{certificate_path} is not a PEM certificate") from None
+        der = certificate.public_bytes(Encoding.DER)
+        await self.call_hospital(owner_calls.AddDataOwner(os.urandom(16), der, tuple(datasets)))
+
+    async def remove_data_owner(self, name: str) -> None:
+        """Remove a data owner. Her earlier decisions stand."""
+        if name not in [data_owner.name for data_owner in await self.list_data_owners()]:
+            raise NotFoundError(f"{self.group} lists no data owner {name!r}")
+        await self.call_hospital(owner_calls.RemoveDataOwner(os.urandom(16), name))
+
+    async def upload_snapshot(
+        self,
+        snapshot_directory: str | os.PathLike[str],
+        on_progress: Callable[[int, int], None] | None = None,
+    ) -> str:
+        """Copy a snapshot to every reachable replica that lacks it, and return its id.
+
+        on_progress receives the bytes sent so far and in all.
+        """
+        self._require_role("upload snapshots", "operator")
+        directory = Path(snapshot_directory).resolve()
+        paths = sorted(directory.iterdir(), key=lambda path: path.name == _MANIFEST_NAME)
+        endpoints = self._get_hospital().endpoints
+        total_bytes = sum(path.stat().st_size for path in paths) * len(endpoints)
+        sent_bytes = 0
+
+        async def upload(endpoint: Endpoint) -> bool:
+            nonlocal sent_bytes
+            if await self._install_snapshot(endpoint, directory.name):
+                return True
+            for path in paths:
+                with path.open("rb") as file:
+                    while chunk := file.read(owner_calls.SNAPSHOT_CHUNK_BYTES):
+                        offset = file.tell() - len(chunk)
+                        call = owner_calls.WriteSnapshotChunk(
+                            directory.name, path.name, offset, chunk
+                        )
+                        await endpoint.call(call, self._timeout_seconds)
+                        sent_bytes += len(chunk)
+                        if on_progress:
+                            on_progress(sent_bytes, total_bytes)
+            return await self._install_snapshot(endpoint, directory.name)
+
+        outcomes = await asyncio.gather(*map(upload, endpoints), return_exceptions=True)
+        errors = [outcome for outcome in outcomes if isinstance(outcome, BaseException)]
+        if outcomes.count(True) <= len(endpoints) // 2:
+            raise errors[0] if errors else InvalidRequestError(f"snapshot {directory} is damaged")
+        return directory.name
+
+    async def _install_snapshot(self, endpoint: Endpoint, snapshot_id: str) -> bool:
+        """Verification may take minutes, so status calls tell a busy replica from a paused one."""
+        call = owner_calls.InstallSnapshot(snapshot_id)
+        installation = asyncio.ensure_future(endpoint.call(call, _INSTALL_TIMEOUT_SECONDS))
+        try:
+            while not (await asyncio.wait([installation], timeout=_INSTALL_POLL_SECONDS))[0]:
+                await endpoint.call(calls.GetNodeStatus(), _INSTALL_POLL_SECONDS)
+            return installation.result()
+        finally:
+            installation.cancel()
+
+    async def publish_dataset(self, dataset: str, snapshot_id: str, budget: Epsilon = 10) -> None:
+        """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new."""
+        check_dataset_name(dataset)
+        units = parse_epsilon(budget, "budget", allow_zero=True)
+        call = owner_calls.PublishDataset(os.urandom(16), dataset, snapshot_id, units)
+        await self.call_hospital(call)
+
+    async def publish_revocation_list(self, path: str | os.PathLike[str]) -> None:
+        """Distribute the CA's revocation list to every node."""
+        await self.call_hub(hub_calls.PublishRevocations(_read_file(path)))
+
+    async def set_hospital_removed(self, hospital: str, is_removed: bool = True) -> None:
+        """Unlist a hospital's datasets and exclude it from new runs, or admit it again."""
+        await self.call_hub(hub_calls.SetOwnerRemoved(hospital, is_removed))

@@ -1,0 +1,258 @@
+"""A researcher's calls: requests, runs and results."""
+
+import asyncio
+import functools
+import numbers
+import os
+from collections.abc import Callable, Mapping, Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from riverbend.client import models
+from riverbend.client.base import WAIT_HEDGE_SECONDS, BaseClient
+from riverbend.client.result import Result
+from riverbend.protocol import documents, hub_calls
+from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.protocol.request_file import RequestDraft, RequestSource, load_request_draft
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.statistic import check_count, encode_parameters
+from riverbend.protocol.text import check_prose, quote_value
+
+if TYPE_CHECKING:
+    from riverbend.client.estimates import DryRun, RequestCheck
+
+Epsilon = str | Decimal | int | float
+DEFAULT_DEADLINE_SECONDS = 30
+
+
+class ResearcherClient(BaseClient):
+    """The calls of the researcher role."""
+
+    @functools.cached_property
+    def _partial_key(self) -> X25519PrivateKey:
+        self._require_role("run requests", "researcher")
+        try:
+            key = load_pem_private_key(Path(self.profile.partial_key).read_bytes(), None)
+        except (OSError, ValueError, TypeError) as error:
+            raise InvalidRequestError(f"cannot load the profile's partial_key: {error}") from None
+        if not isinstance(key, X25519PrivateKey):
+            raise InvalidRequestError("the profile's partial_key is not an X25519 private key")
+        return key
+
+    async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
+        """Return a draft and its distinct schemas, each under the first dataset that has it."""
+        draft = load_request_draft(source)
+        statuses = await self.call_hub(hub_calls.ListDatasets(list(draft.datasets)))
+        schemas = {status.budget.dataset: status.schema for status in statuses}
+        distinct_schemas: dict[str, Schema] = {}
+        for dataset in draft.datasets:
+            if dataset not in schemas:
+                raise InvalidRequestError(
+                    f"unknown dataset {dataset!r}; see `riverbend dataset list`"
+                )
+            if schemas[dataset] not in distinct_schemas.values():
+                distinct_schemas[dataset] = schemas[dataset]
+        return draft, distinct_schemas
+
+    def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
+        from riverbend.query.compiler import compile_statistic
+
+        plans = {
+            name: compile_statistic(draft.statistic, schema) for name, schema in schemas.items()
+        }
+        plan = plans[draft.datasets[0]]
+        for name, other in plans.items():
+            if (other.release, other.columns_read) != (plan.release, plan.columns_read):
+                raise InvalidRequestError(
+                    f"the schemas of {draft.datasets[0]} and {name} give different keys, bounds or "
+                    "types; declare [keys] and [bounds], or submit separate requests"
+                )
+        return RequestDocument(
+            author=self.name,
+            draft=draft,
+            release=plan.release,
+            columns_read=tuple(plan.columns_read),
+        )
+
+    async def check_request(self, source: RequestSource) -> "RequestCheck":
+        """Return the cost and expected error of a request file or dict. It spends nothing."""
+        from riverbend.client.estimates import check_draft
+
+        draft, schemas = await self._load_draft(source)
+        if len(schemas) > 1:
+            self._build_request(draft, schemas)
+        return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]])
+
+    async def dry_run(
+        self,
+        source: RequestSource,
+        parameters: Mapping[str, object] | None = None,
+        row_count: int | None = None,
+    ) -> "DryRun":
+        """Run a request file or dict on local synthetic data. It spends nothing."""
+        from riverbend.client.estimates import DEFAULT_DRY_RUN_ROWS, dry_run_draft
+
+        draft, schemas = await self._load_draft(source)
+        row_count = DEFAULT_DRY_RUN_ROWS if row_count is None else row_count
+        schema = schemas[draft.datasets[0]]
+        return await asyncio.to_thread(dry_run_draft, draft, schema, parameters, row_count)
+
+    async def submit_request(self, source: RequestSource) -> models.Request:
+        """Submit a request file or dict. The same document again returns the same request."""
+        self._require_role("submit requests", "researcher")
+        document = self._build_request(*await self._load_draft(source))
+        signed = self.credentials.sign("request", encode(document))
+        await self.call_hub(hub_calls.SubmitRequest(signed))
+        return await self.get_request(documents.compute_request_id(signed.payload))
+
+    async def withdraw_request(self, request_id: str) -> models.Request:
+        """Withdraw one's own pending request."""
+        request_id = await self.resolve_id("request", request_id)
+        await self.call_hub(hub_calls.WithdrawRequest(request_id))
+        return await self.get_request(request_id)
+
+    async def _build_run(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None,
+        datasets: Sequence[str] | None,
+        epsilon: Epsilon | None,
+        deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
+        idempotency_key: str | None = None,
+    ) -> RunDocument:
+        partial_key = self._partial_key.public_key().public_bytes_raw()
+        if isinstance(datasets, str) or not all(isinstance(name, str) for name in datasets or ()):
+            raise InvalidRequestError(
+                f"datasets must be a list of names, got {quote_value(datasets)}"
+            )
+        if not isinstance(deadline_seconds, numbers.Real | Decimal):
+            raise InvalidRequestError("deadline_seconds must be a number")
+        documents.check_deadline(float(deadline_seconds))
+        if idempotency_key is None:
+            idempotency_key = os.urandom(16).hex()
+        elif not isinstance(idempotency_key, str):
+            raise InvalidRequestError("idempotency_key must be text")
+        check_count(len(idempotency_key), "the length of idempotency_key", 200)
+        check_prose(idempotency_key, "idempotency_key")
+        request_id = await self.resolve_id("request", request_id)
+        _, limits = await self._load_request(request_id)
+        draft = limits.request.draft
+        run = RunDocument(
+            researcher=self.name,
+            request_id=request_id,
+            idempotency_key=idempotency_key,
+            parameters=encode_parameters(draft.statistic.parameters, parameters or {}),
+            datasets=draft.datasets if datasets is None else tuple(sorted(datasets)),
+            epsilon=draft.epsilon if epsilon is None else parse_epsilon(epsilon),
+            deadline_milliseconds=round(float(deadline_seconds) * 1000),
+            partial_key=partial_key,
+        )
+        limits.check_run(run)
+        return run
+
+    async def submit_run(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None = None,
+        datasets: Sequence[str] | None = None,
+        epsilon: Epsilon | None = None,
+        deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
+        idempotency_key: str | None = None,
+    ) -> models.Run:
+        """Start a run. Repeating a call with the same idempotency_key costs nothing."""
+        document = await self._build_run(
+            request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
+        )
+        run_id = document.compute_id()
+        signed = self.credentials.sign("run", encode(document))
+        try:
+            status = await self.call_hub(hub_calls.SubmitRun(signed))
+        except UnavailableError as error:
+            if idempotency_key is not None or type(error) is not UnavailableError:
+                raise
+            raise UnavailableError(
+                f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
+            ) from None
+        return self._read_run(run_id, status)
+
+    async def find_earlier_run(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None = None,
+        datasets: Sequence[str] | None = None,
+        epsilon: Epsilon | None = None,
+    ) -> models.Run | None:
+        """Return one's latest complete or unfinished run of the same question. Its result is free."""
+        document = await self._build_run(request_id, parameters, datasets, epsilon)
+        call = hub_calls.ListRuns(None, document.compute_fingerprint(), None, 100)
+        runs = await self._list_runs(call)
+        return next((run for run in runs if run.state not in ("failed", "incomplete")), None)
+
+    async def list_runs(
+        self, *, request_id: str | None = None, before: str | None = None, limit: int = 1000
+    ) -> list[models.Run]:
+        """Return one's runs, newest first. before is the last id of the previous page."""
+        check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
+        request_id = request_id and await self.resolve_id("request", request_id)
+        return await self._list_runs(hub_calls.ListRuns(request_id, None, before, limit))
+
+    async def _list_runs(self, call: hub_calls.ListRuns) -> list[models.Run]:
+        rows = await self.call_hub(call)
+        return [models.build_run(row.id, decode(row.run, RunDocument), row) for row in rows]
+
+    def _read_run(self, run_id: str, status: hub_calls.RunStatus) -> models.Run:
+        document = decode(status.run.payload, RunDocument)
+        if document.compute_id() != run_id or len(status.answers) != len(document.datasets):
+            raise PermissionDeniedError(f"the hub's reply does not describe run {run_id}")
+        return models.build_run(run_id, document, status)
+
+    async def get_run(self, run_id: str) -> models.Run:
+        """Return a run's state, with each owner's progress."""
+        run_id = await self.resolve_id("run", run_id)
+        return self._read_run(run_id, await self.call_hub(hub_calls.GetRunStatus(run_id)))
+
+    async def wait_for_result(
+        self,
+        run_id: str,
+        timeout_seconds: float | None = None,
+        *,
+        provisional: bool = False,
+        on_progress: Callable[[models.Run], None] | None = None,
+    ) -> Result:
+        """Return a run's result, at any later time and at no cost.
+
+        provisional returns a "delivering" run's answer from the owners that have delivered.
+        After timeout_seconds, UnavailableError is raised and the run continues.
+        """
+        states = ("delivering", *hub_calls.FINAL_RUN_STATES)[0 if provisional else 1 :]
+        run = None
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                run_id = await self.resolve_id("run", run_id)
+                while True:
+                    call = hub_calls.GetRunStatus(run_id, wait=not provisional or run is not None)
+                    status = await self.call_hub(call, WAIT_HEDGE_SECONDS)
+                    run = self._read_run(run_id, status)
+                    if run.state in states:
+                        break
+                    if on_progress:
+                        on_progress(run)
+        except TimeoutError:
+            answers = run.owners.items() if run else ()
+            awaited = [name for name, answer in answers if answer in ("pending", "accepted")]
+            raise UnavailableError(
+                f"run {run_id} has no result after {timeout_seconds:g} s"
+                + (f"; it awaits {', '.join(awaited)}" if awaited else "")
+            ) from None
+        verifier = self.credentials.verifier
+        if verifier.verify("run", status.run).name != self.name:
+            raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
+        signed_request, limits = await self._load_request(run.request_id)
+        return Result(run, status, signed_request, limits.request, verifier, self._partial_key)

@@ -1,0 +1,91 @@
+"""A run's result: its verified partials, and their combination."""
+
+import functools
+from typing import TYPE_CHECKING, Any
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.verification import verify_partial
+from riverbend.client.models import Run
+from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.envelope import open_envelope, read_values
+from riverbend.protocol.errors import PermissionDeniedError
+from riverbend.protocol.hub_calls import RunStatus
+from riverbend.protocol.statistic import decode_parameters
+from riverbend.transport.identity import Verifier
+
+if TYPE_CHECKING:
+    import pandas
+
+
+class Result:
+    """The answer to a run, computed only from the partials of contributors.
+
+    state is "complete", "incomplete" or "failed". It is "delivering" only for a provisional
+    result, whose excluded then also names the owners that are still "delivering".
+    """
+
+    def __init__(
+        self,
+        run: Run,
+        status: RunStatus,
+        signed_request: Signed,
+        request: RequestDocument,
+        verifier: Verifier,
+        partial_key: X25519PrivateKey,
+    ) -> None:
+        self.run = run
+        self.state = run.state
+        self.request = request
+        self.partials: dict[str, list[int]] = {}
+        self.excluded: dict[str, str] = {}
+        # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
+        self.signed_request = signed_request
+        self.signed_run = status.run
+        self.openings: dict[str, tuple[Signed, bytes]] = {}
+        for (owner, answer), encoded in zip(run.owners.items(), status.partials, strict=True):
+            if encoded is None:
+                self.excluded[owner] = "delivering" if answer == "accepted" else answer
+                continue
+            signed = decode(encoded, Signed)
+            partial = verify_partial(verifier, signed, owner, status.run)
+            plaintext = open_envelope(partial, partial_key)
+            self.partials[owner] = read_values(plaintext, partial.commitment)
+            self.openings[owner] = (signed, plaintext)
+            if len(self.partials[owner]) != request.release.value_count:
+                raise PermissionDeniedError(f"the partial of {owner} has the wrong length")
+        self.contributors = list(self.partials)
+        self.columns = [column.name for column in request.release.columns]
+        self.rows: list[dict[str, Any]] = []
+        self.intervals: list[dict[str, Any]] = []
+        document = decode(status.run.payload, RunDocument)
+        self._combine_partials = functools.partial(
+            combine_partials,
+            request.release,
+            epsilon=document.epsilon,
+            parameters=decode_parameters(request.draft.statistic.parameters, run.parameters),
+        )
+        if self.partials:
+            table = self._combine_partials(list(self.partials.values()))
+            self.rows, self.intervals = table.rows, table.intervals
+
+    @functools.cached_property
+    def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
+        """The rows that each contributor's partial gives alone."""
+        return {
+            name: self._combine_partials([values]).rows for name, values in self.partials.items()
+        }
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return the rows as a data frame. This needs the notebook extra."""
+        import pandas
+
+        return pandas.DataFrame(self.rows, columns=self.columns)
+
+    def __repr__(self) -> str:
+        return (
+            f"Result(run={self.run.id!r}, state={self.state!r}, row_count={len(self.rows)}, "
+            f"contributor_count={len(self.contributors)}, excluded={self.excluded!r})"
+        )

@@ -1,0 +1,92 @@
+"""The synchronous client. Its event loop has its own thread, so it also works inside another."""
+
+import asyncio
+import functools
+import os
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+import uvloop
+
+from riverbend.client.asynchronous import AsyncClient
+
+Parameters = ParamSpec("Parameters")
+T = TypeVar("T")
+
+
+@functools.cache
+def _get_loop(_process_id: int) -> asyncio.AbstractEventLoop:
+    """Return the loop that all clients of a process share. A forked child starts its own."""
+    loop = uvloop.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="riverbend", daemon=True).start()
+    return loop
+
+
+def _wrap_method(
+    method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", Parameters], T]:
+    def call(self: "Client", /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> T:
+        return self.run_coroutine(method(self.asynchronous, *args, **kwargs))
+
+    functools.update_wrapper(call, method)
+    return call
+
+
+class Client:
+    """The methods of AsyncClient, blocking. It is thread-safe; callbacks run on its own thread."""
+
+    def __init__(
+        self, profile: str | os.PathLike[str], address: str | None, timeout_seconds: float
+    ) -> None:
+        self.asynchronous = client = AsyncClient(profile, address, timeout_seconds)
+        self.name, self.role, self.group = client.name, client.role, client.group
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """Run a coroutine that uses self.asynchronous. KeyboardInterrupt cancels it."""
+        future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop(os.getpid()))
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+    close = _wrap_method(AsyncClient.close)
+    resolve_id = _wrap_method(AsyncClient.resolve_id)
+    get_node_status = _wrap_method(AsyncClient.get_node_status)
+    list_datasets = _wrap_method(AsyncClient.list_datasets)
+    get_request = _wrap_method(AsyncClient.get_request)
+    wait_for_request = _wrap_method(AsyncClient.wait_for_request)
+    list_requests = _wrap_method(AsyncClient.list_requests)
+    check_request = _wrap_method(AsyncClient.check_request)
+    dry_run = _wrap_method(AsyncClient.dry_run)
+    submit_request = _wrap_method(AsyncClient.submit_request)
+    withdraw_request = _wrap_method(AsyncClient.withdraw_request)
+    submit_run = _wrap_method(AsyncClient.submit_run)
+    find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
+    list_runs = _wrap_method(AsyncClient.list_runs)
+    get_run = _wrap_method(AsyncClient.get_run)
+    wait_for_result = _wrap_method(AsyncClient.wait_for_result)
+    approve_request = _wrap_method(AsyncClient.approve_request)
+    reject_request = _wrap_method(AsyncClient.reject_request)
+    revoke_request = _wrap_method(AsyncClient.revoke_request)
+    get_budget = _wrap_method(AsyncClient.get_budget)
+    get_spending = _wrap_method(AsyncClient.get_spending)
+    set_policy = _wrap_method(AsyncClient.set_policy)
+    list_debits = _wrap_method(AsyncClient.list_debits)
+    get_group_status = _wrap_method(AsyncClient.get_group_status)
+    add_member = _wrap_method(AsyncClient.add_member)
+    remove_member = _wrap_method(AsyncClient.remove_member)
+    vouch = _wrap_method(AsyncClient.vouch)
+    list_data_owners = _wrap_method(AsyncClient.list_data_owners)
+    add_data_owner = _wrap_method(AsyncClient.add_data_owner)
+    remove_data_owner = _wrap_method(AsyncClient.remove_data_owner)
+    upload_snapshot = _wrap_method(AsyncClient.upload_snapshot)
+    publish_dataset = _wrap_method(AsyncClient.publish_dataset)
+    publish_revocation_list = _wrap_method(AsyncClient.publish_revocation_list)
+    set_hospital_removed = _wrap_method(AsyncClient.set_hospital_removed)
