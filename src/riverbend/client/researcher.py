@@ -189,7 +189,7 @@ class ResearcherClient(BaseClient):
         datasets: Sequence[str] | None = None,
         epsilon: Epsilon | None = None,
     ) -> models.Run | None:
-        """Return one's latest complete or unfinished run of the same question. Its result is free."""
+        """Return one's latest complete or unfinished run of this question. Its result is free."""
         document = await self._build_run(request_id, parameters, datasets, epsilon)
         call = hub_calls.ListRuns(None, document.compute_fingerprint(), None, 100)
         runs = await self._list_runs(call)

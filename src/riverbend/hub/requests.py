@@ -108,7 +108,8 @@ def apply_decision(store: Store, owner: str, signed: Signed) -> str:
         decision_state = "revoked" if request_state == "integrated" else "rejected"
         request_state = "rejected" if request_state == "pending" else request_state
     store.execute(
-        "UPDATE decisions SET state = ?, data_owner = ?, reason = ? WHERE request = ? AND owner = ?",
+        "UPDATE decisions SET state = ?, data_owner = ?, reason = ?"
+        " WHERE request = ? AND owner = ?",
         (decision_state, endorsement.data_owner, decision.reason, sequence, owner),
     )
     store.execute(

@@ -4,6 +4,7 @@ import sqlite3
 from collections.abc import Callable
 
 from riverbend.hub import commands, requests, runs
+from riverbend.hub.runs import Run
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
@@ -28,11 +29,10 @@ class HubState:
     """Request outcomes, runs, and what each owner has reported."""
 
     store: Store
-    runs: runs.RunTable
 
     def __init__(self) -> None:
         # Called when a run opens or its state changes.
-        self.on_run_change: Callable[[runs.Run], None] = lambda _: None
+        self.on_run_change: Callable[[Run], None] = lambda _: None
         # Called with the id of a request that may have changed.
         self.on_request_change: Callable[[str], None] = lambda _: None
 
@@ -86,7 +86,7 @@ class HubState:
                 break
         return receipts
 
-    def _admit_run(self, command: commands.AdmitRun) -> runs.Run:
+    def _admit_run(self, command: commands.AdmitRun) -> Run:
         document = decode(command.run.payload, RunDocument)
         run_id = document.compute_id()
         if run := self.runs.find_run(run_id):

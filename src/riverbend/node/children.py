@@ -41,7 +41,7 @@ class ChildTemplate:
         self._control, template_end = socket.socketpair()
         with template_end:
             self._process = subprocess.Popen(
-                self._command, stdin=template_end, env=os.environ | _CHILD_ENVIRONMENT
+                self._command, stdin=template_end.fileno(), env=os.environ | _CHILD_ENVIRONMENT
             )
 
     async def start_child(

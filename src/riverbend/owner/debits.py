@@ -111,8 +111,9 @@ class Debits:
     def list_outbox(self, last_position: int) -> list[tuple[int, str, DebitState, bool]]:
         """Return (position, run id, state, is_escrow) of each debit that awaits the hub."""
         return self._execute(
-            "SELECT position, run_id, state, is_escrow FROM outbox CROSS JOIN debits USING (position)"
-            " WHERE outbox.position <= ? ORDER BY outbox.position",
+            "SELECT position, run_id, state, is_escrow"
+            " FROM outbox CROSS JOIN debits USING (position) WHERE outbox.position <= ?"
+            " ORDER BY outbox.position",
             (last_position,),
         ).fetchall()
 

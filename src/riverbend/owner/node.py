@@ -1,4 +1,4 @@
-"""One replica of a hospital: the state machine, its API, its workers and, as leader, the hub link."""
+"""One replica of a hospital: its state machine, API and workers and, as leader, the hub link."""
 
 import asyncio
 import collections

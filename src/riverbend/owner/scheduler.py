@@ -27,7 +27,7 @@ _MAX_ESCROW_WAIT_SECONDS = 3.0
 
 
 class Scheduler:
-    """One task per run. Its checks save work; the state machine's checks are the ones that count."""
+    """One task per run. Its checks only save work: the state machine's are the ones that count."""
 
     def __init__(self, session: "HubSession") -> None:
         self._session = session

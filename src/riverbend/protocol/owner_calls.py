@@ -54,7 +54,7 @@ class DebitRow(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ListDebits(Call[list[DebitRow]], frozen=True):
-    """List one page of debits, newest first. A page may be shorter than limit; the last is empty."""
+    """List one page of debits, newest first. Only an empty page is the last."""
 
     dataset: Name
     researcher: Name | None

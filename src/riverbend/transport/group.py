@@ -33,7 +33,7 @@ class Endpoint:
         self._dialing: asyncio.Task[Connection] | None = None
 
     def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
-        """Return the future of the encoded reply. It fails with UnavailableError if the link does."""
+        """Return the future of the encoded reply. A link failure gives UnavailableError."""
         connection = self._connection
         if connection and connection.get_silence_seconds() > _SILENCE_SECONDS:
             connection.close(UnavailableError(f"{self.address} does not answer"))
