@@ -1,0 +1,162 @@
+import pytest
+
+from riverbend import ConflictError, InvalidRequestError, PermissionDeniedError
+from riverbend.owner import commands
+from riverbend.protocol.hub_calls import Answer, Outcome
+from riverbend.protocol.owner_calls import ListDebits
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+
+
+@pytest.fixture
+def owner():
+    harness = OwnerHarness()
+    harness.integrate()
+    return harness
+
+
+def list_debits(owner):
+    rows = owner.state.debits.list_debits(ListDebits(DATASET, None, None, None, 100))
+    return [(row.hold.run_id, row.state, row.plaintext) for row in rows]
+
+
+def test_integration_needs_an_approval_in_the_own_ledger():
+    owner = OwnerHarness()
+    assert isinstance(owner.integrate(is_approved=False), ConflictError)
+    assert owner.hold("run") == "not_integrated"
+    assert owner.list_claims() == {}
+
+
+def test_an_unlisted_key_cannot_decide(owner):
+    result = owner.decide(owner.request_id, "revoke", ("hospital-01-owner-1", b"other key"))
+    assert isinstance(result, PermissionDeniedError)
+    assert owner.hold("run") == "held"
+
+
+def test_a_second_candidate_never_replaces_the_first(owner):
+    assert owner.hold("run", partial=b"first") == "held"
+    assert owner.hold("run", partial=b"second") == "held"
+    assert list(owner.list_claims().values()) == [Answer("run", partial=b"first")]
+    assert owner.get_budget().spent == UNIT // 10
+
+
+@pytest.mark.parametrize("outcome", list(Outcome))
+def test_an_answered_run_is_never_debited_again(owner, outcome):
+    owner.hold("run")
+    owner.answer_claims(outcome)
+    assert owner.hold("run") == "already_answered"
+    assert owner.list_claims() == {}
+    assert owner.get_budget().spent == (0 if outcome == Outcome.REFUSED else UNIT // 10)
+
+
+def test_held_debits_count_against_the_budget(owner):
+    results = [owner.hold(f"run-{index}", 3 * UNIT) for index in range(4)]
+    assert results == ["held", "held", "held", "budget_exhausted"]
+    assert owner.hold("last", UNIT) == "held"
+    assert owner.hold("smallest", 1) == "budget_exhausted"
+
+
+@pytest.mark.parametrize("kind", ["reject", "revoke"])
+def test_a_block_stops_new_holds_for_good(owner, kind):
+    owner.decide(owner.request_id, kind)
+    owner.decide(owner.request_id, "approve")
+    assert owner.hold("run") == "revoked"
+
+
+def test_the_owner_enforces_the_limits_of_the_request():
+    owner = OwnerHarness()
+    owner.integrate(max_runs=1)
+    assert owner.hold("large", 5 * UNIT + 1) == "invalid_run"
+    assert owner.hold("free", 0) == "invalid_run"
+    assert [owner.hold("first"), owner.hold("second")] == ["held", "max_runs"]
+
+
+def test_strict_release_sends_the_partial_only_after_settlement(owner):
+    owner.set_policy(escrow_allowance=0)
+    assert owner.hold("run", allows_strict=False) == "held"
+    assert list(owner.list_claims().values()) == [Answer("run")]
+    owner.answer_claims()
+    assert list(owner.list_claims().values()) == [Answer("run", partial=b"p")]
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.list_claims() == {}
+    assert list_debits(owner) == [("run", "settled", b"plaintext-p")]
+
+
+def test_voided_escrow_stays_in_the_allowance(owner):
+    assert owner.hold("first", 6 * UNIT // 10, allows_strict=False) == "held"
+    assert owner.hold("second", 6 * UNIT // 10, allows_strict=False) == "escrow_full"
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.hold("second", 6 * UNIT // 10, allows_strict=False) == "held"
+    assert list(owner.list_claims().values()) == [Answer("second")]
+
+
+def test_only_a_settled_value_is_readable(owner):
+    owner.hold("voided")
+    owner.answer_claims(Outcome.REFUSED)
+    owner.hold("held")
+    assert list_debits(owner) == [("held", "held", None), ("voided", "voided", None)]
+    assert not any(plaintext for _, plaintext in owner.state.debits.read_ledger(1, 100))
+    assert owner.database.execute("SELECT COUNT(*) FROM plaintexts").fetchone() == (1,)
+
+
+def test_caps_apply_per_researcher_and_request(owner):
+    owner.set_policy(researcher_cap=UNIT, request_cap=2 * UNIT)
+    results = [
+        owner.hold(f"run-{index}", UNIT, researcher=name) for index, name in enumerate("aabc")
+    ]
+    assert results == ["held", "researcher_cap", "held", "request_cap"]
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.hold("again", UNIT, researcher="a") == "held"
+
+
+def test_a_hold_voids_in_its_own_year(owner):
+    owner.hold("old", 4 * UNIT)
+    owner.apply(commands.OpenYear, 2029)
+    assert owner.state.budgets.year == 2027
+    owner.apply(commands.OpenYear, 2028)
+    assert (owner.get_budget().year, owner.get_budget().spent) == (2028, 0)
+    owner.answer_claims(Outcome.REFUSED)
+    assert (owner.get_budget(2027).spent, owner.get_budget(2028).spent) == (0, 0)
+
+
+def test_a_new_snapshot_resets_nothing(owner):
+    owner.hold("run", UNIT)
+    owner.publish_dataset("b", budget=99 * UNIT)
+    assert (owner.get_budget().spent, owner.get_budget().policy.budget) == (UNIT, 10 * UNIT)
+
+
+def test_a_policy_cannot_undercut_what_is_spent(owner):
+    owner.hold("run", UNIT)
+    assert isinstance(owner.set_policy(budget=UNIT - 1), ConflictError)
+    assert isinstance(owner.set_policy(accountant="zcdp"), ConflictError)
+    assert isinstance(owner.set_policy(accountant="other"), InvalidRequestError)
+    assert isinstance(owner.set_policy(budget=None), InvalidRequestError)
+    assert owner.set_policy(budget=UNIT) is None
+
+
+def test_a_repeated_policy_change_does_not_undo_a_later_one(owner):
+    owner.set_policy(nonce=bytes(16), budget=20 * UNIT)
+    owner.set_policy(budget=5 * UNIT)
+    owner.set_policy(nonce=bytes(16), budget=20 * UNIT)
+    assert owner.get_budget().policy.budget == 5 * UNIT
+
+
+def test_zcdp_admits_218_runs_at_a_tenth():
+    owner = OwnerHarness()
+    owner.integrate(max_runs=1000)
+    owner.set_policy(accountant="zcdp")
+    assert [owner.hold(f"run-{index}") for index in range(300)].count("held") == 218
+
+
+def test_recovery_restores_debits_blocks_and_policy_once(owner):
+    restored = owner.copy()
+    restored.request_id = owner.request_id
+    position = owner.state.ledger.position
+    owner.hold("run", UNIT)
+    owner.set_policy(budget=2 * UNIT)
+    owner.decide(owner.request_id, "revoke")
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    for _ in range(2):
+        restored.apply(commands.RecoverRecords, records)
+    assert (restored.get_budget().spent, restored.get_budget().policy.budget) == (UNIT, 2 * UNIT)
+    assert list(restored.list_claims().values()) == [Answer("run", decline_reason="restored")]
+    assert restored.hold("other") == "revoked"

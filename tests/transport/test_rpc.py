@@ -1,0 +1,114 @@
+import asyncio
+import socket
+import struct
+
+import msgspec
+import pytest
+
+from riverbend import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.protocol.calls import Vouch
+from riverbend.protocol.encoding import encode
+from riverbend.transport import rpc, sockets
+from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Credentials
+
+
+def build_frame(call_id, kind, body):
+    return struct.pack("!IIB", len(body), call_id, kind) + body
+
+
+HELLO = build_frame(0, 0, encode({"wire_version": 1, "software_version": "x"}))
+
+
+@pytest.fixture
+def issue(tmp_path):
+    authority = CertificateAuthority.create(tmp_path / "ca")
+    return lambda *subject: Credentials(authority.issue_identity(*subject, tmp_path))
+
+
+@pytest.mark.parametrize("chunk_size", [1, 7, 10_000])
+def test_frames_survive_any_split_and_an_oversized_one_is_skipped(chunk_size):
+    async def receive():
+        near, far = socket.socketpair()
+        connection = await sockets.attach_socket(near)
+        connection.max_message_bytes = 100
+        messages = []
+        connection.on_message = lambda _, *message: messages.append(message)
+        stream = HELLO + b"".join(
+            build_frame(index, 1, body) for index, body in enumerate([b"a", bytes(101), b"", b"b"])
+        )
+        for offset in range(0, len(stream), chunk_size):
+            connection.data_received(stream[offset : offset + chunk_size])
+        connection.close()
+        with far:
+            return messages, far.recv(1000)
+
+    messages, output = asyncio.run(receive())
+    assert messages == [(0, b"a"), (2, b""), (3, b"b")]
+    assert b"the message has 101 bytes, and the limit is 100" in output
+
+
+def test_another_wire_version_is_refused_by_name():
+    async def call():
+        near, far = socket.socketpair()
+        with far:
+            connection = await sockets.attach_socket(near)
+            far.send(build_frame(0, 0, encode({"wire_version": 2, "software_version": "0.9"})))
+            await connection.call(b"")
+
+    with pytest.raises(rpc.IncompatiblePeerError, match=r"'0\.9' with wire version 2"):
+        asyncio.run(call())
+
+
+async def start_server(address, credentials, on_message):
+    def accept(connection):
+        connection.on_message = on_message
+
+    return await sockets.listen(sockets.bind_socket(address), credentials, accept)
+
+
+def test_a_call_passes_a_dead_and_a_silent_replica(issue):
+    node, user = issue("hub-1", "hub", "hub"), issue("rika", "researcher", "consortium")
+
+    async def call():
+        addresses = choose_addresses(3)
+        await start_server(addresses[1], node, lambda *_: None)
+        await start_server(
+            addresses[2], node, lambda link, call_id, _: link.reply(call_id, b"\xc0")
+        )
+        return [await GroupClient(addresses, user, "hub").call(Vouch(), 30, 0.05) for _ in range(9)]
+
+    assert asyncio.run(call()) == 9 * [None]
+
+
+def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):
+    user = issue("rika", "researcher", "consortium")
+    other_authority = CertificateAuthority.create(tmp_path / "other")
+    stranger = Credentials(other_authority.issue_identity("hub-9", "hub", "hub", tmp_path))
+
+    async def dial(server):
+        (address,) = choose_addresses(1)
+        await start_server(address, server, None)
+        await sockets.dial(address, user, "hub")
+
+    for server in (issue("hospital-01-1", "owner", "hospital-01"), stranger):
+        with pytest.raises(UnavailableError):
+            asyncio.run(dial(server))
+
+
+def test_a_signature_binds_payload_kind_and_role(issue):
+    user = issue("rika", "researcher", "consortium")
+    verifier, signed = user.verifier, user.sign("run", b"payload")
+    assert verifier.verify("run", signed).name == "rika"
+    for kind, forged in [
+        ("request", signed),
+        ("run", msgspec.structs.replace(signed, payload=b"Payload")),
+        ("run", msgspec.structs.replace(signed, certificate=b"junk")),
+        ("decision", user.sign("decision", b"payload")),
+    ]:
+        with pytest.raises(PermissionDeniedError):
+            verifier.verify(kind, forged)
+    with pytest.raises(InvalidRequestError):
+        verifier.load_revocation_list(b"junk")
