@@ -21,13 +21,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from riverbend.deploy.files import read_file, replace_file, sync_path, write_private_file
+from riverbend.consensus.files import sync_path
+from riverbend.deploy.files import read_file, replace_file, write_private_file
 from riverbend.protocol.config import HUB_GROUP, IdentityFiles
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.transport.identity import ROLES
 
 CONSORTIUM_GROUP = "consortium"
 NODE_ROLES = ("hub", "owner")
-ROLES = (*NODE_ROLES, "data_owner", "operator", "researcher", "admin")
 DEFAULT_VALIDITY_DAYS = 730
 
 _FIXED_GROUPS = {"hub": HUB_GROUP, "researcher": CONSORTIUM_GROUP, "admin": CONSORTIUM_GROUP}
@@ -134,6 +135,8 @@ def create_signing_request(subject: Subject, output_directory: Path) -> Path:
     """Create the subject's keys and NAME.csr, the only file that leaves the site."""
     private_key = _create_keys(subject, output_directory)
     builder = x509.CertificateSigningRequestBuilder().subject_name(_encode_subject(subject))
+    for path in output_directory.glob(f"{subject.name}.*key"):
+        sync_path(path)
     request_path = output_directory / f"{subject.name}.csr"
     replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
     return request_path
@@ -231,22 +234,24 @@ class CertificateAuthority:
         self._check_key_is_not_revoked(subject.name, public_key)
         return self._issue_certificate(subject, public_key, validity_days)
 
-    def revoke_certificates(self, name: str, keep_newest_key: bool = False) -> int:
-        """Revoke the member's certificates, renewals included, and return how many were added.
+    def revoke_certificates(self, *names: str, keep_newest_key: bool = False) -> int:
+        """Revoke the members' certificates, renewals included, and return how many were added.
 
         keep_newest_key spares the certificates of the latest key, to complete a key rotation.
         """
-        issued = self.list_certificates(name)
-        if not issued:
-            raise NotFoundError(f"no certificate was issued to {name!r}")
         revocation_list = self._load_revocation_list()
         now = datetime.datetime.now(datetime.UTC)
-        additions = [
-            x509.RevokedCertificateBuilder(certificate.serial_number, now).build()
-            for certificate in issued
-            if not _is_revoked(certificate, revocation_list)
-            and not (keep_newest_key and certificate.public_key() == issued[-1].public_key())
-        ]
+        additions = []
+        for name in dict.fromkeys(names):
+            issued = self.list_certificates(name)
+            if not issued:
+                raise NotFoundError(f"no certificate was issued to {name!r}")
+            additions += [
+                x509.RevokedCertificateBuilder(certificate.serial_number, now).build()
+                for certificate in issued
+                if not _is_revoked(certificate, revocation_list)
+                and not (keep_newest_key and certificate.public_key() == issued[-1].public_key())
+            ]
         if additions:
             number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
             self._write_revocation_list(number.crl_number + 1, [*revocation_list, *additions])
@@ -258,6 +263,13 @@ class CertificateAuthority:
         if not _NAME_PATTERN.fullmatch(name) or not path.exists():
             return []
         return x509.load_pem_x509_certificates(read_file(path))
+
+    def list_members(self) -> list[tuple[x509.Certificate, bool]]:
+        """Return each member's newest certificate, in name order, and whether it is revoked."""
+        revocation_list = self._load_revocation_list()
+        names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
+        certificates = [self.list_certificates(name)[-1] for name in names]
+        return [(item, _is_revoked(item, revocation_list)) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
         return self.directory / "issued" / f"{name}.pem"

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from riverbend.consensus.files import sync_path
 from riverbend.protocol.config import IdentityFiles
 from riverbend.protocol.errors import ConflictError, InvalidRequestError
 
@@ -27,25 +28,16 @@ def write_private_file(path: Path, content: bytes) -> None:
         file.write(content)
 
 
-def replace_file(path: Path, content: bytes, mode: int = 0o644) -> None:
+def replace_file(path: Path, content: bytes) -> None:
     """Replace path atomically and durably, so that no reader sees partial content."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode)
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
     with os.fdopen(descriptor, "wb") as file:
         file.write(content)
         file.flush()
         os.fsync(descriptor)
     temporary_path.replace(path)
     sync_path(path.parent)
-
-
-def sync_path(path: Path) -> None:
-    """Flush a file's content, or a directory's entries, to the disk."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def write_config(path: Path, config: IdentityFiles) -> None:

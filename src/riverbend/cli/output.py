@@ -1,0 +1,189 @@
+"""Data on stdout as a table, JSON or CSV; notes and progress on stderr.
+
+Users' text is never interpreted: not as Rich markup, a terminal control sequence or a formula.
+"""
+
+import contextlib
+import csv
+import datetime
+import json
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from decimal import Decimal
+from typing import Literal
+
+import msgspec
+
+from riverbend.protocol.text import escape_csv_cell, escape_for_terminal
+
+OutputFormat = Literal["table", "json", "csv"]
+Row = Mapping[str, object]
+# Receives the description of a step, its completed count and its total (0 if unknown).
+ProgressCallback = Callable[[str, int, int], None]
+
+SHORT_ID_LENGTH = 12
+_PROGRESS_DELAY_SECONDS = 0.5
+_PROGRESS_LOG_INTERVAL_SECONDS = 3.0
+
+
+class FormattedNumber(str):
+    """Text that a table aligns as a number."""
+
+
+def format_value(value: object) -> str:
+    """Return value as unescaped text for a table or a CSV cell."""
+    if value is None:
+        return ""
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, Decimal):
+        return f"{value:f}"
+    if isinstance(value, datetime.datetime):
+        return value.astimezone(datetime.UTC).strftime("%Y-%m-%d %H:%M:%SZ")
+    if isinstance(value, Mapping):
+        return ", ".join(f"{key}={format_value(item)}" for key, item in value.items())
+    if isinstance(value, list | tuple):
+        return ", ".join(map(format_value, value))
+    return str(value)
+
+
+def print_text(text: str = "") -> None:
+    """Print text, which may have several lines, on stdout."""
+    print(escape_for_terminal(text, multiline=True), flush=True)
+
+
+def print_note(text: str) -> None:
+    """Print a remark on stderr, where it does not disturb a program that reads the data."""
+    print(escape_for_terminal(text, multiline=True), file=sys.stderr, flush=True)
+
+
+def print_json(document: object) -> None:
+    """Print document as ASCII JSON. Decimals become strings, so that they stay exact."""
+    builtins = msgspec.to_builtins(document, str_keys=True, enc_hook=str)
+    print(json.dumps(builtins, indent=2), flush=True)
+
+
+def print_rows(rows: Sequence[Row], columns: Sequence[str], output_format: OutputFormat) -> None:
+    """Print rows. The table has only the given columns; JSON and CSV have every field."""
+    if output_format == "json":
+        print_json(rows)
+    elif output_format == "csv":
+        print_csv(rows, list(rows[0]) if rows else columns)
+    else:
+        print_table(rows, columns)
+
+
+def print_record(record: Row, output_format: OutputFormat) -> None:
+    """Print one record: as a JSON object, a CSV row, or one labelled line per field."""
+    if output_format == "json":
+        print_json(record)
+    elif output_format == "csv":
+        print_csv([record], list(record))
+    else:
+        width = max(map(len, record)) + 2
+        for name, value in record.items():
+            lines = format_value(value).split("\n")
+            print_text(name.replace("_", " ").ljust(width) + ("\n" + " " * width).join(lines))
+
+
+def print_csv(rows: Sequence[Row], columns: Sequence[str]) -> None:
+    """Print the given columns of rows as CSV with a header."""
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(map(escape_csv_cell, columns))
+    for row in rows:
+        writer.writerow(
+            format_value(value) if _is_number(value) else escape_csv_cell(format_value(value))
+            for value in (row[column] for column in columns)
+        )
+
+
+def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
+    """Print aligned columns, one line per row.
+
+    Rich's Table is not used: it wraps or cuts values at the terminal's width, which breaks ids
+    and paths, and its layout takes seconds for thousands of rows.
+    """
+    from rich.cells import cell_len
+
+    padded_columns = []
+    for column in columns:
+        values = [row[column] for row in rows]
+        cells = [escape_for_terminal(format_value(value)) for value in (column, *values)]
+        width = max(map(cell_len, cells))
+        cells.insert(1, "-" * width)
+        if any(map(_is_number, values)):
+            padded_columns.append([" " * (width - cell_len(cell)) + cell for cell in cells])
+        else:
+            padded_columns.append([cell + " " * (width - cell_len(cell)) for cell in cells])
+    lines = ("  ".join(cells).rstrip() for cells in zip(*padded_columns, strict=True))
+    print("\n".join(lines), flush=True)
+
+
+def _is_number(value: object) -> bool:
+    is_numeric = isinstance(value, int | float | Decimal | FormattedNumber)
+    return is_numeric and not isinstance(value, bool)
+
+
+class _ProgressDisplay(threading.Thread):
+    """Shows the latest step once a wait has become noticeable, so a fast command stays silent."""
+
+    def __init__(self, description: str) -> None:
+        super().__init__(daemon=True)
+        self.finished = threading.Event()
+        self._step = (description, 0, 0)
+
+    def update_step(self, description: str, completed: int, total: int) -> None:
+        self._step = (escape_for_terminal(description), completed, total)
+
+    def run(self) -> None:
+        if self.finished.wait(_PROGRESS_DELAY_SECONDS):
+            return
+        if sys.stderr.isatty():
+            self._draw_bar()
+        else:
+            self._log_lines()
+
+    def _draw_bar(self) -> None:
+        from rich import progress
+        from rich.console import Console
+
+        bar = progress.Progress(
+            progress.SpinnerColumn(),
+            progress.TextColumn("{task.description}", markup=False),
+            progress.BarColumn(),
+            progress.TaskProgressColumn(),
+            progress.TimeElapsedColumn(),
+            console=Console(stderr=True),
+            transient=True,
+            redirect_stdout=False,
+            auto_refresh=False,
+        )
+        with bar:
+            task = bar.tasks[bar.add_task("", total=None)]
+            while not self.finished.wait(0.1):
+                task.description, task.completed, total = self._step
+                task.total = total or None
+                bar.refresh()
+
+    def _log_lines(self) -> None:
+        start_time = time.monotonic() - _PROGRESS_DELAY_SECONDS
+        while True:
+            description, completed, total = self._step
+            count = f": {completed:,} of {total:,}" if total else ""
+            print_note(f"{description}{count} ({time.monotonic() - start_time:.0f} s)")
+            if self.finished.wait(_PROGRESS_LOG_INTERVAL_SECONDS):
+                return
+
+
+@contextlib.contextmanager
+def show_progress(description: str) -> Iterator[ProgressCallback]:
+    """Show a bar on a terminal, or else a line every few seconds, while the block runs."""
+    display = _ProgressDisplay(description)
+    display.start()
+    try:
+        yield display.update_step
+    finally:
+        display.finished.set()
+        display.join()

@@ -1,0 +1,171 @@
+"""Backup and restore of one replica's log and state. Datasets are not included.
+
+A backup is a tar file of `backup.json` and the files of the consensus directory. A restored
+replica is just a replica with an old disk, so it takes no part in a majority until it catches up.
+"""
+
+import contextlib
+import datetime
+import fcntl
+import os
+import shutil
+import tarfile
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from riverbend.consensus.files import sync_path
+from riverbend.consensus.storage import Storage
+from riverbend.consensus.witness import Witness
+from riverbend.protocol.config import NodeConfig
+from riverbend.protocol.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
+
+_DESCRIPTION_NAME = "backup.json"
+# The state comes before the log, so that the copied log reaches at least as far as the state.
+_FILE_PATTERNS = ("manifest", "state-[0-9]*.sqlite", "state-[0-9]*.sqlite-wal", "log-*.segment")
+_COPY_ATTEMPT_COUNT = 5
+
+
+class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
+    """The content of backup.json."""
+
+    format_version: Literal[1] = 1
+    name: str
+    group: str
+    created_at: datetime.datetime
+    last_index: int
+
+
+def is_node_running(config: NodeConfig) -> bool:
+    """Return whether a process holds the node's data directory."""
+    if not Path(config.data_directory, "lock").exists():
+        return False
+    try:
+        with _lock_data_directory(config):
+            return False
+    except ConflictError:
+        return True
+
+
+def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
+    """Write a verified backup of a replica, which may be running."""
+    source = Path(config.data_directory, "consensus")
+    if not (source / "manifest").exists():
+        raise NotFoundError(f"{config.name} has no state in {source}; has it ever run?")
+    if backup_path.exists():
+        raise ConflictError(f"{backup_path} already exists and is not overwritten")
+    backup_path.parent.mkdir(parents=True, exist_ok=True)
+    for _ in range(_COPY_ATTEMPT_COUNT):
+        with tempfile.TemporaryDirectory(prefix=".backup-", dir=backup_path.parent) as staging:
+            copy = Path(staging, "consensus")
+            # A checkpoint or a compaction during the copy makes it fail here, and it is repeated.
+            last_index = _verify_copy(copy) if _copy_files(source, copy) else None
+            if last_index is not None:
+                description = BackupDescription(
+                    name=config.name,
+                    group=config.group,
+                    created_at=datetime.datetime.now(datetime.UTC).replace(microsecond=0),
+                    last_index=last_index,
+                )
+                (copy / _DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
+                _write_archive(copy, backup_path)
+                return description
+    raise UnavailableError(
+        f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification; back up another replica"
+    )
+
+
+def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescription, Path | None]:
+    """Restore a stopped replica. Return the backup's description, and where the old state went."""
+    data_directory = Path(config.data_directory)
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (
+        _lock_data_directory(config),
+        tempfile.TemporaryDirectory(prefix=".restore-", dir=data_directory) as staging,
+    ):
+        copy = Path(staging, "consensus")
+        description = _extract_archive(backup_path, copy)
+        if (description.name, description.group) != (config.name, config.group):
+            raise InvalidRequestError(
+                f"{backup_path} is a backup of {description.name!r}, not of {config.name!r}"
+            )
+        if _verify_copy(copy) != description.last_index:
+            raise InvalidRequestError(f"{backup_path} is damaged")
+        for path in (*copy.iterdir(), copy):
+            sync_path(path)
+        target, replaced_path = data_directory / "consensus", None
+        if target.exists():
+            replaced_path = Path(tempfile.mkdtemp(prefix="replaced-", dir=data_directory))
+            target.rename(replaced_path)
+        copy.rename(target)
+        sync_path(data_directory)
+    return description, replaced_path
+
+
+@contextlib.contextmanager
+def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
+    with Path(config.data_directory, "lock").open("a") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"{config.name} is running; stop it first") from None
+        yield
+
+
+def _copy_files(source: Path, destination: Path) -> bool:
+    destination.mkdir(mode=0o700)
+    try:
+        for pattern in _FILE_PATTERNS:
+            for path in sorted(source.glob(pattern)):
+                shutil.copyfile(path, destination / path.name)
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _verify_copy(directory: Path) -> int | None:
+    """Open the files as a starting replica does. Return the last log index, or None if damaged."""
+    if not (directory / "manifest").exists():
+        return None
+    storage = Storage(directory, Witness(directory.parent, "backup", "backup"))
+    with contextlib.closing(storage):
+        stored = storage.load()
+        return None if stored.is_damaged else stored.log.last_index
+
+
+def _write_archive(directory: Path, backup_path: Path) -> None:
+    archive_path = directory.with_suffix(".tar")
+    with tarfile.open(archive_path, "w") as archive:
+        for path in sorted(directory.iterdir()):
+            archive.add(path, path.name)
+    os.chmod(archive_path, 0o600)
+    sync_path(archive_path)
+    archive_path.rename(backup_path)
+    sync_path(backup_path.absolute().parent)
+
+
+def _extract_archive(backup_path: Path, directory: Path) -> BackupDescription:
+    directory.mkdir(mode=0o700)
+    description_path = directory / _DESCRIPTION_NAME
+    try:
+        with tarfile.open(backup_path) as archive:
+            for member in archive:
+                source = archive.extractfile(member) if member.isfile() else None
+                if source is None or Path(member.name).name != member.name:
+                    raise tarfile.TarError(f"unexpected member {member.name!r}")
+                with (directory / member.name).open("wb") as destination:
+                    shutil.copyfileobj(source, destination)
+        description = msgspec.json.decode(description_path.read_bytes(), type=BackupDescription)
+    except (OSError, EOFError, tarfile.TarError, msgspec.DecodeError) as error:
+        cause = str(error).splitlines()[0].rstrip(":")
+        raise InvalidRequestError(f"cannot read the backup {backup_path}: {cause}") from None
+    description_path.unlink()
+    return description

@@ -1,0 +1,156 @@
+"""Creating the configuration of a node and the profile of a user from signed certificates."""
+
+import os
+import secrets
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from riverbend.deploy.authority import (
+    NODE_ROLES,
+    Subject,
+    check_issuer,
+    get_partial_key_path,
+    get_subject,
+    load_certificate,
+)
+from riverbend.deploy.files import write_config
+from riverbend.protocol.config import (
+    HUB_GROUP,
+    IdentityFiles,
+    Member,
+    NodeConfig,
+    Profile,
+    split_address,
+)
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.statistic import check_distinct
+from riverbend.transport.identity import Credentials
+
+MIN_REPLICA_COUNT = 3
+MAX_REPLICA_COUNT = 5
+_SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+
+
+def parse_member(text: str) -> Member:
+    """Parse NAME=HOST:PORT[,PEER_HOST:PEER_PORT]. The peer address defaults to the next port."""
+    name, separator, addresses = text.partition("=")
+    if not separator or not name:
+        raise InvalidRequestError(f"member {text!r} is not of the form NAME=HOST:PORT")
+    address, _, peer_address = addresses.partition(",")
+    port = split_address(address)[1]
+    peer_address = peer_address or f"{address.rpartition(':')[0]}:{port + 1}"
+    split_address(peer_address)
+    return Member(name, address, peer_address)
+
+
+def verify_identity(files: IdentityFiles) -> Subject:
+    """Return the certificate's subject, after checking its issuer and its private key."""
+    certificate = load_certificate(Path(files.certificate))
+    check_issuer(certificate, load_certificate(Path(files.ca_certificate)))
+    Credentials(files)
+    return get_subject(certificate)
+
+
+def create_node_config(path: Path, files: IdentityFiles, **fields: Any) -> NodeConfig:
+    """Write the configuration of the node that files identify. fields are those of NodeConfig."""
+    subject = verify_identity(files)
+    if subject.role not in NODE_ROLES:
+        raise InvalidRequestError(f"{files.certificate} has role {subject.role}, not hub or owner")
+    config = NodeConfig(
+        name=subject.name,
+        group=subject.group,
+        witness_directory=fields.pop("witness_directory") or choose_witness_directory(subject.name),
+        **get_relative_paths(files, path.parent),
+        **fields,
+    )
+    validate_node_config(config)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_config(path, config)
+    return config
+
+
+def choose_witness_directory(node_name: str) -> str:
+    """Return a path on tmpfs that no earlier node of the same name has used."""
+    # The fallback serves development on macOS. `node check` reports it.
+    has_tmpfs = _SHARED_MEMORY_DIRECTORY.is_dir()
+    parent = _SHARED_MEMORY_DIRECTORY if has_tmpfs else Path(tempfile.gettempdir())
+    return str(parent / f"riverbend-{node_name}-{secrets.token_hex(8)}")
+
+
+def validate_node_config(config: NodeConfig) -> None:
+    """Raise InvalidRequestError unless a node could run with config."""
+    config.get_own_member()
+    member_count = len(config.members)
+    if not config.joining and not MIN_REPLICA_COUNT <= member_count <= MAX_REPLICA_COUNT:
+        raise InvalidRequestError(
+            f"members lists {member_count} replicas, and a group has "
+            f"{MIN_REPLICA_COUNT} to {MAX_REPLICA_COUNT}"
+        )
+    addresses = [
+        item for member in config.members for item in (member.address, member.peer_address)
+    ]
+    check_distinct((member.name for member in config.members), "members")
+    check_distinct(addresses, "members")
+    if config.group != HUB_GROUP and not config.hub_addresses:
+        raise InvalidRequestError("a hospital's node requires the hub's addresses (--hub)")
+    _validate_addresses(
+        [*addresses, *config.hub_addresses, *filter(None, [config.metrics_address])]
+    )
+
+
+def create_profile(
+    path: Path,
+    files: IdentityFiles,
+    hub_addresses: list[str],
+    owner_addresses: list[str],
+    proxy: str = "",
+) -> Subject:
+    """Write the profile of the user that files identify."""
+    subject = verify_identity(files)
+    if subject.role in NODE_ROLES:
+        raise InvalidRequestError(f"{files.certificate} identifies a node, not a user")
+    is_hospital_staff = subject.role in ("data_owner", "operator") and subject.group != HUB_GROUP
+    if is_hospital_staff and not owner_addresses:
+        raise InvalidRequestError(
+            f"role {subject.role} requires the addresses of {subject.group} (--hospital)"
+        )
+    _validate_addresses([*hub_addresses, *owner_addresses])
+    partial_key_path = get_partial_key_path(Path(files.private_key))
+    if subject.role == "researcher" and not partial_key_path.is_file():
+        raise InvalidRequestError(f"{partial_key_path}, which opens results, does not exist")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_profile(path, files, subject.role, hub_addresses, owner_addresses, proxy)
+    return subject
+
+
+def write_profile(
+    path: Path,
+    files: IdentityFiles,
+    role: str,
+    hub_addresses: list[str],
+    owner_addresses: list[str],
+    proxy: str = "",
+) -> None:
+    """Write a profile without checking its parts."""
+    paths = get_relative_paths(files, path.parent)
+    if role == "researcher":
+        paths["partial_key"] = str(get_partial_key_path(Path(paths["private_key"])))
+    profile = Profile(
+        hub_addresses=hub_addresses, owner_addresses=owner_addresses, proxy=proxy, **paths
+    )
+    write_config(path, profile)
+
+
+def get_relative_paths(files: IdentityFiles, directory: Path) -> dict[str, Any]:
+    """Return the identity's paths relative to directory, so that both can be moved together."""
+    return {
+        field: os.path.relpath(getattr(files, field), directory)
+        for field in ("ca_certificate", "certificate", "private_key")
+    }
+
+
+def _validate_addresses(addresses: Sequence[str]) -> None:
+    for address in addresses:
+        split_address(address)

@@ -1,0 +1,39 @@
+"""Asking individual replicas for their status."""
+
+import asyncio
+from collections.abc import Sequence
+
+from riverbend.protocol.calls import GetNodeStatus, NodeStatus
+from riverbend.protocol.errors import RiverbendError
+from riverbend.transport.group import Endpoint
+from riverbend.transport.identity import Credentials
+
+PROBE_TIMEOUT_SECONDS = 3.0
+# Few enough that the prober's own TLS handshakes cannot use up the timeout.
+_MAX_CONCURRENT_PROBES = 64
+
+
+async def probe_node(
+    address: str, group: str, credentials: Credentials, proxy: str = ""
+) -> NodeStatus | RiverbendError:
+    """Return the status of the replica at address, or the reason why there is none."""
+    endpoint = Endpoint(address, credentials, group, proxy)
+    try:
+        return await endpoint.call(GetNodeStatus(), PROBE_TIMEOUT_SECONDS)
+    except RiverbendError as error:
+        return error
+    finally:
+        endpoint.close()
+
+
+async def probe_nodes(
+    targets: Sequence[tuple[str, str]], credentials: Credentials, proxy: str = ""
+) -> list[NodeStatus | RiverbendError]:
+    """Probe each (address, group) concurrently."""
+    semaphore = asyncio.Semaphore(_MAX_CONCURRENT_PROBES)
+
+    async def probe_target(address: str, group: str) -> NodeStatus | RiverbendError:
+        async with semaphore:
+            return await probe_node(address, group, credentials, proxy)
+
+    return await asyncio.gather(*(probe_target(*target) for target in targets))

@@ -1,0 +1,203 @@
+"""Writing the keys, configurations and profiles of a whole network into one directory."""
+
+import math
+import os
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.deploy.configuration import (
+    MAX_REPLICA_COUNT,
+    MIN_REPLICA_COUNT,
+    choose_witness_directory,
+    get_relative_paths,
+    write_profile,
+)
+from riverbend.deploy.files import write_config
+from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig
+from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.schema import Schema, load_default_schema
+from riverbend.protocol.statistic import check_count
+
+MAX_HOSPITAL_COUNT = 1_000
+MAX_RESEARCHER_COUNT = 100_000
+MAX_TOTAL_ROWS = 10**11
+DEFAULT_ROWS_PER_HOSPITAL = 50_000
+DATA_OWNERS_PER_HOSPITAL = 2
+
+# More workers than cores, because load is uneven and a worker serves only its own hospital.
+_WORKERS_PER_CORE = 2.5
+# A replica with fewer rows per worker gains less from a further worker than it costs in memory.
+_MIN_ROWS_PER_WORKER = 2_000_000
+_MAX_GATEWAY_COUNT = 4
+_CORES_PER_GATEWAY = 6
+_HOSPITALS_PER_GATEWAY = 6
+
+ConfigEditor = Callable[[NodeConfig], NodeConfig]
+
+
+class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The shape and the data of a cluster. At most one source of rows may be set."""
+
+    hospital_count: int = 12
+    replica_count: int = 3
+    hub_replica_count: int = 3
+    # In addition to rika.
+    researcher_count: int = 10
+    budget: str | int = "10"
+    # Seeds the synthetic data, never the noise.
+    seed: int = 0
+    schema: Schema = msgspec.field(default_factory=load_default_schema)
+    # Synthetic rows, split unevenly.
+    total_rows: int | None = None
+    # The other sources have one item per hospital: synthetic rows, a snapshot directory to
+    # hard-link, or a file to import.
+    row_counts: list[int] = []
+    snapshot_paths: list[str] = []
+    data_files: list[str] = []
+
+    def get_hospital_names(self) -> list[str]:
+        """Return hospital-01, hospital-02 and so on."""
+        return [f"hospital-{number:02}" for number in range(1, self.hospital_count + 1)]
+
+    def get_researcher_names(self) -> list[str]:
+        """Return rika, researcher-0001, researcher-0002 and so on."""
+        numbers = range(1, self.researcher_count + 1)
+        return ["rika", *(f"researcher-{number:04}" for number in numbers)]
+
+    def get_node_groups(self) -> dict[str, str]:
+        """Return the group of every node, by node name, the hub first."""
+        counts = {HUB_GROUP: self.hub_replica_count}
+        counts |= dict.fromkeys(self.get_hospital_names(), self.replica_count)
+        return {
+            f"{group}-{number}": group
+            for group, count in counts.items()
+            for number in range(1, count + 1)
+        }
+
+
+class ClusterManifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """The content of cluster.json."""
+
+    format_version: Literal[1] = 1
+    settings: ClusterSettings
+    # By hospital, once its snapshot is in the data directories.
+    snapshot_ids: dict[str, str] = {}
+    # True once the data owners are registered and the datasets are published.
+    is_initialized: bool = False
+
+
+def get_profile_path(directory: Path, name: str) -> Path:
+    """Return the profile of a user of the cluster in directory."""
+    return directory / "profiles" / f"{name}.toml"
+
+
+def get_data_owner_names(hospital: str) -> list[str]:
+    """Return the names of a hospital's data owners."""
+    return [f"{hospital}-owner-{number}" for number in range(1, DATA_OWNERS_PER_HOSPITAL + 1)]
+
+
+def validate_settings(settings: ClusterSettings) -> None:
+    """Raise InvalidRequestError if a value is out of range or the sources of rows conflict."""
+    check_count(settings.hospital_count, "hospital_count", MAX_HOSPITAL_COUNT)
+    check_count(settings.researcher_count, "researcher_count", MAX_RESEARCHER_COUNT, 0)
+    check_count(settings.seed, "seed", 2**32 - 1, 0)
+    for name in ("replica_count", "hub_replica_count"):
+        check_count(getattr(settings, name), name, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT)
+    parse_epsilon(settings.budget, "budget")
+    sources = [
+        name for name in ("row_counts", "snapshot_paths", "data_files") if getattr(settings, name)
+    ]
+    for name in sources:
+        count = len(getattr(settings, name))
+        if count != settings.hospital_count:
+            raise InvalidRequestError(
+                f"{name} has {count} items, and hospital_count is {settings.hospital_count}"
+            )
+    if settings.total_rows is not None:
+        check_count(settings.total_rows, "total_rows", MAX_TOTAL_ROWS, settings.hospital_count)
+        sources.append("total_rows")
+    if len(sources) > 1:
+        raise InvalidRequestError(f"{' and '.join(sources)} exclude each other")
+
+
+def provision_network(
+    directory: Path,
+    settings: ClusterSettings,
+    row_counts: list[int],
+    members: Mapping[str, Member] | None,
+    edit_config: ConfigEditor | None,
+) -> None:
+    """Write authority/, keys/, nodes/ and profiles/. members gives addresses by node name."""
+    node_groups = settings.get_node_groups()
+    # Nodes on other machines derive their worker count from their own CPU count.
+    worker_counts = {} if members else plan_worker_counts(settings, row_counts, _count_cores())
+    if members is None:
+        addresses = iter(choose_addresses(2 * len(node_groups)))
+        members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
+    groups: dict[str, list[Member]] = {}
+    for name, group in node_groups.items():
+        groups.setdefault(group, []).append(members[name])
+
+    authority = CertificateAuthority.create(directory / "authority")
+    hub_addresses = [member.address for member in groups[HUB_GROUP]]
+    for name, group in node_groups.items():
+        node_directory = directory / "nodes" / name
+        role = "hub" if group == HUB_GROUP else "owner"
+        files = authority.issue_identity(name, role, group, node_directory)
+        config = NodeConfig(
+            name=name,
+            group=group,
+            members=groups[group],
+            data_directory=f"../../data/{name}",
+            witness_directory=choose_witness_directory(name),
+            hub_addresses=[] if group == HUB_GROUP else hub_addresses,
+            worker_count=worker_counts.get(group, 0),
+            **get_relative_paths(files, node_directory),
+        )
+        write_config(node_directory / "node.toml", edit_config(config) if edit_config else config)
+
+    (directory / "profiles").mkdir()
+    for name, role, group in _list_users(settings):
+        files = authority.issue_identity(name, role, group, directory / "keys")
+        replicas = [] if group == HUB_GROUP else groups.get(group, [])
+        owner_addresses = [member.address for member in replicas]
+        profile_path = get_profile_path(directory, name)
+        write_profile(profile_path, files, role, hub_addresses, owner_addresses)
+
+
+def plan_worker_counts(
+    settings: ClusterSettings, row_counts: list[int], core_count: int
+) -> dict[str, int]:
+    """Return worker_count for the nodes of each group, when all share core_count cores."""
+    gateway_count = min(
+        _MAX_GATEWAY_COUNT,
+        core_count // _CORES_PER_GATEWAY,
+        settings.hospital_count // _HOSPITALS_PER_GATEWAY,
+    )
+    worker_counts = {HUB_GROUP: max(1, gateway_count)}
+    workers_per_row = _WORKERS_PER_CORE * core_count / max(1, sum(row_counts))
+    for hospital, row_count in zip(settings.get_hospital_names(), row_counts, strict=True):
+        share = round(workers_per_row * row_count / settings.replica_count)
+        worker_counts[hospital] = max(1, min(share, math.ceil(row_count / _MIN_ROWS_PER_WORKER)))
+    return worker_counts
+
+
+def _list_users(settings: ClusterSettings) -> list[tuple[str, str, str]]:
+    users = [("admin", "admin", ""), ("hub-operator", "operator", HUB_GROUP)]
+    users += [(name, "researcher", "") for name in settings.get_researcher_names()]
+    for hospital in settings.get_hospital_names():
+        users.append((f"{hospital}-operator", "operator", hospital))
+        users += [(name, "data_owner", hospital) for name in get_data_owner_names(hospital)]
+    return users
+
+
+def _count_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1

@@ -1,0 +1,50 @@
+"""Clusters of real processes. Each is stopped after its tests, even if pytest is killed."""
+
+import contextlib
+
+import pytest
+
+SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
+ROWS_PER_HOSPITAL = 2000
+
+
+@contextlib.contextmanager
+def open_cluster_factory(tmp_path_factory):
+    from riverbend.deploy.cluster import LocalCluster
+    from riverbend.deploy.provisioning import ClusterSettings
+
+    def create_cluster(*, environment=None, edit_config=None, **fields):
+        """Return a running LocalCluster. fields are those of ClusterSettings."""
+        fields = SMALL_CLUSTER | fields
+        if not fields.keys() & {"total_rows", "row_counts", "snapshot_paths", "data_files"}:
+            fields["row_counts"] = [ROWS_PER_HOSPITAL] * fields["hospital_count"]
+        cluster = LocalCluster.provision(
+            tmp_path_factory.mktemp("cluster"),
+            ClusterSettings(**fields),
+            environment=environment,
+            edit_config=edit_config,
+        )
+        return stack.enter_context(cluster.run())
+
+    with contextlib.ExitStack() as stack:
+        yield create_cluster
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory):
+    """A factory of clusters that last for one test."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def create_module_cluster(tmp_path_factory):
+    """A factory of clusters that last for one module."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    """Three hospitals of 2,000 rows with a budget of 1,000, shared by a module's tests."""
+    return create_module_cluster()
