@@ -1,0 +1,138 @@
+"""Rules about ledgers and budgets: the limit, the escrow allowance and linearizable reads."""
+
+import bisect
+import collections
+import heapq
+import itertools
+import math
+
+from tests.faults import history
+from tests.faults.checker.index import Violation
+
+_GENESIS_HASH = "00" * 32
+
+
+def check_ledger_integrity(index):
+    for log in index.ledgers.values():
+        ledger = log.ledger
+        hashes = [_GENESIS_HASH, *(own_hash for _, own_hash in ledger.chain)]
+        for position, (previous_hash, _) in enumerate(ledger.chain, start=1):
+            if previous_hash != hashes[position - 1]:
+                yield Violation("ledger_is_hash_chained", log.dataset, position)
+        for address, (position, head_hash) in ledger.heads.items():
+            if position <= len(ledger.chain) and head_hash != hashes[-1]:
+                yield Violation("replicas_agree_on_the_ledger", log.dataset, (address, position))
+        resolved = collections.Counter(
+            run_id
+            for entry in ledger.entries
+            if isinstance(entry, history.Settlement)
+            for run_id in entry.settled + entry.voided
+        )
+        for run_id, count in resolved.items():
+            if count > 1:
+                yield Violation("settlements_are_final", log.dataset, run_id)
+        for run_id in (log.holds.keys() | log.debits.keys()) & index.runs.keys():
+            debit, hold = log.debits.get(run_id), log.holds.get(run_id)
+            if (
+                not debit
+                or debit.state != log.get_state(run_id)
+                or (debit.state == "settled" and not debit.partial and not hold.is_recovered)
+            ):
+                yield Violation("debit_list_matches_the_ledger", log.dataset, (hold, debit))
+            elif debit.state != "settled" and debit.partial is not None:
+                yield Violation("unsettled_values_are_hidden", log.dataset, debit)
+
+
+def check_limits(index):
+    for log in index.ledgers.values():
+        for year in {hold.year for hold in log.holds.values()}:
+            for entry, budget, allowance_left in log.replay_budget(year):
+                # Recovery restores voided holds as held, until the hub refuses them again.
+                if entry.is_recovered:
+                    continue
+                is_hold = isinstance(entry, history.Hold)
+                is_checked = is_hold or isinstance(entry, history.PolicyChange)
+                if (is_checked or entry is log.ledger.entries[-1]) and budget.spent > budget.limit:
+                    yield Violation("debits_stay_within_budget", log.dataset, (entry, budget))
+                if is_hold and entry.is_escrow and allowance_left < 0:
+                    yield Violation("escrow_stays_within_allowance", log.dataset, entry)
+
+
+def _list_known_positions(index, log):
+    """Return (time, position) for each entry that is known to have been committed by time."""
+    known = []
+    for run_id, hold in log.holds.items():
+        run = index.runs.get(run_id)
+        for operation in run.observations if run else ():
+            if operation.view.owners.get(log.owner) in ("accepted", "delivered"):
+                known.append((operation.completed_at, hold.position))
+        for answer in index.answers.get((log.owner, run_id), []):
+            if not answer.decline_reason:
+                known.append((answer.sent_at, hold.position))
+            if answer.commitment and not hold.is_escrow and run_id in log.settlements:
+                known.append((answer.sent_at, log.settlements[run_id][1]))
+    return sorted(known)
+
+
+def _list_earliest_times(index, log):
+    """Return, by position, a time before which the entry cannot have been committed."""
+    changes = [
+        item
+        for item in index.budget_operations[log.dataset]
+        if isinstance(item, history.BudgetChange)
+    ]
+
+    def get_earliest_time(entry):
+        if isinstance(entry, history.Hold) and entry.run_id in index.runs:
+            return index.runs[entry.run_id].submitted_at
+        if isinstance(entry, history.PolicyChange) and entry is not log.ledger.entries[0]:
+            times = (item.invoked_at for item in changes if item.limit == entry.limit)
+            return min(times, default=-math.inf)
+        return -math.inf
+
+    times = itertools.accumulate(map(get_earliest_time, log.ledger.entries), max)
+    return {entry.position: time for entry, time in zip(log.ledger.entries, times, strict=True)}
+
+
+def _get_recovery_time(index, owner):
+    """A restored owner's ledger replaces the earlier one, and is current from its next claim."""
+    if owner not in index.restored_at:
+        return -math.inf
+    times = (
+        answer.sent_at
+        for answers in index.answers.values()
+        for answer in answers
+        if answer.owner == owner and answer.sent_at > index.restored_at[owner]
+    )
+    return min(times, default=math.inf)
+
+
+def check_budget_reads(index):
+    """The ledger is the order of all writes, so each read must equal the state at one position.
+
+    Reads take, in order of invocation, the least position that real time allows. No other choice
+    leaves more positions to later reads, so the history is linearizable exactly if this succeeds.
+    """
+    for dataset in index.budget_operations.keys() & index.ledgers.keys():
+        log = index.ledgers[dataset]
+        recovered_at = _get_recovery_time(index, log.owner)
+        reads = [item for item in index.budget_operations[dataset] if item.view]
+        positions_by_state = collections.defaultdict(list)
+        for year in {read.view.year for read in reads}:
+            for entry, budget, _ in log.replay_budget(year):
+                positions_by_state[budget].append(entry.position)
+        known = _list_known_positions(index, log)
+        earliest_times = _list_earliest_times(index, log)
+        minimum_position = 0
+        for read in sorted(reads, key=lambda item: item.invoked_at):
+            if read.invoked_at < recovered_at:
+                continue
+            while known and known[0][0] < read.invoked_at:
+                minimum_position = max(minimum_position, heapq.heappop(known)[1])
+            positions = positions_by_state[read.view]
+            offset = bisect.bisect_left(positions, minimum_position)
+            if offset == len(positions) or earliest_times[positions[offset]] > read.completed_at:
+                evidence = (read, f"matches positions {positions}, minimum {minimum_position}")
+                yield Violation("budget_reads_are_linearizable", dataset, evidence)
+            else:
+                heapq.heappush(known, (read.completed_at, positions[offset]))

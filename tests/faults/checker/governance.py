@@ -1,0 +1,145 @@
+"""Rules about requests: one outcome, linearizable reads, and execution only after integration."""
+
+import bisect
+import math
+
+from tests.faults import history
+from tests.faults.checker.index import Violation, find_regression
+
+_LATER_DECISIONS = {
+    "pending": {"approved", "rejected", "revoked"},
+    "approved": {"rejected", "revoked"},
+}
+_REFUSALS = ("reject", "revoke")
+
+
+def _is_at_most(first, second):
+    return (
+        first.state in ("pending", second.state)
+        and first.run_count <= second.run_count
+        and all(
+            second.decisions[dataset] in {state, *_LATER_DECISIONS.get(state, ())}
+            for dataset, state in first.decisions.items()
+        )
+    )
+
+
+def _follows_from_decisions(view):
+    states = set(view.decisions.values())
+    if view.state == "integrated":
+        return states <= {"approved", "revoked"}
+    if view.run_count:
+        return False
+    if view.state == "rejected":
+        return "rejected" in states
+    return "pending" in states and (view.state == "withdrawn" or states <= {"pending", "approved"})
+
+
+def _has_cause(request, operation):
+    """Return whether every change in the view had been sent when the operation completed."""
+    times = [
+        request.get_first_invocation(dataset, *(["approve"] if state == "approved" else _REFUSALS))
+        for dataset, state in operation.view.decisions.items()
+        if state != "pending"
+    ]
+    if operation.view.state == "integrated":
+        times.append(request.get_earliest_integration())
+    if operation.view.state == "withdrawn":
+        times.append(request.get_first_invocation("", "withdraw"))
+    return all(time < operation.completed_at for time in times)
+
+
+def _reflects_decision(view, decision):
+    state = view.decisions.get(decision.dataset)
+    if decision.error:
+        is_refusal_lost = decision.kind in _REFUSALS and view.state == "integrated"
+        return view.state != "pending" and (state == "revoked" or not is_refusal_lost)
+    if decision.kind == "approve":
+        return state != "pending"
+    if decision.kind == "revoke":
+        return view.state in ("rejected", "withdrawn") or state == "revoked"
+    return view.state == {"reject": "rejected", "withdraw": "withdrawn"}[decision.kind]
+
+
+def _list_acknowledged(request):
+    return [item for item in request.decisions if item.error in ("", "ConflictError")]
+
+
+def check_request_reads(index):
+    for request_id, request in index.requests.items():
+        if len(request.outcomes) > 1:
+            yield Violation("request_outcome_is_unique", request_id, request.outcomes)
+        if regression := find_regression(request.observations, _is_at_most):
+            yield Violation("request_reads_are_monotonic", request_id, regression)
+        acknowledged = _list_acknowledged(request)
+        for operation in request.observations:
+            if not _follows_from_decisions(operation.view):
+                yield Violation("request_state_follows_from_decisions", request_id, operation)
+            if not _has_cause(request, operation):
+                yield Violation("decisions_have_a_cause", request_id, operation)
+            for decision in acknowledged:
+                is_later = decision is operation or decision.completed_at < operation.invoked_at
+                if is_later and not _reflects_decision(operation.view, decision):
+                    yield Violation("reads_reflect_decisions", request_id, (decision, operation))
+
+
+def check_run_admission(index):
+    for request_id, request in index.requests.items():
+        submitted_times = sorted(run.submitted_at for run in request.runs)
+        admitted_times = sorted(run.first_seen_at for run in request.runs)
+        max_runs = request.submission.max_runs
+        if (admitted_count := bisect.bisect_left(admitted_times, math.inf)) > max_runs:
+            yield Violation("max_runs_is_enforced", request_id, (admitted_count, max_runs))
+        for operation in request.observations:
+            minimum = bisect.bisect_left(admitted_times, operation.invoked_at)
+            maximum = bisect.bisect_left(submitted_times, operation.completed_at)
+            if not minimum <= operation.view.run_count <= maximum:
+                yield Violation("run_count_is_current", request_id, (minimum, maximum, operation))
+        earliest_integration = request.get_earliest_integration()
+        integration_seen_at = min(
+            (item.completed_at for item in request.observations if item.view.state == "integrated"),
+            default=math.inf,
+        )
+        for run in request.runs:
+            if run.observations and (
+                request.outcomes - {"integrated"} or run.first_seen_at < earliest_integration
+            ):
+                yield Violation("runs_follow_integration", run.id, run.observations[0])
+            for submission in run.submissions:
+                earlier_count = bisect.bisect_left(submitted_times, submission.completed_at)
+                is_admissible = run.first_seen_at < submission.invoked_at or (
+                    integration_seen_at < submission.invoked_at and earlier_count <= max_runs
+                )
+                if submission.error == "ConflictError" and is_admissible:
+                    yield Violation("run_refusals_have_a_cause", run.id, submission)
+
+
+def check_ledger_governance(index):
+    for log in index.ledgers.values():
+        approved, integrated, refused = set(), set(), set()
+        for entry in log.ledger.entries:
+            if isinstance(entry, history.LoggedDecision):
+                (approved if entry.kind == "approve" else refused).add(entry.request_id)
+            elif isinstance(entry, history.Integration):
+                integrated.add(entry.request_id)
+                request = index.requests.get(entry.request_id)
+                if entry.request_id not in approved or (
+                    request and request.outcomes != {"integrated"}
+                ):
+                    yield Violation("integration_follows_approval", log.dataset, entry)
+            # Receipts omit integrations, so a recovered hold may precede its own.
+            elif isinstance(entry, history.Hold) and not entry.is_recovered:
+                if entry.request_id not in integrated:
+                    yield Violation("holds_follow_integration", log.dataset, entry)
+                if entry.request_id in refused:
+                    yield Violation("no_hold_follows_a_refusal", log.dataset, entry)
+
+
+def check_revocations(index):
+    for request in index.requests.values():
+        for decision in _list_acknowledged(request):
+            log = index.ledgers.get(decision.dataset)
+            if log and decision.kind in _REFUSALS:
+                for run in request.runs:
+                    if run.submitted_at > decision.completed_at and run.id in log.holds:
+                        yield Violation("revocation_blocks_later_runs", run.id, decision)

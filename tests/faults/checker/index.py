@@ -1,0 +1,183 @@
+"""A history's events, grouped by request, run and dataset."""
+
+import collections
+import math
+from typing import NamedTuple
+
+from tests.faults import history
+
+FINAL_RUN_STATES = ("complete", "incomplete", "failed")
+
+
+class Violation(NamedTuple):
+    """A broken rule, with the events that show it."""
+
+    rule: str
+    subject: str
+    evidence: object
+
+    def __str__(self):
+        return f"{self.rule}: {self.subject}: {self.evidence}"
+
+
+def get_owner(dataset):
+    return dataset.partition("/")[0]
+
+
+def find_regression(operations, is_at_most):
+    """Return (earlier, later) if the views are not one ascending chain in real-time order.
+
+    For an object that only moves up a partial order, that is the condition for linearizable reads.
+    """
+    first_completed, last_invoked = {}, {}
+    for operation in sorted(operations, key=lambda item: item.completed_at):
+        first_completed.setdefault(repr(operation.view), operation)
+    for operation in sorted(operations, key=lambda item: item.invoked_at):
+        last_invoked[repr(operation.view)] = operation
+    for earlier in first_completed.values():
+        for later in last_invoked.values():
+            if not is_at_most(earlier.view, later.view) and (
+                earlier.completed_at < later.invoked_at or not is_at_most(later.view, earlier.view)
+            ):
+                return earlier, later
+    return None
+
+
+class OperationLog:
+    """The operations on one request or run. submitted_at is the first attempt's invocation."""
+
+    def __init__(self, operations, submission_type):
+        self.operations = operations
+        self.submissions = [item for item in operations if isinstance(item, submission_type)]
+        self.submission = self.submissions[0]
+        self.submitted_at = min(item.invoked_at for item in self.submissions)
+        self.observations = [item for item in operations if item.view]
+        self.first_seen_at = min(
+            (item.completed_at for item in self.observations), default=math.inf
+        )
+
+
+class RequestLog(OperationLog):
+    def __init__(self, operations):
+        super().__init__(operations, history.RequestSubmission)
+        self.decisions = [item for item in operations if isinstance(item, history.Decision)]
+        self.outcomes = {item.view.state for item in self.observations} - {"pending"}
+        self.runs = []
+
+    def get_first_invocation(self, dataset, *kinds):
+        """Return the earliest time at which a decision of one of kinds can have taken effect."""
+        times = (
+            item.invoked_at
+            for item in self.decisions
+            if item.dataset == dataset and item.kind in kinds
+        )
+        return min(times, default=math.inf)
+
+    def get_earliest_integration(self):
+        """Return the time at which the last of the required approvals was first sent."""
+        return max(self.get_first_invocation(name, "approve") for name in self.submission.datasets)
+
+
+class RunLog(OperationLog):
+    def __init__(self, operations):
+        super().__init__(operations, history.RunSubmission)
+        self.id = self.submission.run_id
+        results = [item for item in self.observations if item.view.result]
+        self.results = sorted(results, key=lambda item: item.completed_at)
+        self.result = self.results[0].view.result if results else None
+
+
+class LedgerLog:
+    """A final ledger, with each run's hold and its (state, position) of settlement."""
+
+    def __init__(self, ledger):
+        self.ledger, self.dataset, self.owner = ledger, ledger.dataset, get_owner(ledger.dataset)
+        self.holds = {
+            entry.run_id: entry for entry in ledger.entries if isinstance(entry, history.Hold)
+        }
+        self.debits = {debit.run_id: debit for debit in ledger.debits}
+        self.settlements = {}
+        for entry in ledger.entries:
+            if isinstance(entry, history.Settlement):
+                self.settlements |= dict.fromkeys(entry.settled, ("settled", entry.position))
+                self.settlements |= dict.fromkeys(entry.voided, ("voided", entry.position))
+
+    def get_state(self, run_id):
+        """Return "held", "settled", "voided", or None if the run has no debit."""
+        return self.settlements.get(run_id, ("held",))[0] if run_id in self.holds else None
+
+    def replay_budget(self, year):
+        """Yield (entry, budget, escrow allowance left) after each entry."""
+        limit = spent = held = allowance = escrow_used = 0
+        open_holds = {}
+        for entry in self.ledger.entries:
+            if isinstance(entry, history.PolicyChange) and entry.year <= year:
+                limit, allowance = entry.limit, entry.escrow_allowance
+            elif isinstance(entry, history.Hold) and entry.year == year:
+                open_holds[entry.run_id] = entry
+                spent, held = spent + entry.epsilon, held + entry.epsilon
+                escrow_used += entry.epsilon * entry.is_escrow
+            elif isinstance(entry, history.Settlement):
+                for run_id in entry.settled:
+                    if hold := open_holds.pop(run_id, None):
+                        held -= hold.epsilon
+                        escrow_used -= hold.epsilon * hold.is_escrow
+                for run_id in entry.voided:
+                    if hold := open_holds.pop(run_id, None):
+                        spent, held = spent - hold.epsilon, held - hold.epsilon
+            yield entry, history.BudgetView(year, limit, spent, held), allowance - escrow_used
+
+
+def _group_events(events, event_type, get_key):
+    groups = collections.defaultdict(list)
+    for event in events:
+        if isinstance(event, event_type):
+            groups[get_key(event)].append(event)
+    return dict(groups)
+
+
+class HistoryIndex:
+    """answers and verdicts are keyed by (owner, run_id), and ledgers by dataset."""
+
+    def __init__(self, events):
+        self.events = events
+        requests = _group_events(events, history.RequestOperation, lambda item: item.request_id)
+        requests.pop("", None)
+        self.requests = {key: RequestLog(items) for key, items in requests.items()}
+        runs = _group_events(events, history.RunOperation, lambda item: item.run_id)
+        self.runs = {key: RunLog(items) for key, items in runs.items()}
+        for run in self.runs.values():
+            self.requests[run.submission.request_id].runs.append(run)
+        self.budget_operations = _group_events(
+            events, history.BudgetOperation, lambda item: item.dataset
+        )
+        self.ledgers = {
+            event.dataset: LedgerLog(event) for event in events if isinstance(event, history.Ledger)
+        }
+        self.exact_counts = {
+            event.dataset: event.counts
+            for event in events
+            if isinstance(event, history.ExactCounts)
+        }
+        self.restored_at = {
+            event.targets[0]: event.injected_at
+            for event in events
+            if isinstance(event, history.Fault) and event.action == "restore_group"
+        }
+        self.verdicts = _group_events(
+            events, history.HubVerdict, lambda item: (item.owner, item.run_id)
+        )
+        self.answers = _group_events(
+            [event for event in events if not self._is_lost_answer(event)],
+            history.OwnerAnswer,
+            lambda item: (item.owner, item.run_id),
+        )
+
+    def _is_lost_answer(self, event):
+        """An answer that the hub had not committed when all of its owner's disks were rolled back
+        is stored nowhere, so no later state can account for it."""
+        if not isinstance(event, history.OwnerAnswer):
+            return False
+        restored_at = self.restored_at.get(event.owner, -math.inf)
+        verdicts = self.verdicts.get((event.owner, event.run_id), [])
+        return event.sent_at < restored_at and all(item.sent_at > restored_at for item in verdicts)

@@ -1,0 +1,98 @@
+"""Rules that tie what owners sent and what clients received to the debits."""
+
+import collections
+import math
+
+from tests.faults import history
+from tests.faults.checker.index import Violation, get_owner
+
+
+def _get_first_verdict_time(index, owner, run_id, outcome):
+    verdicts = index.verdicts.get((owner, run_id), [])
+    return min((item.sent_at for item in verdicts if item.outcome == outcome), default=math.inf)
+
+
+def check_debits(index):
+    for log in index.ledgers.values():
+        counts = collections.Counter(
+            entry.run_id for entry in log.ledger.entries if isinstance(entry, history.Hold)
+        )
+        for run_id, count in counts.items():
+            if count > 1:
+                yield Violation("one_debit_per_run", log.dataset, (run_id, count))
+        for hold in log.holds.values():
+            if hold.request_id not in index.requests:
+                continue
+            run = index.runs.get(hold.run_id)
+            if not run or (
+                (hold.request_id, hold.epsilon)
+                != (run.submission.request_id, run.submission.epsilon)
+                or log.dataset not in run.submission.datasets
+                or not run.observations
+            ):
+                yield Violation("debits_match_admitted_runs", log.dataset, hold)
+            if log.get_state(hold.run_id) == "held":
+                yield Violation("holds_are_resolved", log.dataset, hold)
+
+
+def check_charges(index):
+    for run in index.runs.values():
+        for dataset in run.submission.datasets:
+            log = index.ledgers.get(dataset)
+            if not log:
+                yield Violation("ledgers_are_recorded", dataset, run.id)
+            elif run.result and log.owner in run.result.partials:
+                yield from _check_contribution(run, log)
+            elif run.result and log.get_state(run.id) == "settled":
+                yield Violation("excluded_owners_are_not_charged", run.id, (dataset, run.result))
+
+
+def _check_contribution(run, log):
+    hold, debit = log.holds.get(run.id), log.debits.get(run.id)
+    if log.get_state(run.id) in (None, "voided"):
+        yield Violation("released_partials_are_charged", run.id, (log.dataset, hold, debit))
+    elif hold.commitment != run.result.commitments[log.owner] or (
+        debit and debit.partial not in (None, run.result.partials[log.owner])
+    ):
+        yield Violation("released_partial_is_the_stored_one", run.id, (hold, debit, run.result))
+
+
+def check_owner_answers(index):
+    logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
+    for (owner, run_id), answers in index.answers.items():
+        envelopes = {(item.commitment, item.envelope_digest) for item in answers if item.commitment}
+        if len(envelopes) > 1:
+            yield Violation("one_envelope_per_run", run_id, answers)
+        if run_id not in index.runs or owner not in logs:
+            continue
+        hold = logs[owner].holds.get(run_id)
+        accepted_at = _get_first_verdict_time(index, owner, run_id, "accepted")
+        for answer in answers:
+            if answer.decline_reason and not answer.commitment:
+                continue
+            if not hold or answer.commitment not in ("", hold.commitment):
+                yield Violation("claims_have_a_saved_debit", run_id, (answer, hold))
+            elif (
+                answer.commitment
+                and not hold.is_escrow
+                and (answer.sent_at < accepted_at or logs[owner].get_state(run_id) != "settled")
+            ):
+                yield Violation("strict_envelopes_follow_acceptance", run_id, (answer, hold))
+
+
+def check_hub_verdicts(index):
+    for (owner, run_id), verdicts in index.verdicts.items():
+        if len({verdict.outcome for verdict in verdicts}) > 1:
+            yield Violation("hub_verdicts_are_final", run_id, verdicts)
+        run = index.runs.get(run_id)
+        answers = index.answers.get((owner, run_id), [])
+        if run and run.result and not any(answer.decline_reason for answer in answers):
+            is_accepted = verdicts[0].outcome == "accepted"
+            if is_accepted != (owner in run.result.contributors):
+                yield Violation("results_match_hub_verdicts", run_id, (verdicts[0], run.result))
+    tapped_owners = {owner for owner, _ in index.answers}
+    for log in index.ledgers.values():
+        for run_id in log.holds.keys() & index.runs.keys() if log.owner in tapped_owners else ():
+            refused_at = _get_first_verdict_time(index, log.owner, run_id, "refused")
+            if log.get_state(run_id) == "voided" and refused_at == math.inf:
+                yield Violation("voids_follow_a_refusal", run_id, log.holds[run_id])

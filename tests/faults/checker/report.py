@@ -1,0 +1,79 @@
+"""Applies every rule to a history, and summarizes what the history contained."""
+
+import collections
+
+from tests.faults import history
+from tests.faults.checker import budgets, governance, releases, runs
+from tests.faults.checker.index import HistoryIndex
+
+_CHECKS = (
+    governance.check_request_reads,
+    governance.check_run_admission,
+    governance.check_ledger_governance,
+    governance.check_revocations,
+    runs.check_errors,
+    runs.check_run_reads,
+    runs.check_results,
+    runs.check_exclusions,
+    runs.check_values,
+    releases.check_debits,
+    releases.check_charges,
+    releases.check_owner_answers,
+    releases.check_hub_verdicts,
+    budgets.check_ledger_integrity,
+    budgets.check_limits,
+    budgets.check_budget_reads,
+)
+_EXAMPLES_PER_RULE = 3
+_MAX_EXAMPLE_LENGTH = 2000
+
+
+class Report:
+    """The violations in events.
+
+    deadline_slack_seconds also holds each run to its deadline, which is promised only while the
+    hub is available and under escrow release.
+    """
+
+    def __init__(self, events, deadline_slack_seconds=None):
+        self.index = HistoryIndex(events)
+        self.violations = [violation for check in _CHECKS for violation in check(self.index)]
+        if deadline_slack_seconds is not None:
+            self.violations += runs.check_deadlines(self.index, deadline_slack_seconds)
+        self.counts = self._count_events()
+
+    def _count_events(self):
+        counts = collections.Counter()
+        for event in self.index.events:
+            if isinstance(event, history.Operation):
+                counts[f"{type(event).__name__} {event.error or 'ok'}"] += 1
+            elif isinstance(event, history.Fault):
+                counts[f"Fault {event.action}"] += 1
+            elif isinstance(event, history.HubVerdict):
+                counts[f"HubVerdict {event.outcome}"] += 1
+        for request in self.index.requests.values():
+            counts[f"Request {min(request.outcomes, default='pending')}"] += 1
+        for run in self.index.runs.values():
+            if run.result:
+                counts[f"Run {run.results[0].view.state}"] += 1
+                counts.update(f"Exclusion {reason}" for reason in run.result.excluded.values())
+        for log in self.index.ledgers.values():
+            for run_id, hold in log.holds.items():
+                counts[f"Debit {log.get_state(run_id)}"] += 1
+                counts["Debit strict"] += not hold.is_escrow
+                counts["Debit recovered"] += hold.is_recovered
+        for answers in self.index.answers.values():
+            envelope_count = sum(bool(answer.commitment) for answer in answers)
+            counts["Envelope sent"] += envelope_count
+            counts["Envelope repeated"] += max(0, envelope_count - 1)
+        return counts
+
+    def __str__(self):
+        lines = [f"{count:>9,}  {name}" for name, count in sorted(self.counts.items()) if count]
+        by_rule = collections.defaultdict(list)
+        for violation in self.violations:
+            by_rule[violation.rule].append(violation)
+        for rule, violations in by_rule.items():
+            lines.append(f"{len(violations):>9,}  VIOLATION {rule}")
+            lines += [str(item)[:_MAX_EXAMPLE_LENGTH] for item in violations[:_EXAMPLES_PER_RULE]]
+        return "\n".join([*lines, f"{len(self.violations):>9,}  violations in total"])

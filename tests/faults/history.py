@@ -1,0 +1,254 @@
+"""The events of a recorded history, stored as one JSON object per line.
+
+Times are time.monotonic() seconds, so all recorders of one history run on one machine. Amounts are
+epsilon in units of 1e-9, and digests are hexadecimal.
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+FORMAT_VERSION = 1
+# After these errors an operation may still take effect, at any later time.
+INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
+
+
+class Record(msgspec.Struct, kw_only=True, tag=True, omit_defaults=True):
+    """The base of all that is stored."""
+
+
+class Header(Record, kw_only=True):
+    """The first line of a history file."""
+
+    format_version: Literal[1]
+
+
+class RequestView(msgspec.Struct):
+    """A request as a client saw it. decisions maps each dataset to its state."""
+
+    state: str
+    decisions: dict[str, str]
+    run_count: int
+
+
+class ResultView(msgspec.Struct):
+    """A result as a client saw it. total is the combined count, if there is a contributor."""
+
+    contributors: list[str]
+    excluded: dict[str, str]
+    partials: dict[str, list[int]]
+    commitments: dict[str, str]
+    total: int | None
+
+
+class RunView(msgspec.Struct):
+    """A run as a client saw it. owners maps each owner to its progress or exclusion reason."""
+
+    state: str
+    owners: dict[str, str]
+    result: ResultView | None = None
+
+
+class BudgetView(msgspec.Struct, frozen=True):
+    """A budget as a client saw it. spent includes held."""
+
+    year: int
+    limit: int
+    spent: int
+    held: int
+
+
+class Operation(Record, kw_only=True):
+    """One client call. error is the name of the exception's class, or empty."""
+
+    client: str = ""
+    address: str = ""
+    invoked_at: float = 0.0
+    completed_at: float = 0.0
+    error: str = ""
+    message: str = ""
+
+
+class RequestOperation(Operation, kw_only=True):
+    request_id: str = ""
+    view: RequestView | None = None
+
+
+class RequestSubmission(RequestOperation, kw_only=True):
+    datasets: list[str]
+    max_runs: int
+
+
+class RequestRead(RequestOperation, kw_only=True):
+    pass
+
+
+class Decision(RequestOperation, kw_only=True):
+    """dataset is empty for a withdrawal."""
+
+    kind: Literal["approve", "reject", "revoke", "withdraw"]
+    dataset: str = ""
+
+
+class RunOperation(Operation, kw_only=True):
+    run_id: str
+    view: RunView | None = None
+
+
+class RunSubmission(RunOperation, kw_only=True):
+    request_id: str
+    datasets: list[str]
+    epsilon: int
+    minimum_age: int
+    deadline_seconds: float
+
+
+class RunRead(RunOperation, kw_only=True):
+    pass
+
+
+class BudgetOperation(Operation, kw_only=True):
+    dataset: str
+    view: BudgetView | None = None
+
+
+class BudgetRead(BudgetOperation, kw_only=True):
+    pass
+
+
+class BudgetChange(BudgetOperation, kw_only=True):
+    limit: int
+
+
+class OwnerAnswer(Record, kw_only=True):
+    """A claim or decline that left an owner. Without an envelope, both digests are empty."""
+
+    owner: str
+    node: str
+    run_id: str
+    sent_at: float
+    decline_reason: str = ""
+    commitment: str = ""
+    envelope_digest: str = ""
+
+
+class HubVerdict(Record, kw_only=True):
+    """The hub's reply to an OwnerAnswer."""
+
+    owner: str
+    run_id: str
+    sent_at: float
+    outcome: Literal["accepted", "refused", "unknown_run"]
+
+
+class Fault(Record, kw_only=True):
+    """An injected fault or repair. Of all actions, only restore_group changes what is checked."""
+
+    injected_at: float
+    action: str
+    targets: list[str]
+
+
+class ExactCounts(Record, kw_only=True):
+    """A dataset's true answers, indexed by minimum_age."""
+
+    dataset: str
+    counts: list[int]
+
+
+class LedgerEntry(Record, kw_only=True):
+    position: int
+    is_recovered: bool = False
+
+
+class Hold(LedgerEntry, kw_only=True):
+    run_id: str
+    request_id: str
+    year: int
+    epsilon: int
+    is_escrow: bool
+    commitment: str
+
+
+class Settlement(LedgerEntry, kw_only=True):
+    settled: list[str] = []
+    voided: list[str] = []
+
+
+class LoggedDecision(LedgerEntry, kw_only=True):
+    request_id: str
+    kind: str
+
+
+class Integration(LedgerEntry, kw_only=True):
+    """request_id is the hash that the recorder computed from the logged document."""
+
+    request_id: str
+
+
+class PolicyChange(LedgerEntry, kw_only=True):
+    year: int
+    limit: int
+    escrow_allowance: int
+
+
+class DebitView(msgspec.Struct):
+    """One line of list_debits."""
+
+    run_id: str
+    state: str
+    partial: list[int] | None
+
+
+class Ledger(Record, kw_only=True):
+    """A dataset's final ledger, read after all other operations have ended."""
+
+    dataset: str
+    entries: list[Hold | Settlement | LoggedDecision | Integration | PolicyChange]
+    debits: list[DebitView]
+    # The previous_hash and own hash of every record, from position 1.
+    chain: list[tuple[str, str]]
+    # The last position and hash that each replica reported afterwards, by address.
+    heads: dict[str, tuple[int, str]]
+
+
+Event = (
+    Header
+    | RequestSubmission
+    | RequestRead
+    | Decision
+    | RunSubmission
+    | RunRead
+    | BudgetRead
+    | BudgetChange
+    | OwnerAnswer
+    | HubVerdict
+    | Fault
+    | ExactCounts
+    | Ledger
+)
+
+
+class HistoryWriter:
+    """Appends events to a new file."""
+
+    def __init__(self, path):
+        self.path = Path(path)
+        self._file = self.path.open("xb")
+        self.append(Header(format_version=FORMAT_VERSION))
+
+    def append(self, event):
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def flush(self):
+        self._file.flush()
+
+    def close(self):
+        self._file.close()
+
+
+def load_events(paths):
+    """Return the events of the history files."""
+    decoder = msgspec.json.Decoder(Event)
+    return [event for path in paths for event in decoder.decode_lines(Path(path).read_bytes())]

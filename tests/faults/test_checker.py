@@ -1,0 +1,281 @@
+"""A valid history passes, and for each rule a history that breaks it is reported."""
+
+import copy
+import re
+import types
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.faults import history as model
+from tests.faults.checker.report import Report
+
+FIRST, SECOND = "first/visits", "second/visits"
+EPSILON = 10**9
+YEAR = 2027
+
+
+def build_interval(invoked_at, completed_at=None):
+    return {"invoked_at": invoked_at, "completed_at": completed_at or invoked_at + 0.5}
+
+
+def build_request_fields(time, state, first, second, run_count=0):
+    view = model.RequestView(state, {FIRST: first, SECOND: second}, run_count)
+    return {"request_id": "request", "view": view, **build_interval(time)}
+
+
+def build_ledger(dataset, is_escrow, debit):
+    outcome = {debit.state: ["run"]}
+    entries = [
+        model.PolicyChange(position=1, year=YEAR, limit=2 * EPSILON, escrow_allowance=EPSILON),
+        model.LoggedDecision(position=2, request_id="request", kind="approve"),
+        model.Integration(position=3, request_id="request"),
+        model.Hold(
+            position=5,
+            run_id="run",
+            request_id="request",
+            year=YEAR,
+            epsilon=EPSILON,
+            is_escrow=is_escrow,
+            commitment=f"commitment of {dataset}",
+        ),
+        model.Settlement(position=6, **outcome),
+    ]
+    chain = [("00" * 32, "hash 1"), ("hash 1", "hash 2")]
+    heads = {"replica": (2, "hash 2")}
+    return model.Ledger(dataset=dataset, entries=entries, debits=[debit], chain=chain, heads=heads)
+
+
+def build_answer(owner, sent_at, has_envelope=True):
+    digest = f"commitment of {owner}/visits" * has_envelope
+    fields = {"commitment": digest, "envelope_digest": digest}
+    return model.OwnerAnswer(owner=owner, node=owner, run_id="run", sent_at=sent_at, **fields)
+
+
+def build_budget_read(time, spent, held):
+    view = model.BudgetView(YEAR, 2 * EPSILON, spent, held)
+    return model.BudgetRead(dataset=FIRST, view=view, **build_interval(time))
+
+
+def build_history():
+    """One run: first contributes by strict release, and second claims after the deadline."""
+    result = model.ResultView(
+        ["first"],
+        {"second": "deadline"},
+        {"first": [101]},
+        {"first": f"commitment of {FIRST}"},
+        101,
+    )
+    final_view = model.RunView("incomplete", {"first": "delivered", "second": "deadline"}, result)
+    approve = {"kind": "approve"}
+    return types.SimpleNamespace(
+        request=model.RequestSubmission(
+            datasets=[FIRST, SECOND],
+            max_runs=1,
+            **build_request_fields(1, "pending", "pending", "pending"),
+        ),
+        first_approval=model.Decision(
+            dataset=FIRST, **approve, **build_request_fields(2, "pending", "approved", "pending")
+        ),
+        pending_read=model.RequestRead(**build_request_fields(3, "pending", "approved", "pending")),
+        second_approval=model.Decision(
+            dataset=SECOND,
+            **approve,
+            **build_request_fields(4, "integrated", "approved", "approved"),
+        ),
+        early_budget=build_budget_read(5, 0, 0),
+        run=model.RunSubmission(
+            run_id="run",
+            request_id="request",
+            datasets=[FIRST, SECOND],
+            epsilon=EPSILON,
+            minimum_age=0,
+            deadline_seconds=10,
+            view=model.RunView("running", {"first": "pending", "second": "pending"}),
+            **build_interval(6),
+        ),
+        claim=build_answer("first", 7, has_envelope=False),
+        acceptance=model.HubVerdict(owner="first", run_id="run", sent_at=8, outcome="accepted"),
+        held_budget=build_budget_read(8, EPSILON, EPSILON),
+        envelope=build_answer("first", 9),
+        result=model.RunRead(run_id="run", view=final_view, **build_interval(7, 16.6)),
+        late_claim=build_answer("second", 17),
+        refusal=model.HubVerdict(owner="second", run_id="run", sent_at=18, outcome="refused"),
+        final_result=model.RunRead(
+            run_id="run", view=copy.deepcopy(final_view), **build_interval(19)
+        ),
+        final_read=model.RequestRead(
+            **build_request_fields(20, "integrated", "approved", "approved", run_count=1)
+        ),
+        final_budget=build_budget_read(21, EPSILON, 0),
+        counts=model.ExactCounts(dataset=FIRST, counts=[100]),
+        ledger=build_ledger(FIRST, False, model.DebitView("run", "settled", [101])),
+        late_ledger=build_ledger(SECOND, True, model.DebitView("run", "voided", None)),
+        additions=[],
+    )
+
+
+def set_field(path, value):
+    """Return a mutation that assigns value to a dotted path, in which digits index a list."""
+    *parent_names, name = path.split(".")
+
+    def mutate(history):
+        target = history
+        for part in parent_names:
+            target = target[int(part)] if part.isdigit() else getattr(target, part)
+        setattr(target, name, value)
+
+    return mutate
+
+
+def add_copy(name, **changes):
+    """Return a mutation that adds a changed copy of an event."""
+    return lambda history: history.additions.append(replace(getattr(history, name), **changes))
+
+
+def add_entry(index, entry):
+    return lambda history: history.ledger.entries.insert(index, entry)
+
+
+def add_second_debit(history):
+    history.ledger.entries.append(replace(history.ledger.entries[3], position=7))
+
+
+def add_exact_partials(history):
+    history.counts.counts = [101]
+    for number in range(40):
+        add_copy("run", run_id=f"run {number}")(history)
+        add_copy("result", run_id=f"run {number}")(history)
+
+
+def add_concurrent_reads(history):
+    """Each read is valid alone, but no order of the two approvals gives both."""
+    history.first_approval.completed_at = 5
+    history.second_approval.invoked_at = 2
+    fields = build_request_fields(3, "pending", "pending", "approved")
+    history.additions.append(model.RequestRead(**fields))
+
+
+def reorder_budget_reads(history):
+    history.envelope.sent_at = 15
+    history.additions += [
+        build_budget_read(10, EPSILON, 0),
+        build_budget_read(11, EPSILON, EPSILON),
+    ]
+
+
+def remove_results(history):
+    history.result = history.final_result = None
+
+
+LOST_REJECTION = {"kind": "reject", "view": None, "error": "ConflictError", **build_interval(5)}
+BAD_HISTORIES = [
+    ("request_outcome_is_unique", set_field("final_read.view.state", "rejected")),
+    ("request_reads_are_monotonic", add_copy("pending_read", **build_interval(5))),
+    ("request_reads_are_monotonic", add_concurrent_reads),
+    ("request_state_follows_from_decisions", set_field("pending_read.view.state", "integrated")),
+    ("request_state_follows_from_decisions", set_field("pending_read.view.state", "rejected")),
+    ("request_state_follows_from_decisions", set_field("second_approval.view.state", "pending")),
+    ("decisions_have_a_cause", set_field("first_approval", None)),
+    ("decisions_have_a_cause", set_field("pending_read.view.state", "withdrawn")),
+    ("reads_reflect_decisions", add_copy("second_approval", view=None, **build_interval(2))),
+    ("reads_reflect_decisions", add_copy("first_approval", **LOST_REJECTION)),
+    ("reads_reflect_decisions", add_copy("first_approval", kind="reject")),
+    ("reads_reflect_decisions", add_copy("first_approval", kind="revoke")),
+    ("max_runs_is_enforced", add_copy("run", run_id="another run")),
+    ("run_count_is_current", set_field("final_read.view.run_count", 0)),
+    ("run_count_is_current", set_field("final_read.view.run_count", 2)),
+    ("runs_follow_integration", add_copy("run", **build_interval(3))),
+    ("run_refusals_have_a_cause", add_copy("run", view=None, error="ConflictError")),
+    ("integration_follows_approval", set_field("ledger.entries.1.request_id", "another hash")),
+    ("holds_follow_integration", set_field("ledger.entries.2.request_id", "another hash")),
+    (
+        "no_hold_follows_a_refusal",
+        add_entry(3, model.LoggedDecision(position=4, request_id="request", kind="revoke")),
+    ),
+    ("revocation_blocks_later_runs", add_copy("first_approval", **LOST_REJECTION)),
+    ("errors_are_documented", add_copy("result", view=None, error="KeyError")),
+    ("acknowledged_writes_are_found", add_copy("result", view=None, error="NotFoundError")),
+    ("acknowledged_writes_are_found", add_copy("final_read", view=None, error="NotFoundError")),
+    ("run_reads_are_monotonic", add_copy("run", **build_interval(18))),
+    ("admitted_runs_end", remove_results),
+    ("results_never_change", set_field("final_result.view.result.partials", {"first": [102]})),
+    ("results_list_every_owner", set_field("result.view.result.excluded", {})),
+    ("result_state_matches_contributors", set_field("result.view.state", "complete")),
+    ("results_combine_only_contributors", set_field("result.view.result.total", 150)),
+    ("exclusions_have_a_cause", set_field("result.completed_at", 12)),
+    *(
+        (
+            "exclusions_have_a_cause",
+            set_field("result.view.owners", {"first": "delivered", "second": reason}),
+        )
+        for reason in ("revoked", "budget_exhausted", "internal_error")
+    ),
+    ("partials_are_within_their_noise", set_field("counts.counts", [140])),
+    ("partials_are_noised", add_exact_partials),
+    ("runs_end_by_their_deadline", set_field("result.completed_at", 17.6)),
+    ("one_debit_per_run", add_second_debit),
+    ("debits_match_admitted_runs", set_field("ledger.entries.3.epsilon", EPSILON // 2)),
+    ("debits_match_admitted_runs", set_field("ledger.entries.3.run_id", "unknown run")),
+    ("holds_are_resolved", set_field("late_ledger.entries.4.voided", [])),
+    ("ledgers_are_recorded", set_field("late_ledger", None)),
+    ("excluded_owners_are_not_charged", lambda history: settle_late_hold(history.late_ledger)),
+    ("released_partials_are_charged", lambda history: history.ledger.entries.pop(3)),
+    ("released_partials_are_charged", set_field("ledger.entries.4.voided", ["run"])),
+    ("released_partial_is_the_stored_one", set_field("ledger.debits.0.partial", [102])),
+    ("released_partial_is_the_stored_one", set_field("ledger.entries.3.commitment", "other")),
+    ("one_envelope_per_run", add_copy("late_claim", envelope_digest="sealed again")),
+    ("claims_have_a_saved_debit", set_field("late_claim.commitment", "uncommitted")),
+    ("claims_have_a_saved_debit", lambda history: history.late_ledger.entries.pop(3)),
+    ("strict_envelopes_follow_acceptance", set_field("envelope.sent_at", 7.5)),
+    ("hub_verdicts_are_final", add_copy("refusal", outcome="accepted")),
+    ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
+    ("voids_follow_a_refusal", set_field("refusal", None)),
+    ("ledger_is_hash_chained", lambda history: history.ledger.chain.reverse()),
+    ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (2, "other")})),
+    ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (1, "hash 1")})),
+    ("settlements_are_final", add_entry(5, model.Settlement(position=7, voided=["run"]))),
+    ("debit_list_matches_the_ledger", set_field("ledger.debits", [])),
+    ("debit_list_matches_the_ledger", set_field("ledger.debits.0.partial", None)),
+    ("unsettled_values_are_hidden", set_field("late_ledger.debits.0.partial", [7])),
+    ("debits_stay_within_budget", set_field("late_ledger.entries.0.limit", EPSILON - 1)),
+    ("escrow_stays_within_allowance", set_field("late_ledger.entries.0.escrow_allowance", 0)),
+    ("budget_reads_are_linearizable", add_copy("early_budget", **build_interval(7.2))),
+    ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),
+    ("budget_reads_are_linearizable", add_copy("final_budget", **build_interval(4))),
+    ("budget_reads_are_linearizable", reorder_budget_reads),
+]
+
+
+def settle_late_hold(ledger):
+    ledger.entries[4] = model.Settlement(position=6, settled=["run"])
+
+
+def list_events(history):
+    *events, additions = vars(history).values()
+    return [event for event in events if event] + additions
+
+
+def test_a_valid_history_has_no_violation_after_storage(tmp_path):
+    writer = model.HistoryWriter(tmp_path / "history.jsonl")
+    for event in list_events(build_history()):
+        writer.append(event)
+    writer.close()
+    report = Report(model.load_events([writer.path]), deadline_slack_seconds=1)
+    assert report.violations == []
+    assert report.counts["Run incomplete"] == report.counts["Debit voided"] == 1
+
+
+@pytest.mark.parametrize(("rule", "mutate"), BAD_HISTORIES)
+def test_a_bad_history_is_reported(rule, mutate):
+    history = build_history()
+    mutate(history)
+    report = Report(list_events(history), deadline_slack_seconds=1)
+    assert rule in {violation.rule for violation in report.violations}
+
+
+def test_every_rule_has_a_bad_history():
+    source = "".join(path.read_text() for path in Path(__file__).parent.glob("checker/*.py"))
+    rules = set(re.findall(r'yield Violation\(\s*"(\w+)"', source))
+    assert rules == {rule for rule, _ in BAD_HISTORIES}
