@@ -14,15 +14,22 @@ _COUNTED_MESSAGES = {
 class SafetyChecker:
     """Observes replicas from outside, and raises AssertionError at the first violation."""
 
-    def __init__(self, simulation):
+    def __init__(self, group):
+        # Called with a replica that has just become leader, voted or recovered.
+        self.on_transition = lambda replica: None
         # Entry i + 1 of the one true log, with the term in which it was first seen committed.
         self.committed = []
         self.max_applied_index = 0
         self.members = ()
-        self._path_counts = simulation.path_counts
+        self._group = group
+        self._path_counts = group.simulation.path_counts
+        # The last committed entry, and the members that committed it.
+        self._last_commit = None
         self._leaderships = {}
         self._commit_indexes = {}
         self._last_indexes = {}
+        # As of the previous flush, since a leader commits before it appends a membership change.
+        self._member_names = {}
 
     def observe_start(self, replica):
         self._commit_indexes[replica.name] = 0
@@ -32,11 +39,15 @@ class SafetyChecker:
         core = replica.node.core
         if core.leadership and self._leaderships.get(core.term) is not core.leadership:
             self._check_new_leader(core)
+            self.on_transition(replica)
         if core.commit_index != self._commit_indexes[replica.name]:
             self._check_commits(core)
+        self._member_names[replica.name] = core.member_names
         for _, message in effects.outgoing:
             if description := _COUNTED_MESSAGES.get(type(message)):
                 self._path_counts[description] += 1
+            elif isinstance(message, messages.VoteResponse) and message.is_granted:
+                self.on_transition(replica)
         batch = effects.write_batch
         if batch:
             if batch.entries and batch.entries[0].index <= self._last_indexes[replica.name]:
@@ -63,11 +74,27 @@ class SafetyChecker:
         for index in range(max(previous_index, base.index) + 1, core.commit_index + 1):
             entry = core.log.get_entry(index)
             if index > len(self.committed):
+                self._last_commit = (entry, self._member_names[core.name])
+                self._check_durability()
                 self.committed.append((entry, core.term))
                 if entry.members:
                     self.members = entry.members
                     self._path_counts["membership change"] += 1
             assert self.committed[index - 1][0] == entry, f"two entries committed at {index}"
+
+    def _check_durability(self):
+        """A majority has synced the last committed entry, or has yet to recover a lost disk."""
+        if self._last_commit:
+            entry, names = self._last_commit
+            replicas = [self._group.replicas[name] for name in names]
+            holder_count = sum(
+                item.has_lost_disk or item.disk.has_entry(entry) for item in replicas
+            )
+            assert 2 * holder_count > len(names), f"committed entry {entry.index} is not durable"
+
+    def observe_recovery(self, replica):
+        self._check_durability()
+        self.on_transition(replica)
 
     def observe_apply(self, replica):
         self.max_applied_index = max(self.max_applied_index, replica.node.applied_index)

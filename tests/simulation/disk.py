@@ -33,6 +33,15 @@ class Disk:
                 return batch.entries[index - batch.entries[0].index]
         raise AssertionError(f"entry {index} is not on disk")
 
+    def has_entry(self, entry):
+        """Return whether a committed entry is synced, in the log or in the snapshot."""
+        if entry.index <= self.snapshot.position.index:
+            return True
+        for batch in reversed(self.batches):
+            if batch.entries and batch.entries[0].index <= entry.index:
+                return entry in batch.entries
+        return False
+
     def load(self, witness):
         """Return what Storage.load returns for real files."""
         self.sync()

@@ -11,7 +11,8 @@ def randomize_network(simulation):
     network.latency_seconds = choose([0.001, 0.005, 0.03])
     network.loss_probability = choose([0, 0, 0.02, 0.15])
     network.duplication_probability = choose([0, 0.05])
-    network.delay_probability = choose([0, 0.02, 0.2])
+    network.delay_probability = choose([0, 0.02, 0.2, 0.4])
+    network.mean_delay_seconds = choose([0.05, 0.3, 1.5])
 
 
 class FaultInjector:
@@ -32,6 +33,8 @@ class FaultInjector:
         member_count = len(group.get_members())
         self._min_member_count = min(member_count, 3) if changes_membership else member_count
         self._joining_member = None
+        self._reaction_probability = self._random.choice([0, 0.1, 0.4])
+        self._max_outage_seconds = self._random.choice([0.1, 1.0, 4.0])
         base_weights = {
             self._crash_replica: 2,
             self._crash_between_effects: 2,
@@ -56,6 +59,7 @@ class FaultInjector:
 
     def start(self):
         self._is_running = True
+        self._group.checker.on_transition = self._react_to_transition
         self._schedule_fault()
 
     def stop(self):
@@ -72,20 +76,31 @@ class FaultInjector:
         delay_seconds = self._random.expovariate(1 / self._mean_interval_seconds)
         self._simulation.schedule(delay_seconds, self._inject_fault)
 
-    def _inject_fault(self):
+    def _react_to_transition(self, replica):
+        """Aim a fault at the short windows after an election, a vote or a recovery."""
+        if self._simulation.draw_chance(self._reaction_probability):
+            delay_seconds = self._random.expovariate(self._random.choice([30, 1000]))
+            self._simulation.schedule(delay_seconds, self._apply_random_fault, replica)
+
+    def _apply_random_fault(self, replica):
         if self._is_running:
             [fault] = self._random.choices(self._faults, self._weights)
+            fault(replica)
+
+    def _inject_fault(self):
+        if self._is_running:
             leader = self._group.find_leader()
             is_leader_chosen = leader and self._simulation.draw_chance(0.3)
-            fault(leader if is_leader_chosen else self._random.choice(self._get_replicas()))
+            replica = leader if is_leader_chosen else self._random.choice(self._get_replicas())
+            self._apply_random_fault(replica)
             self._schedule_fault()
 
     def _get_replicas(self):
         return list(self._group.replicas.values())
 
     def _undo_later(self, undo, *arguments):
-        mean_seconds = self._random.choice([0.02, 0.5, 2.0])
-        self._simulation.schedule(self._random.expovariate(1 / mean_seconds), undo, *arguments)
+        delay_seconds = self._max_outage_seconds * self._random.random() ** 3
+        self._simulation.schedule(delay_seconds, undo, *arguments)
 
     def _crash_replica(self, replica):
         replica.crash()

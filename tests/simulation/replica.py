@@ -243,8 +243,9 @@ class SimulatedReplica:
         self.disk.sync()
         self.pass_crash_point("before the witness")
         self.witness = batch
-        if batch.hard_state.standing is Standing.ACTIVE:
+        if batch.hard_state.standing is Standing.ACTIVE and self.has_lost_disk:
             self.has_lost_disk = False
+            self._group.checker.observe_recovery(self)
         self.pass_crash_point("after the witness")
         self.node.core.handle_synced()
 

@@ -48,8 +48,9 @@ class Network:
         self.latency_seconds = 0.002
         self.loss_probability = 0.0
         self.duplication_probability = 0.0
-        # The share of messages that arrive up to several election timeouts late.
+        # The share of messages that are late, and by how much on average.
         self.delay_probability = 0.0
+        self.mean_delay_seconds = 1.5
         # The (sender, receiver) pairs whose messages are dropped.
         self.blocked_links = set()
         # should_hold(sender, receiver, payload) diverts a message until release_messages.
@@ -69,7 +70,7 @@ class Network:
             if not simulation.draw_chance(self.loss_probability):
                 delay_seconds = self.latency_seconds * (0.5 + simulation.random.random())
                 if simulation.draw_chance(self.delay_probability):
-                    delay_seconds += simulation.random.expovariate(0.7)
+                    delay_seconds += simulation.random.expovariate(1 / self.mean_delay_seconds)
                 simulation.schedule(delay_seconds, deliver, sender, payload)
 
     def release_messages(self, should_release=lambda sender, receiver, payload: True):

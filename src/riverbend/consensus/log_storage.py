@@ -21,6 +21,8 @@ from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import Entry, WriteBatch
 
 SEGMENT_BYTES = 8 * 2**20
+# Bounds the time to load a log of small entries, and the memory for their locations.
+MAX_RETAINED_ENTRIES = 20_000
 _MAGIC = b"RBRAFTLG"
 _MARKER_BYTES = 8
 _DIGEST_BYTES = 16
@@ -177,9 +179,10 @@ class LogStorage:
         return sum(segment.size for segment in self._segments)
 
     def detach_segments(self, max_index: int, retained_byte_count: int) -> tuple[int, list[Path]]:
-        """Forget the oldest segments, if they end by max_index and retained_byte_count remain.
+        """Forget the oldest segments that end by max_index.
 
-        Return the last index that they held, and their paths for delete_segments.
+        Enough stay to keep retained_byte_count bytes or MAX_RETAINED_ENTRIES entries. Return the
+        last index in the forgotten segments, and their paths for delete_segments.
         """
         last_index = 0
         paths = []
@@ -187,7 +190,9 @@ class LogStorage:
         while len(self._segments) > 1:
             segment = self._segments[0]
             byte_count -= segment.size
-            if segment.max_index > max_index or byte_count < retained_byte_count:
+            entry_count = max_index - segment.max_index
+            is_retained = byte_count < retained_byte_count and entry_count < MAX_RETAINED_ENTRIES
+            if entry_count < 0 or is_retained:
                 break
             last_index = max(last_index, segment.max_index)
             paths.append(self._segments.pop(0).path)

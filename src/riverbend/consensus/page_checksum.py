@@ -10,73 +10,69 @@ import zlib
 from dataclasses import dataclass
 
 PAGE_BYTES = 4096
-_MODULUS = 2**64
+CHECKSUM_MODULUS = 2**64
 _ZERO_PAGE_CRC = zlib.crc32(bytes(PAGE_BYTES))
-_READ_BYTES = 2**20
-# See "WAL File Format" in https://www.sqlite.org/fileformat2.html.
+_BLOCK_PAGE_COUNT = 256
+# See "WAL File Format" and "WAL-Index Format" in https://www.sqlite.org/fileformat2.html.
 _WAL_HEADER_BYTES = 32
-_WAL_SALT_OFFSET = 16
-# The page number, the database's page count if the frame commits, the salt and a checksum.
-_FRAME_HEADER = struct.Struct("!II8s8x")
+_FRAME_HEADER = struct.Struct("!I20x")
 _FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
+_WAL_INDEX_HEADER = struct.Struct("=16xII8x8s")
 
 
 @dataclass(frozen=True, slots=True)
-class WalPosition:
-    """The end of a commit. SQLite changes the salt whenever it restarts the write-ahead log."""
+class WalCommit:
+    """The write-ahead log as of a commit. SQLite changes the salt whenever it restarts the log."""
 
+    frame_count: int = 0
+    page_count: int = 0
     salt: bytes = b""
-    offset: int = 0
+
+
+def read_last_commit(wal_index_descriptor: int) -> WalCommit:
+    """Return the last commit, from the database's -shm file."""
+    header = os.pread(wal_index_descriptor, _WAL_INDEX_HEADER.size, 0)
+    return WalCommit(*_WAL_INDEX_HEADER.unpack(header))
 
 
 def _weigh_page(page_number: int, page: bytes | memoryview) -> int:
-    return (zlib.crc32(page) ^ _ZERO_PAGE_CRC) * (2 * page_number + 1) if page else 0
+    return (zlib.crc32(page) ^ _ZERO_PAGE_CRC) * (2 * page_number + 1)
 
 
 def compute_checksum(descriptor: int) -> int:
     """Read a whole database file and return its checksum."""
     checksum = offset = 0
-    while block := memoryview(os.pread(descriptor, _READ_BYTES, offset)):
+    while block := memoryview(os.pread(descriptor, _BLOCK_PAGE_COUNT * PAGE_BYTES, offset)):
         for start in range(0, len(block), PAGE_BYTES):
             page_number = (offset + start) // PAGE_BYTES + 1
             checksum += _weigh_page(page_number, block[start : start + PAGE_BYTES])
         offset += len(block)
-    return checksum % _MODULUS
+    return checksum % CHECKSUM_MODULUS
 
 
-def predict_checksum(
-    checksum: int, database_descriptor: int, wal_descriptor: int, start: WalPosition
-) -> tuple[int, WalPosition]:
-    """Return the checksum after a checkpoint of the commits that follow start, and their end.
+def compute_checksum_change(
+    database_descriptor: int, wal_descriptor: int, previous: WalCommit, commit: WalCommit
+) -> int:
+    """Return what a checkpoint of the frames after previous, through commit, adds to the checksum.
 
-    Damage to an old page carries over into the result, so the next verification still finds it.
+    Damage to an old page carries over into the sum, so the next verification still finds it.
     """
-    salt = os.pread(wal_descriptor, 8, _WAL_SALT_OFFSET)
-    offset = end_offset = start.offset if salt == start.salt else _WAL_HEADER_BYTES
-    committed_weights: dict[int, int] = {}
+    first_frame = previous.frame_count if previous.salt == commit.salt else 0
     weights: dict[int, int] = {}
     # Frames are read in blocks, since each system call may have to wait for the GIL.
-    block_size = _READ_BYTES // _FRAME_BYTES * _FRAME_BYTES
-    is_at_end = False
-    while not is_at_end:
-        block = memoryview(os.pread(wal_descriptor, block_size, offset))
-        is_at_end = len(block) < block_size
-        for frame_start in range(0, len(block) - _FRAME_BYTES + 1, _FRAME_BYTES):
-            frame = block[frame_start : frame_start + _FRAME_BYTES]
-            page_number, page_count, frame_salt = _FRAME_HEADER.unpack_from(frame)
-            if frame_salt != salt:
-                is_at_end = True
-                break
-            weights[page_number] = _weigh_page(page_number, frame[_FRAME_HEADER.size :])
-            offset += _FRAME_BYTES
-            if page_count:
-                committed_weights.update(weights)
-                weights.clear()
-                end_offset = offset
+    for block_frame in range(first_frame, commit.frame_count, _BLOCK_PAGE_COUNT):
+        size = min(_BLOCK_PAGE_COUNT, commit.frame_count - block_frame) * _FRAME_BYTES
+        offset = _WAL_HEADER_BYTES + block_frame * _FRAME_BYTES
+        block = memoryview(os.pread(wal_descriptor, size, offset))
+        for start in range(0, size, _FRAME_BYTES):
+            [page_number] = _FRAME_HEADER.unpack_from(block, start)
+            # A rolled-back savepoint can leave a frame beyond the end, which SQLite does not copy.
+            if page_number <= commit.page_count:
+                page = block[start + _FRAME_HEADER.size : start + _FRAME_BYTES]
+                weights[page_number] = _weigh_page(page_number, page)
+    change = sum(weights.values())
     old_page_count = os.fstat(database_descriptor).st_size // PAGE_BYTES
-    for page_number, weight in committed_weights.items():
-        checksum += weight
-        if page_number <= old_page_count:
-            old_page = os.pread(database_descriptor, PAGE_BYTES, (page_number - 1) * PAGE_BYTES)
-            checksum -= _weigh_page(page_number, old_page)
-    return checksum % _MODULUS, WalPosition(salt, end_offset)
+    for page_number in sorted(number for number in weights if number <= old_page_count):
+        old_page = os.pread(database_descriptor, PAGE_BYTES, (page_number - 1) * PAGE_BYTES)
+        change -= _weigh_page(page_number, old_page)
+    return change

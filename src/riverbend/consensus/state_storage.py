@@ -18,10 +18,12 @@ import msgspec
 from riverbend.consensus import files
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.page_checksum import (
+    CHECKSUM_MODULUS,
     PAGE_BYTES,
-    WalPosition,
+    WalCommit,
     compute_checksum,
-    predict_checksum,
+    compute_checksum_change,
+    read_last_commit,
 )
 from riverbend.consensus.records import SnapshotInfo
 
@@ -73,9 +75,10 @@ class StateStorage:
         self._directory = directory
         self._manifest_path = directory / "manifest"
         self._generation = 0
-        self._wal_position = WalPosition()
-        # Stays open, because closing any descriptor of a file drops SQLite's locks on it.
+        self._saved_commit = self._last_commit = WalCommit()
+        # These stay open, because closing any descriptor of a file drops SQLite's locks on it.
         self._descriptor: int | None = None
+        self._wal_index_descriptor: int | None = None
 
     def _get_path(self, suffix: str = "") -> Path:
         return self._directory / f"state-{self._generation}.sqlite{suffix}"
@@ -142,15 +145,17 @@ class StateStorage:
         """Connect to the current generation, in place of any earlier connection."""
         self.close()
         path = self._get_path()
-        self._descriptor = os.open(path, os.O_RDONLY)
-        self._wal_position = WalPosition()
         self.database = sqlite3.connect(path, isolation_level=None, cached_statements=256)
+        self._descriptor = os.open(path, os.O_RDONLY)
+        self._saved_commit = WalCommit()
         self.database.execute("PRAGMA synchronous = OFF")
         self.database.execute("PRAGMA wal_autocheckpoint = 0")
         self.database.execute("PRAGMA secure_delete = ON")
         self.database.execute("PRAGMA temp_store = MEMORY")
         self.database.execute(f"PRAGMA cache_size = -{_CACHE_KIBIBYTES}")
         self.snapshot = _read_snapshot_info(self.database)
+        self._wal_index_descriptor = os.open(self._get_path("-shm"), os.O_RDONLY)
+        # The first call defines the function that later calls redefine.
         self._has_open_cursor()
 
     def _has_open_cursor(self) -> bool:
@@ -183,18 +188,21 @@ class StateStorage:
         encoded = msgspec.msgpack.encode(snapshot)
         self.database.execute("UPDATE consensus_snapshot SET info = ?", (encoded,))
         self.database.execute("COMMIT")
+        assert self._wal_index_descriptor is not None
+        self._last_commit = read_last_commit(self._wal_index_descriptor)
         return True
 
     def write_checkpoint(self, snapshot: SnapshotInfo) -> None:
         """Make the committed state durable. Blocking, but the next transaction may proceed."""
         assert self._descriptor is not None
         with self._get_path("-wal").open("rb") as wal:
-            checksum, self._wal_position = predict_checksum(
-                self.checksum, self._descriptor, wal.fileno(), self._wal_position
+            change = compute_checksum_change(
+                self._descriptor, wal.fileno(), self._saved_commit, self._last_commit
             )
             os.fsync(wal.fileno())
-        self._write_manifest(self._generation, checksum)
+        self._write_manifest(self._generation, (self.checksum + change) % CHECKSUM_MODULUS)
         _copy_wal_into_file(self._get_path())
+        self._saved_commit = self._last_commit
         self.snapshot = snapshot
 
     def truncate_wal(self) -> None:
@@ -231,5 +239,7 @@ class StateStorage:
         """Close the connection, discarding what was applied since the last checkpoint."""
         if self._descriptor is not None:
             self.database.close()
-            os.close(self._descriptor)
-            self._descriptor = None
+        for descriptor in (self._descriptor, self._wal_index_descriptor):
+            if descriptor is not None:
+                os.close(descriptor)
+        self._descriptor = self._wal_index_descriptor = None

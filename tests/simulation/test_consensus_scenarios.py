@@ -1,0 +1,377 @@
+"""Scripted histories, most of them from bugs in other systems.
+
+The safety checker runs throughout. docs/consensus.md lists the scenarios that need real files.
+"""
+
+from unittest import mock
+
+import pytest
+
+from riverbend.consensus import leadership, messages
+from riverbend.consensus.core import DivergedError
+from riverbend.consensus.records import Standing
+from riverbend.consensus.status import describe_problem
+from riverbend.protocol.errors import ConflictError
+from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
+from tests.simulation.scenario import Scenario
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+def test_crash_between_any_two_effects_applies_each_entry_once(replica_index):
+    for effect_count in range(60):
+        scenario = Scenario(3, snapshot_interval=3)
+        replica = scenario.replicas[replica_index]
+        replica.arm_crash(effect_count, replica.lose_power)
+        scenario.workload.send_requests()
+        scenario.wait_until(lambda replica=replica: not replica.is_running)
+        scenario.finish()
+
+
+@pytest.mark.parametrize("member_count", [1, 3, 4, 5])
+def test_write_survives_power_loss_right_after_its_reply(member_count):
+    scenario = Scenario(member_count)
+    scenario.commit_write(scenario.replicas[0])
+    for replica in scenario.replicas:
+        replica.lose_power()
+        replica.disk.unsynced_batch = None
+    scenario.finish()
+
+
+def test_old_confirmations_do_not_release_a_deposed_leaders_read():
+    scenario = Scenario(3)
+    leader, second, third = scenario.replicas
+    scenario.hold_messages(messages.HeartbeatResponse, receiver=leader)
+    scenario.send_read(leader)
+    scenario.run_for(0.05)
+    leader.pause()
+    scenario.split_network([second, third])
+    scenario.commit_write(second)
+    leader.resume()
+    outcomes = scenario.send_read(leader)
+    scenario.run_for(0.01)
+    scenario.network.release_messages(lambda _, __, message: message.term == leader.node.core.term)
+    scenario.run_for(0.5)
+    assert outcomes == []
+    scenario.finish()
+    scenario.wait_until(lambda: outcomes == [None])
+
+
+def test_follower_behind_the_compacted_log_needs_one_snapshot_under_load():
+    scenario = Scenario(3, snapshot_interval=3)
+    leader, _, third = scenario.replicas
+    third.crash()
+    scenario.workload.send_requests()
+    scenario.run_for(3)
+    assert leader.node.core.log.base.index > third.disk.snapshot.position.index + 50
+    third.start()
+    scenario.run_for(3)
+    assert scenario.simulation.path_counts["snapshot install"] == 1
+    assert third.node.applied_index > leader.node.applied_index - 10
+    scenario.finish()
+
+
+def _commit_without_telling_second(scenario):
+    leader, second, third = scenario.replicas
+    scenario.network.should_hold = lambda _, receiver, message: (
+        receiver == second.name and not getattr(message, "entries", None)
+    )
+    scenario.commit_write(third)
+    leader.crash()
+    scenario.run_for(0.01)
+    scenario.network.held_messages.clear()
+    scenario.stop_holding()
+    assert second.node.core.commit_index < third.node.core.commit_index
+    scenario.hold_messages(messages.AppendAccepted)
+    scenario.elect_leader(second)
+
+
+def test_commit_index_does_not_follow_a_trailing_leader_back():
+    scenario = Scenario(3)
+    _, second, third = scenario.replicas
+    _commit_without_telling_second(scenario)
+    scenario.run_for(0.5)
+    assert third.node.core.leader == second.name
+    assert second.node.core.commit_index < third.node.core.commit_index
+    scenario.finish()
+
+
+def test_read_from_a_new_leader_waits_for_its_first_commit():
+    scenario = Scenario(3)
+    _commit_without_telling_second(scenario)
+    outcomes = scenario.send_read(scenario.replicas[1])
+    scenario.run_for(0.5)
+    assert outcomes == []
+    scenario.finish()
+    assert outcomes == [None]
+
+
+def test_reordered_responses_do_not_lower_the_match_index():
+    scenario = Scenario(3)
+    leader, second, _ = scenario.replicas
+    scenario.hold_messages(messages.AppendAccepted, sender=second)
+    for _ in range(5):
+        scenario.commit_write(leader)
+    scenario.run_for(0.02)
+    scenario.network.held_messages.reverse()
+    scenario.network.release_messages()
+    scenario.run_for(0.001)
+    core = leader.node.core
+    assert core.leadership.followers[second.name].match_index == core.log.last_index
+    scenario.finish()
+
+
+def test_rejection_hint_of_a_divergent_log_commits_nothing():
+    scenario = Scenario(3)
+    first, second, third = scenario.replicas
+    scenario.split_network([second, third])
+    for _ in range(5):
+        scenario.send_write(first)
+    scenario.elect_leader(second)
+    scenario.commit_write(second)
+    scenario.split_network([first, second])
+    scenario.hold_messages(messages.AppendAccepted)
+    key = scenario.send_write(second)
+    scenario.run_for(0.9)
+    assert scenario.simulation.path_counts["append rejected"]
+    assert not scenario.is_acknowledged(key)
+    scenario.finish()
+
+
+def test_new_leader_commits_in_its_term_before_changing_membership():
+    scenario = Scenario(4)
+    first, second, third, fourth = scenario.replicas
+    scenario.split_network([second, third, fourth])
+    first.change_membership(fourth.name, None, lambda *_: None, timeout_seconds=0.1)
+    scenario.wait_until(lambda: len(first.node.core.members) == 3)
+    scenario.hold_messages(messages.AppendAccepted)
+    scenario.elect_leader(second)
+    second.change_membership(third.name, None, lambda *_: None)
+    scenario.run_for(0.5)
+    assert len(second.node.core.members) == 4
+    scenario.stop_holding()
+    scenario.wait_until(lambda: len(scenario.group.get_members()) == 3)
+    scenario.finish()
+    assert third not in scenario.group.get_members()
+
+
+def test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries():
+    scenario = Scenario(5)
+    leader, voter, bystander, late_voter, candidate = scenario.replicas
+    scenario.split_network([leader, bystander, late_voter], [voter, candidate])
+    scenario.hold_messages(messages.VoteRequest, receiver=late_voter)
+    scenario.hold_messages(messages.VoteResponse, sender=voter)
+    scenario.start_election(candidate)
+    scenario.run_for(0.05)
+    candidate.pause()
+    voter.replace_disk()
+    voter.start()
+    # The leader and the bystander alone cannot commit the rejoin entry.
+    scenario.split_network([leader, bystander, voter])
+    key = scenario.send_write(leader)
+    scenario.run_for(0.9)
+    assert not voter.is_active
+    assert not scenario.is_acknowledged(key)
+    scenario.split_network([leader, bystander, voter], [late_voter, candidate])
+    candidate.resume()
+    scenario.network.release_messages()
+    scenario.wait_until(lambda: candidate.node.core.leadership)
+    scenario.finish()
+
+
+def test_voter_that_restarts_during_a_unanimous_election_does_not_count():
+    scenario = Scenario(3)
+    first, second, candidate = scenario.replicas
+    scenario.split_network()
+    first.crash()
+    second.crash()
+    candidate.lose_power()
+    # Only the candidate's requests get through, except for its real request to second.
+    scenario.network.should_hold = lambda sender, receiver, message: (
+        isinstance(message, messages.VoteRequest)
+        and (sender != candidate.name or (receiver == second.name and not message.is_pre_vote))
+    )
+    scenario.network.blocked_links.clear()
+    for replica in scenario.replicas:
+        replica.start()
+    scenario.wait_until(lambda: getattr(candidate.node.core.election, "prior_nonces", None))
+    scenario.wait_until(lambda: first.name in candidate.node.core.election.grants)
+    candidate.pause()
+    scenario.stop_holding()
+    scenario.split_network([first, second])
+    scenario.elect_leader(first)
+    scenario.commit_write(first)
+    scenario.split_network([second, candidate])
+    scenario.run_for(0.05)
+    second.replace_disk()
+    second.start()
+    candidate.resume()
+    scenario.network.release_messages(lambda sender, *_: sender == candidate.name)
+    scenario.run_for(0.3)
+    assert not candidate.node.core.leadership
+    scenario.finish()
+
+
+def test_vote_is_not_sent_before_it_is_durable():
+    scenario = Scenario(3)
+    first, voter, third = scenario.replicas
+    scenario.hold_messages(messages.VoteRequest, sender=third)
+    scenario.hold_messages(messages.Append | messages.Heartbeat)
+    scenario.split_network([first, voter], [voter, third])
+    first.crash()
+    first.start()
+    scenario.start_election(third)
+    voter.sync_seconds = 0.1
+    scenario.start_election(first)
+    scenario.run_for(0.02)
+    voter.crash()
+    voter.disk.unsynced_batch = None
+    voter.start()
+    scenario.network.release_messages(lambda sender, *_: sender == third.name)
+    scenario.wait_until(lambda: third.node.core.leadership)
+    scenario.run_for(0.01)
+    scenario.finish()
+
+
+def test_entry_of_an_earlier_term_is_not_committed_by_count():
+    """Figure 8 of the Raft paper."""
+    scenario = Scenario(3)
+    first, second, third = scenario.replicas
+    scenario.split_network([second, third])
+    key = scenario.send_write(first)
+    scenario.elect_leader(third)
+    scenario.split_network([first, second])
+    scenario.run_for(0.01)
+    old_index = first.node.core.log.last_index
+    scenario.network.should_hold = lambda _, __, message: any(
+        entry.index > old_index for entry in getattr(message, "entries", ())
+    )
+    with mock.patch.object(leadership, "MAX_APPEND_BYTES", 1):
+        scenario.elect_leader(first)
+        scenario.wait_until(lambda: second.node.core.synced_index == old_index)
+        scenario.run_for(0.05)
+    assert not scenario.is_acknowledged(key)
+    first.crash()
+    scenario.network.held_messages.clear()
+    scenario.stop_holding()
+    scenario.split_network([second, third])
+    scenario.elect_leader(third)
+    scenario.commit_write(third)
+    scenario.finish()
+
+
+def test_cut_off_follower_does_not_depose_the_leader_on_return():
+    scenario = Scenario(3)
+    leader, second, _ = scenario.replicas
+    term = leader.node.core.term
+    scenario.split_network([leader, second])
+    scenario.run_for(10)
+    scenario.finish()
+    assert leader.is_leader
+    assert leader.node.core.term == term
+
+
+def test_leader_that_can_only_send_steps_down():
+    scenario = Scenario(3)
+    leader, second, third = scenario.replicas
+    scenario.network.partition([second.name, third.name], [leader.name], is_one_way=True)
+    scenario.commit_write(second)
+    assert not leader.is_leader
+
+
+def test_pause_of_the_whole_group_causes_no_election():
+    scenario = Scenario(3)
+    term = scenario.replicas[0].node.core.term
+    for replica in scenario.replicas:
+        replica.pause()
+    scenario.run_for(180)
+    scenario.finish()
+    assert {replica.node.core.term for replica in scenario.replicas} == {term}
+
+
+def test_dead_member_is_replaced_while_it_is_down():
+    scenario = Scenario(3)
+    _, second, dead = scenario.replicas
+    dead.crash()
+    joiner, member = scenario.group.create_joining_replica()
+    joiner.start()
+    errors = []
+    second.change_membership(member.name, member, lambda _, error: errors.append(error))
+    scenario.wait_until(lambda: errors == [None])
+    second.change_membership(dead.name, None, lambda _, error: errors.append(error))
+    scenario.wait_until(lambda: errors == [None, None])
+    scenario.commit_write(joiner)
+    scenario.finish()
+    scenario.wait_until(lambda: "removed" in describe_problem(dead.node.core))
+
+
+def test_removal_that_would_leave_no_majority_is_refused():
+    scenario = Scenario(3)
+    leader, second, third = scenario.replicas
+    third.crash()
+    scenario.run_for(2)
+    errors = []
+    leader.change_membership(second.name, None, lambda _, error: errors.append(error))
+    scenario.wait_until(lambda: errors)
+    assert isinstance(errors[0], ConflictError)
+    scenario.commit_write(second)
+
+
+def test_vouching_for_old_disks_stops_the_replica_with_newer_commits():
+    scenario = Scenario(3, snapshot_interval=1)
+    first, second, third = scenario.replicas
+    backups = {replica: replica.disk.copy() for replica in (second, third)}
+    for _ in range(5):
+        scenario.commit_write(first)
+    scenario.split_network([second, third])
+    for replica, backup in backups.items():
+        replica.replace_disk(backup)
+        replica.start()
+    scenario.run_for(5)
+    assert {replica.node.core.standing for replica in backups} == {Standing.STALE}
+    # The loss is deliberate, so the checker must not look for the lost entries.
+    with mock.patch.object(scenario.group.checker, "observe_flush"):
+        for replica in backups:
+            replica.has_lost_disk = False
+            replica.run_event(replica.node.core.vouch)
+        scenario.wait_until(lambda: second.is_leader or third.is_leader)
+        scenario.network.heal()
+        with pytest.raises(DivergedError):
+            scenario.run_for(5)
+
+
+@pytest.mark.parametrize(
+    ("bug", "run_scenario"),
+    [
+        (
+            "read without confirming leadership",
+            test_old_confirmations_do_not_release_a_deposed_leaders_read,
+        ),
+        ("read before the first commit", test_read_from_a_new_leader_waits_for_its_first_commit),
+        ("counting a rejection's hint", test_rejection_hint_of_a_divergent_log_commits_nothing),
+        (
+            "changing membership before the first commit",
+            test_new_leader_commits_in_its_term_before_changing_membership,
+        ),
+        (
+            "activating before the rejoin commits",
+            test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries,
+        ),
+        (
+            "recovering replicas committing",
+            test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries,
+        ),
+        (
+            "counting a voter that restarted",
+            test_voter_that_restarts_during_a_unanimous_election_does_not_count,
+        ),
+        ("voting before sync", test_vote_is_not_sent_before_it_is_durable),
+        (
+            "committing an earlier term by count",
+            test_entry_of_an_earlier_term_is_not_committed_by_count,
+        ),
+    ],
+)
+def test_scenario_catches_deliberate_bug(bug, run_scenario):
+    with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError) as caught:
+        run_scenario()
+    assert "no progress" not in str(caught.value)

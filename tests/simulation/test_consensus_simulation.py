@@ -1,0 +1,32 @@
+"""Random histories of one group. consensus_campaign runs longer campaigns."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.consensus_campaign import RARE_PATHS, run_seed
+from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
+
+SEEDS = range(400)
+# These need too exact a history for SEEDS, and have scripted scenarios.
+SCRIPTED_BUGS = {
+    "changing membership before the first commit",
+    "committing an earlier term by count",
+    "counting a voter that restarted",
+}
+
+
+def test_seeds_violate_nothing_and_reach_every_rare_path():
+    path_counts = sum(map(run_seed, SEEDS), Counter())
+    assert [path for path in RARE_PATHS if not path_counts[path]] == []
+
+
+def test_seed_determines_the_history():
+    assert run_seed(3) == run_seed(3) != run_seed(4)
+
+
+@pytest.mark.parametrize("bug", sorted(CONSENSUS_BUGS.keys() - SCRIPTED_BUGS))
+def test_seeds_catch_deliberate_bug(bug):
+    with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError, match="seed: "):
+        for seed in SEEDS:
+            run_seed(seed)
