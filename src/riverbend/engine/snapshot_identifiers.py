@@ -19,7 +19,8 @@ _SERIAL_NUMBER_PATTERN = r"^[^0-9]*(?P<number>[0-9]{1,18})$"
 def mix_bits(values: Array) -> Array:
     """Return the SplitMix64 finalizer of uint64 values."""
     mixed: Array = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    mixed = (mixed ^ (mixed >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    mixed ^= mixed >> np.uint64(27)
+    mixed *= np.uint64(0x94D049BB133111EB)
     mixed ^= mixed >> np.uint64(31)
     return mixed
 

@@ -24,8 +24,12 @@ _TIME_OF_DAY_PATTERN = (
     r"(?i)(T|,? +|:)([01]?\d|2[0-3]):[0-5]\d(:[0-6]\d([.,]\d+)?)? ?([AP]M)? ?"
     r"(Z|UTC|GMT|[+-]\d\d(:?\d\d)?)?$"
 )
+# A CSV reader keeps the quotes after a space, and those of Excel's ="007".
+_LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
 _FLOAT_INTEGER_PATTERN = r"^(-?\d+)\.0$"
 _MIN_FLOAT_CODE_COUNT = 10
+# Arrow prints the values of any other type, so the mapping's formats do not apply to them.
+_TEXT_TYPES = (pa.binary(), pa.large_binary(), pa.string())
 _NULL_TEXT = pa.scalar(None, pa.string())
 
 
@@ -36,7 +40,7 @@ class ConvertedColumn:
     values: pa.Array
     is_invalid: np.typing.NDArray[np.bool_]
     describe_problem: Callable[[int], str]
-    # The first row whose value has two readings.
+    # The first row whose value has two readings. It stops the import even if rows may be skipped.
     ambiguous_row: int | None
 
 
@@ -94,13 +98,12 @@ class ColumnConverter:
 
     def convert_column(self, source: pa.Array) -> ConvertedColumn:
         """Convert source, which holds bytes or values of any type that Arrow can print."""
-        if pa.types.is_dictionary(source.type):
-            source = source.dictionary_decode()
-        is_typed = not pa.types.is_binary(source.type) and not pa.types.is_string(source.type)
         encoded = source.dictionary_encode(null_encoding="encode")
         problems = _Problems()
         source_texts = _decode_texts(encoded.dictionary, problems)
-        values = self._convert_texts(self._clean_texts(source_texts, problems), is_typed, problems)
+        values = self._convert_texts(
+            self._clean_texts(source_texts, problems), source.type, problems
+        )
         codes = encoded.indices.to_numpy()
         is_invalid = np.zeros(len(values), bool)
         is_invalid[list(problems.causes)] = True
@@ -119,6 +122,8 @@ class ColumnConverter:
 
     def _clean_texts(self, texts: pa.Array, problems: _Problems) -> pa.Array:
         """Return texts trimmed and replaced, with NULL for missing and for invalid values."""
+        if pc.any(pc.match_substring(texts, '"')).as_py():
+            texts = pc.replace_substring_regex(texts, _LITERAL_QUOTES_PATTERN, r"\2")
         texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
         if len(self._replacements):
             positions = pc.index_in(pc.utf8_lower(texts), self._replaced_values)
@@ -130,7 +135,9 @@ class ColumnConverter:
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
 
-    def _convert_texts(self, texts: pa.Array, is_typed: bool, problems: _Problems) -> pa.Array:
+    def _convert_texts(
+        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
+    ) -> pa.Array:
         column = self._column
         if column.type == "identifier":
             return _convert_identifiers(_reject_unprintable(texts, problems), problems)
@@ -144,9 +151,9 @@ class ColumnConverter:
         if column.type == "boolean":
             stored_values = problems.parse_texts(texts, scalars.parse_boolean, pa.int64())
         elif column.type == "date":
-            stored_values = self._parse_dates(texts, problems)
+            stored_values = self._parse_dates(texts, source_type, problems)
         else:
-            stored_values = self._parse_numbers(texts, is_typed, problems)
+            stored_values = self._parse_numbers(texts, source_type, problems)
         is_outside = pc.or_(
             pc.less(stored_values, column.minimum), pc.greater(stored_values, column.maximum)
         )
@@ -171,8 +178,10 @@ class ColumnConverter:
             return texts
         return pc.replace_substring_regex(texts, _FLOAT_INTEGER_PATTERN, r"\1")
 
-    def _parse_dates(self, texts: pa.Array, problems: _Problems) -> pa.Array:
-        date_format = self._mapping.date_format
+    def _parse_dates(
+        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
+    ) -> pa.Array:
+        date_format = self._mapping.date_format if source_type in _TEXT_TYPES else ""
         if "%H" not in date_format and "%I" not in date_format:
             texts = pc.replace_substring_regex(texts, _TIME_OF_DAY_PATTERN, "")
         if self._is_day_first is None:
@@ -183,9 +192,11 @@ class ColumnConverter:
             pa.int64(),
         )
 
-    def _parse_numbers(self, texts: pa.Array, is_typed: bool, problems: _Problems) -> pa.Array:
+    def _parse_numbers(
+        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
+    ) -> pa.Array:
         column, mapping = self._column, self._mapping
-        separator = "." if is_typed else mapping.decimal_separator
+        separator = mapping.decimal_separator if source_type in _TEXT_TYPES else "."
         # Arrow parses the plain form, in which no reading but one is possible.
         may_be_grouping = not separator and "." in self._ambiguous_separators
         decimal_count = min(column.scale, 2) if may_be_grouping else column.scale
@@ -199,7 +210,12 @@ class ColumnConverter:
         other_values = problems.parse_texts(
             pc.if_else(is_plain, _NULL_TEXT, texts),
             lambda text: scalars.parse_number(
-                text, column, separator, self._ambiguous_separators, mapping.round_decimals
+                text,
+                column,
+                separator,
+                self._ambiguous_separators,
+                mapping.round_decimals,
+                pa.types.is_floating(source_type),
             ),
             pa.int64(),
         )

@@ -33,6 +33,8 @@ MAX_SOURCE_COLUMN_COUNT = 2_000
 # Below the longest field that the csv module accepts.
 _HEADER_SEARCH_BYTES = 120 << 10
 _HEADER_SEARCH_RECORD_COUNT = 100
+# Arrow returns no batch before it finds a well-formed row, so this bounds the memory until then.
+_MAX_PENDING_RECORD_COUNT = 500_000
 _DELIMITERS = ",;\t|"
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _LINE_BREAK_PATTERN = r"\r\n|\r|\n"
@@ -49,37 +51,22 @@ class CsvSource:
         self.path = path
         self._encoding = mapping.encoding
         with path.open("rb") as file, _decompress_file(path, file) as stream:
-            sample = stream.read(_HEADER_SEARCH_BYTES).decode(mapping.encoding, errors="replace")
+            content = stream.read(_HEADER_SEARCH_BYTES)
+        sample = content.decode(mapping.encoding, errors="replace")
         self.header, self.delimiter, self._header_line = _find_header(
             path, sample, list(source_names.values()), mapping
         )
         self.column_indexes = match_columns(path, self.header, source_names)
+        # Arrow cannot skip a header that has no line break.
+        self._has_rows = len(re.findall(_LINE_BREAK_PATTERN, sample)) >= self._header_line
+        if not self._has_rows and len(content) == _HEADER_SEARCH_BYTES:
+            raise InvalidRequestError(f"{path}: the header does not end in {len(content)} bytes")
 
     def read_batches(self) -> Generator[SourceBatch]:
         """Yield the file's rows as bytes, without the blank ones."""
         lines = _LineCounter(self._header_line, self.delimiter)
-        names = [str(index) for index in range(len(self.header))]
         with self.path.open("rb") as file, _decompress_file(self.path, file) as stream:
-            batches = pyarrow.csv.open_csv(
-                stream,
-                pyarrow.csv.ReadOptions(
-                    # Arrow numbers malformed records only when it parses on one thread.
-                    use_threads=False,
-                    block_size=BLOCK_BYTES,
-                    skip_rows=self._header_line,
-                    column_names=names,
-                    encoding=self._encoding,
-                ),
-                pyarrow.csv.ParseOptions(
-                    delimiter=self.delimiter,
-                    newlines_in_values=True,
-                    ignore_empty_lines=False,
-                    invalid_row_handler=lines.add_malformed_record,
-                ),
-                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.binary())),
-            )
-            # The empty batch reports the malformed records that follow the last row.
-            for batch in itertools.chain(batches, [pa.RecordBatch.from_pylist([], batches.schema)]):
+            for batch in self._parse_stream(stream, lines):
                 positions, malformed_records = lines.number_rows(_count_line_breaks(batch))
                 self._check_quotes(batch, positions)
                 rows = _find_nonblank_rows(batch)
@@ -87,6 +74,46 @@ class CsvSource:
                     batch, positions = batch.take(rows), positions[rows]
                 columns = {name: batch[index] for name, index in self.column_indexes.items()}
                 yield SourceBatch(columns, positions, file.tell(), malformed_records)
+
+    def _parse_stream(self, stream: Any, lines: "_LineCounter") -> Iterator[pa.RecordBatch]:
+        schema = pa.schema((str(index), pa.binary()) for index in range(len(self.header)))
+        read_options = pyarrow.csv.ReadOptions(
+            # Arrow numbers malformed records only when it parses on one thread.
+            use_threads=False,
+            block_size=BLOCK_BYTES,
+            skip_rows=self._header_line,
+            column_names=schema.names,
+            encoding=self._encoding,
+        )
+        parse_options = pyarrow.csv.ParseOptions(
+            delimiter=self.delimiter,
+            newlines_in_values=True,
+            ignore_empty_lines=False,
+            invalid_row_handler=lines.add_malformed_record,
+        )
+        convert_options = pyarrow.csv.ConvertOptions(column_types=schema)
+        failure = None
+        try:
+            if self._has_rows:
+                yield from pyarrow.csv.open_csv(
+                    stream, read_options, parse_options, convert_options
+                )
+        except pa.ArrowInvalid as error:
+            failure = error
+        # The empty batch reports the malformed records that follow the last row.
+        yield pa.RecordBatch.from_pylist([], schema)
+        if failure and lines.has_overflowed:
+            raise InvalidRequestError(
+                f"{self.path}: more than {_MAX_PENDING_RECORD_COUNT} nearby lines do not have the "
+                f"header's {len(self.header)} fields"
+            )
+        if failure and "straddl" in str(failure):
+            raise InvalidRequestError(
+                f"{self.path}, line {lines.next_line}: a record is longer than "
+                f"{BLOCK_BYTES} bytes; is a quote not closed?"
+            )
+        if failure:
+            raise failure
 
     def _check_quotes(self, batch: pa.RecordBatch, positions: NDArray[np.int64]) -> None:
         """Refuse a value that holds a whole row, since a stray quote would silently drop rows."""
@@ -104,13 +131,17 @@ class _LineCounter:
     """Converts Arrow's record numbers to line numbers, which also count breaks within values."""
 
     def __init__(self, header_line: int, delimiter: str) -> None:
-        self._next_record = self._next_line = header_line + 1
+        self._next_record = self.next_line = header_line + 1
+        self.has_overflowed = False
         self._blank_characters = f'{_BLANK_CHARACTERS}{delimiter}"'
         # Record number, line break count and cause. Arrow may report these batches ahead.
         self._malformed_records: deque[tuple[int, int, str]] = deque()
 
     def add_malformed_record(self, record: Any) -> str:
         """Remember a record with the wrong number of fields, and tell Arrow to leave it out."""
+        if len(self._malformed_records) >= _MAX_PENDING_RECORD_COUNT:
+            self.has_overflowed = True
+            return "error"
         break_count = len(re.findall(_LINE_BREAK_PATTERN, record.text))
         cause = f"expected {record.expected_columns} fields, found {record.actual_columns}"
         if break_count:
@@ -134,12 +165,12 @@ class _LineCounter:
             line_counts[number - self._next_record] += break_count
             is_row[number - self._next_record] = False
         line_counts[is_row] += break_counts
-        lines = line_counts.cumsum() - line_counts + self._next_line
+        lines = line_counts.cumsum() - line_counts + self.next_line
         problems = [
             (int(lines[number - self._next_record]), cause) for number, _, cause in records if cause
         ]
         self._next_record = end_record
-        self._next_line += int(line_counts.sum())
+        self.next_line += int(line_counts.sum())
         return lines[is_row], problems
 
 
@@ -177,7 +208,7 @@ def _find_header(
     if not candidates:
         raise InvalidRequestError(f"{path} is empty")
     match_count, header, delimiter, line = max(candidates, key=lambda candidate: candidate[0])
-    if not match_count and "\0" in sample:
+    if "\0" in ("".join(header) if match_count else sample):
         raise InvalidRequestError(
             f"{path} is neither Parquet nor {mapping.encoding} text. Save a workbook as CSV, give "
             "a compressed file its extension, or set encoding, for example to utf-16."

@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from riverbend.engine.importing.conversion import ColumnConverter
-from riverbend.engine.importing.csv_source import BLOCK_BYTES, CsvSource
+from riverbend.engine.importing.csv_source import CsvSource
 from riverbend.engine.importing.mapping import Mapping, validate_mapping
 from riverbend.engine.importing.parquet_source import PARQUET_MAGIC, ParquetSource
 from riverbend.engine.importing.sources import SourceBatch, format_names, list_unused_names
@@ -80,7 +80,7 @@ def import_files(
     try:
         with contextlib.ExitStack() as stack:
             if dry_run:
-                directory = stack.enter_context(create_staging_directory(directory))
+                directory = stack.enter_context(create_staging_directory(directory)) / "dry-run"
             snapshot_id = write_snapshot(
                 stack.enter_context(contextlib.closing(reader.read_rows(sources, report_progress))),
                 schema,
@@ -109,8 +109,6 @@ def _translate_read_errors(path: Path) -> Iterator[None]:
         yield
     except _READ_ERRORS as error:
         cause = escape_for_terminal(str(error)[:300])
-        if "straddl" in cause:
-            cause = f"a record is longer than {BLOCK_BYTES} bytes; is a quote not closed?"
         raise InvalidRequestError(f"cannot read {path}: {cause}") from None
 
 

@@ -44,12 +44,18 @@ class AmbiguousValueError(ValueError):
 
 
 def parse_number(
-    text: str, column: Column, decimal_separator: str, ambiguous_separators: str, may_round: bool
+    text: str,
+    column: Column,
+    decimal_separator: str,
+    ambiguous_separators: str,
+    may_round: bool,
+    is_float: bool,
 ) -> int:
     """Return the stored value of text.
 
     Unless decimal_separator is given, a form such as 1,234 is refused if its separator is in
-    ambiguous_separators.
+    ambiguous_separators. The error of a binary float is rounded away, if is_float is true or the
+    number of digits shows it.
     """
     text = _CURRENCY_PATTERN.sub(r"\1", text.replace("\u2212", "-"))
     ambiguous_match = None if decimal_separator else _AMBIGUOUS_NUMBER_PATTERN.fullmatch(text)
@@ -67,16 +73,12 @@ def parse_number(
     with decimal.localcontext(_EXACT_CONTEXT):
         scaled = number.scaleb(column.scale)
         rounded = scaled.to_integral_value()
-        if rounded != scaled and not may_round and not _is_float_error(scaled, rounded):
+        is_float = is_float or len(scaled.normalize().as_tuple().digits) >= _FLOAT_DIGIT_COUNT
+        if not may_round and abs(scaled - rounded) > is_float * abs(scaled) * _FLOAT_TOLERANCE:
             problem = f"has more than {column.scale} decimals" if column.scale else "is no integer"
             raise ValueError(f"{problem}; set round_decimals to round it")
     # The range check refuses either limit, and both fit an int64.
     return max(-(10**MAX_PRECISION), min(int(rounded), 10**MAX_PRECISION))
-
-
-def _is_float_error(scaled: Decimal, rounded: Decimal) -> bool:
-    has_float_digits = len(scaled.normalize().as_tuple().digits) >= _FLOAT_DIGIT_COUNT
-    return has_float_digits and abs(scaled - rounded) <= abs(scaled) * _FLOAT_TOLERANCE
 
 
 def infer_day_first(texts: Iterable[str]) -> bool | None:
