@@ -5,6 +5,7 @@ command line is imported, so a module may import what it needs at its top.
 """
 
 import importlib
+import signal
 import sys
 from typing import Annotated
 
@@ -29,6 +30,7 @@ COMMANDS = {
     "certificate": "Request, sign, renew and revoke certificates.",
     "profile": "Create and inspect a user's profile.",
     "data-owner": "Add, list and remove a hospital's data owners.",
+    "hospital": "Remove a hospital from the network, or admit it again.",
     "node": "Configure, check, run, back up and restore a replica.",
     "group": "Show and change the replicas of a hospital or the hub.",
 }
@@ -78,9 +80,8 @@ def create_app(selected_name: str) -> typer.Typer:
     return app
 
 
-def main(arguments: list[str] | None = None) -> None:
+def run_command(arguments: list[str]) -> None:
     """Run one command and exit. A failure is reported on stderr without a traceback."""
-    arguments = sys.argv[1:] if arguments is None else arguments
     try:
         create_app(arguments[0] if arguments else "")(arguments, prog_name="riverbend")
     except (RiverbendError, OSError) as error:
@@ -88,3 +89,10 @@ def main(arguments: list[str] | None = None) -> None:
 
         print(f"error: {escape_for_terminal(str(error), multiline=True)}", file=sys.stderr)
         sys.exit(next((code for cls, code in _EXIT_CODES.items() if isinstance(error, cls)), 1))
+
+
+def main() -> None:
+    """Run the process's command line."""
+    # An exception lets a command delete its temporary files and stop what it has started.
+    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    run_command(sys.argv[1:])

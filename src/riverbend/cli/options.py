@@ -1,12 +1,19 @@
 """The options that several commands share."""
 
+import sys
+from collections.abc import Sized
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from riverbend.cli.output import OutputFormat
+from riverbend.cli.output import OutputFormat, print_note
 from riverbend.protocol.config import IdentityFiles
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.text import escape_for_terminal, quote_value
+
+_DEFAULT_TABLE_LIMIT = 50
+_DEFAULT_EXPORT_LIMIT = 1000
 
 ProfileOption = Annotated[
     Path,
@@ -16,6 +23,29 @@ ProfileOption = Annotated[
 ]
 FormatOption = Annotated[OutputFormat, typer.Option("--format", help="The output format.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
+LimitOption = Annotated[
+    int | None,
+    typer.Option(
+        "--limit",
+        min=1,
+        metavar="COUNT",
+        help=f"How many of the newest to list. Default: {_DEFAULT_TABLE_LIMIT} in a table, "
+        f"otherwise {_DEFAULT_EXPORT_LIMIT}.",
+    ),
+]
+TimeoutOption = Annotated[
+    float | None,
+    typer.Option("--timeout", min=0, metavar="SECONDS", help="Stop waiting after this."),
+]
+RequestIdArgument = Annotated[
+    str, typer.Argument(metavar="REQUEST_ID", help="An id, or a unique prefix of one.")
+]
+ParametersOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--param", metavar="NAME=VALUE", help="Repeatable. A list is separated by commas."
+    ),
+]
 
 CertificateOption = Annotated[
     Path, typer.Option("--certificate", metavar="FILE", help="The signed certificate, NAME.pem.")
@@ -44,3 +74,41 @@ def get_identity_files(
         certificate=str(certificate),
         private_key=str(private_key or certificate.with_suffix(".key")),
     )
+
+
+def parse_assignments(assignments: list[str] | None, option: str) -> dict[str, str]:
+    """Return the values of a repeated NAME=VALUE option by name."""
+    values: dict[str, str] = {}
+    for assignment in assignments or []:
+        name, separator, value = assignment.partition("=")
+        if not separator:
+            raise InvalidRequestError(f"{option} {quote_value(assignment)} is not NAME=VALUE")
+        if name in values:
+            raise InvalidRequestError(f"{option} {quote_value(name)} is given twice")
+        values[name] = value
+    return values
+
+
+def get_limit(limit: int | None, output_format: OutputFormat) -> int:
+    """Return the value of --limit, with its default resolved."""
+    return limit or (_DEFAULT_TABLE_LIMIT if output_format == "table" else _DEFAULT_EXPORT_LIMIT)
+
+
+def note_truncation(items: Sized, limit: int) -> None:
+    """Say that a list is incomplete. The caller has asked for one item more than limit."""
+    if len(items) > limit:
+        print_note(f"Only the newest {limit:,} are listed. Pass a larger --limit for more.")
+
+
+def is_interactive() -> bool:
+    """Return whether a person can be asked a question."""
+    return sys.stdin.isatty() and sys.stderr.isatty()
+
+
+def require_confirmation(question: str, is_confirmed: bool) -> None:
+    """Return only if --yes was given or the user agrees."""
+    if is_confirmed:
+        return
+    if not is_interactive():
+        raise InvalidRequestError(f"{question} Pass --yes to confirm.")
+    typer.confirm(escape_for_terminal(question), abort=True, err=True)

@@ -24,7 +24,8 @@ Row = Mapping[str, object]
 ProgressCallback = Callable[[str, int, int], None]
 
 SHORT_ID_LENGTH = 12
-_PROGRESS_DELAY_SECONDS = 0.5
+_ID_COLUMNS = {"id", "request_id", "run_id"}
+_PROGRESS_DELAY_SECONDS = 1.0
 _PROGRESS_LOG_INTERVAL_SECONDS = 3.0
 
 
@@ -42,6 +43,8 @@ def format_value(value: object) -> str:
         return f"{value:f}"
     if isinstance(value, datetime.datetime):
         return value.astimezone(datetime.UTC).strftime("%Y-%m-%d %H:%M:%SZ")
+    if isinstance(value, msgspec.Struct):
+        return msgspec.json.encode(value).decode()
     if isinstance(value, Mapping):
         return ", ".join(f"{key}={format_value(item)}" for key, item in value.items())
     if isinstance(value, list | tuple):
@@ -61,18 +64,23 @@ def print_note(text: str) -> None:
 
 def print_json(document: object) -> None:
     """Print document as ASCII JSON. Decimals become strings, so that they stay exact."""
-    builtins = msgspec.to_builtins(document, str_keys=True, enc_hook=str)
-    print(json.dumps(builtins, indent=2), flush=True)
+    # The second encoding escapes the characters that a terminal would interpret.
+    print(json.dumps(json.loads(msgspec.json.encode(document)), indent=2), flush=True)
 
 
 def print_rows(rows: Sequence[Row], columns: Sequence[str], output_format: OutputFormat) -> None:
-    """Print rows. The table has only the given columns; JSON and CSV have every field."""
+    """Print rows. A table has the given columns and short ids; JSON and CSV have every field."""
     if output_format == "json":
         print_json(rows)
     elif output_format == "csv":
         print_csv(rows, list(rows[0]) if rows else columns)
     else:
-        print_table(rows, columns)
+        id_columns = _ID_COLUMNS.intersection(columns)
+        short_rows = [
+            {**row, **{name: str(row[name])[:SHORT_ID_LENGTH] for name in id_columns}}
+            for row in rows
+        ]
+        print_table(short_rows, columns)
 
 
 def print_record(record: Row, output_format: OutputFormat) -> None:

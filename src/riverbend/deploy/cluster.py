@@ -13,6 +13,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import shutil
+import tempfile
 import time
 from collections.abc import Coroutine, Iterable, Iterator, Mapping
 from pathlib import Path
@@ -362,3 +363,20 @@ class LocalCluster:
 
     def _save_manifest(self) -> None:
         replace_file(self.directory / MANIFEST_NAME, msgspec.json.encode(self._manifest))
+
+
+@contextlib.contextmanager
+def create_temporary_cluster(settings: ClusterSettings) -> Iterator[LocalCluster]:
+    """Provision a cluster that is stopped and deleted after the block, or if this process dies."""
+    directory = Path(tempfile.mkdtemp(prefix="riverbend-"))
+    watchdog = Watchdog(directory, is_temporary=True)
+    cluster = None
+    try:
+        cluster = LocalCluster.provision(directory, settings)
+        yield cluster
+    finally:
+        # If this is interrupted in turn, the watchdog completes it.
+        if cluster:
+            cluster.down(force=True)
+        shutil.rmtree(directory)
+        watchdog.cancel()

@@ -27,7 +27,7 @@ async def publish_datasets(
 ) -> None:
     """List each hospital's data owners, and publish the snapshot that its replicas hold."""
     semaphore = asyncio.Semaphore(_MAX_CONCURRENT_HOSPITALS)
-    hospitals = settings.get_hospital_names()
+    hospitals = list(snapshot_ids)
 
     async def publish_dataset(hospital: str) -> None:
         profile_path = get_profile_path(directory, f"{hospital}-operator")

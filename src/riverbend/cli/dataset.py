@@ -1,0 +1,197 @@
+"""`riverbend dataset`: schemas, imports, budgets, ledgers and policies."""
+
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from riverbend import connect
+from riverbend.cli.dataset_import import import_dataset
+from riverbend.cli.options import (
+    FormatOption,
+    LimitOption,
+    ProfileOption,
+    get_limit,
+    note_truncation,
+)
+from riverbend.cli.output import print_note, print_record, print_rows, show_progress
+from riverbend.client.models import Dataset
+from riverbend.client.synchronous import Client
+from riverbend.privacy.accountant import Accountant
+from riverbend.protocol.errors import InvalidRequestError, NotFoundError
+from riverbend.protocol.text import quote_value
+
+app = typer.Typer()
+
+DatasetArgument = Annotated[
+    str | None,
+    typer.Argument(
+        metavar="[DATASET]", help="Such as hospital-01/visits. Default: your hospital's only one."
+    ),
+]
+CapOption = Annotated[
+    str | None, typer.Option(metavar="EPSILON", help='A cap per year, or "default" for none.')
+]
+_MAX_TABLE_VALUES = 6
+
+
+@app.command("list")
+def list_datasets(profile: ProfileOption, output_format: FormatOption = "table") -> None:
+    """List every dataset with the budget that its hospital last reported."""
+    with connect(profile) as client, show_progress("Calling the hub"):
+        datasets = client.list_datasets()
+    rows = []
+    for dataset in datasets:
+        row = {"name": dataset.name, "owner": dataset.owner, "table": dataset.schema.table}
+        budget = msgspec.structs.asdict(dataset.budget)
+        del budget["dataset"]
+        schema = {"columns": _describe_columns(dataset)} if output_format == "json" else {}
+        rows.append(row | budget | schema)
+    columns = ["name", "table", "year", "accountant", "limit", "spent", "remaining"]
+    print_rows(rows, columns, output_format)
+
+
+@app.command("schema")
+def show_schema(
+    profile: ProfileOption, name: DatasetArgument = None, output_format: FormatOption = "table"
+) -> None:
+    """List a dataset's columns with their types and public domains."""
+    with connect(profile) as client, show_progress("Calling the hub"):
+        dataset = _find_dataset(client, _resolve_name(client, name))
+    columns = ["name", "type", "nullable", "domain", "description"]
+    print_rows(_describe_columns(dataset), columns, output_format)
+
+
+app.command("import")(import_dataset)
+
+
+@app.command("budget")
+def show_budget(
+    profile: ProfileOption,
+    name: DatasetArgument = None,
+    year: Annotated[int | None, typer.Option(min=1, help="Default: the open year.")] = None,
+    scope: Annotated[
+        Literal["day", "researcher", "request"] | None,
+        typer.Option("--by", help="Break the spending down."),
+    ] = None,
+    output_format: FormatOption = "table",
+) -> None:
+    """Show a dataset's budget, and what was spent of it."""
+    with connect(profile) as client, show_progress("Reading the budget"):
+        name = _resolve_name(client, name)
+        if scope:
+            totals = getattr(client.get_spending(name, year), f"by_{scope}")
+        elif client.role in ("researcher", "admin") and year is None:
+            budget = _find_dataset(client, name).budget
+        else:
+            budget = client.get_budget(name, year)
+    if scope:
+        column = "request_id" if scope == "request" else scope
+        rows = [{column: key, "spent": total} for key, total in totals.items()]
+        print_rows(rows, [column, "spent"], output_format)
+        return
+    print_record(msgspec.structs.asdict(budget), output_format)
+    if client.role in ("researcher", "admin"):
+        print_note("This is what the hospital last reported to the hub.")
+
+
+@app.command("ledger")
+def list_debits(
+    profile: ProfileOption,
+    name: DatasetArgument = None,
+    researcher: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Only this researcher's debits.")
+    ] = None,
+    request_id: Annotated[
+        str | None, typer.Option("--request", metavar="REQUEST_ID", help="Only this request's.")
+    ] = None,
+    limit: LimitOption = None,
+    output_format: FormatOption = "table",
+) -> None:
+    """List a dataset's debits in ledger order, each with the values that were released."""
+    limit = get_limit(limit, output_format)
+    with connect(profile) as client, show_progress("Reading the ledger"):
+        debits = client.list_debits(
+            _resolve_name(client, name),
+            researcher=researcher,
+            request_id=request_id,
+            limit=limit + 1,
+        )
+    rows = [msgspec.structs.asdict(debit) for debit in debits[-limit:]]
+    if output_format == "table":
+        for row in rows:
+            if (value_count := len(row["partial"] or ())) > _MAX_TABLE_VALUES:
+                row["partial"] = [*row["partial"][:_MAX_TABLE_VALUES], f"... ({value_count:,})"]
+    columns = ["position", "recorded_at", "run_id", "request_id", "researcher", "epsilon", "state"]
+    print_rows(rows, [*columns, "partial"], output_format)
+    note_truncation(debits, limit)
+
+
+@app.command("policy")
+def set_policy(
+    profile: ProfileOption,
+    name: DatasetArgument = None,
+    budget: Annotated[
+        str | None, typer.Option(metavar="EPSILON", help="Per year; at least what is spent.")
+    ] = None,
+    accountant: Annotated[
+        Accountant | None, typer.Option(help="Can change only before a year's first debit.")
+    ] = None,
+    escrow_allowance: Annotated[
+        str | None,
+        typer.Option(
+            metavar="EPSILON", help='0 trusts nobody; "default" is a tenth of the budget.'
+        ),
+    ] = None,
+    request_cap: CapOption = None,
+    researcher_cap: CapOption = None,
+    output_format: FormatOption = "table",
+) -> None:
+    """Change a dataset's policy. Without options, show it."""
+    amounts = {
+        "budget": budget,
+        "escrow_allowance": escrow_allowance,
+        "request_cap": request_cap,
+        "researcher_cap": researcher_cap,
+    }
+    with connect(profile) as client, show_progress("Calling the hospital"):
+        name = _resolve_name(client, name)
+        if accountant or any(amount is not None for amount in amounts.values()):
+            status = client.set_policy(name, accountant=accountant, **amounts)
+        else:
+            status = client.get_budget(name)
+    print_record(msgspec.structs.asdict(status), output_format)
+
+
+def _resolve_name(client: Client, name: str | None) -> str:
+    if name:
+        return name
+    names = [dataset.name for dataset in client.list_datasets() if dataset.owner == client.group]
+    if len(names) != 1:
+        raise InvalidRequestError(
+            f"name a dataset: {client.group} has {', '.join(names) or 'none of its own'}"
+        )
+    return names[0]
+
+
+def _find_dataset(client: Client, name: str) -> Dataset:
+    datasets = client.list_datasets([name])
+    if not datasets:
+        raise NotFoundError(f"unknown dataset {quote_value(name)}; see `riverbend dataset list`")
+    return datasets[0]
+
+
+def _describe_columns(dataset: Dataset) -> list[dict[str, object]]:
+    schema = dataset.schema
+    return [
+        {
+            "name": column.name,
+            "type": column.get_type_name(),
+            "nullable": column.nullable,
+            "domain": "the privacy unit"
+            if column.name == schema.privacy_unit
+            else column.describe_domain(),
+            "description": column.description,
+        }
+        for column in schema.columns
+    ]

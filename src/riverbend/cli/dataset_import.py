@@ -1,0 +1,170 @@
+"""`riverbend dataset import`: from a hospital's files to a published snapshot."""
+
+import contextlib
+import functools
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import msgspec
+import typer
+
+from riverbend import connect
+from riverbend.cli.options import FormatOption, parse_assignments
+from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
+from riverbend.client.synchronous import Client
+from riverbend.protocol.documents import get_owner
+from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.request_file import check_dataset_name
+from riverbend.protocol.schema import Schema, load_default_schema, load_schema
+
+if TYPE_CHECKING:
+    from riverbend.engine.importing.importer import ImportReport
+    from riverbend.engine.importing.mapping import Mapping
+
+_PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
+
+FilesArgument = Annotated[
+    list[Path],
+    typer.Argument(metavar="FILE...", help="CSV, compressed CSV or Parquet: all of the rows."),
+]
+OperatorProfileOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--profile",
+        envvar="RIVERBEND_PROFILE",
+        metavar="FILE",
+        help="An operator's profile. A dry run needs none.",
+    ),
+]
+DatasetOption = Annotated[
+    str | None, typer.Option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
+]
+SchemaOption = Annotated[
+    str | None,
+    typer.Option(
+        "--schema",
+        metavar="FILE",
+        help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
+    ),
+]
+MappingOption = Annotated[
+    str | None,
+    typer.Option("--mapping", metavar="FILE", help="A file or a shipped mapping's name."),
+]
+ColumnsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--column", metavar="NAME=SOURCE", help="A column's name in the files. Repeatable."
+    ),
+]
+WorkDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="Holds the snapshot until it is uploaded. Default: TMPDIR."),
+]
+
+
+def import_dataset(
+    paths: FilesArgument,
+    profile: OperatorProfileOption = None,
+    dataset: DatasetOption = None,
+    schema_name: SchemaOption = None,
+    mapping_name: MappingOption = None,
+    columns: ColumnsOption = None,
+    delimiter: Annotated[str | None, typer.Option(help=r"One character, or \t.")] = None,
+    encoding: Annotated[str | None, typer.Option(help="Default: utf-8.")] = None,
+    date_format: Annotated[str | None, typer.Option(help="Such as %d/%m/%Y.")] = None,
+    decimal_separator: Annotated[str | None, typer.Option(help='"." or ",".')] = None,
+    on_invalid: Annotated[
+        Literal["stop", "skip"], typer.Option(help="What an invalid row causes.")
+    ] = "stop",
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check every row.")] = False,
+    budget: Annotated[str, typer.Option(metavar="EPSILON", help="Of a new dataset only.")] = "10",
+    work_directory: WorkDirectoryOption = None,
+    output_format: FormatOption = "table",
+) -> None:
+    """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
+    from riverbend.engine.importing.importer import import_files
+
+    parse_epsilon(budget, "budget", allow_zero=True)
+    mapping = _load_mapping(
+        mapping_name,
+        columns or [],
+        delimiter="\t" if delimiter == r"\t" else delimiter,
+        encoding=encoding,
+        date_format=date_format,
+        decimal_separator=decimal_separator,
+    )
+    if profile is None and not dry_run:
+        raise InvalidRequestError("--profile is required unless --dry-run is given")
+    with (
+        connect(profile) if profile else contextlib.nullcontext() as client,
+        tempfile.TemporaryDirectory(prefix="riverbend-import-", dir=work_directory) as directory,
+        show_progress("Opening the files") as on_progress,
+    ):
+        if schema_name:
+            schema = load_schema(schema_name)
+        else:
+            dataset, schema = _find_current_dataset(client, dataset)
+        if client and not dry_run:
+            dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
+        report = import_files(
+            paths,
+            schema,
+            directory,
+            mapping=mapping,
+            dry_run=dry_run,
+            on_invalid=on_invalid,
+            on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
+        )
+        if client and dataset and report.snapshot_id:
+            on_upload = functools.partial(on_progress, "Uploading bytes")
+            client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
+            client.publish_dataset(dataset, report.snapshot_id, budget)
+    _print_report(report, dataset, output_format)
+
+
+def _load_mapping(name: str | None, assignments: list[str], **options: Any) -> "Mapping":
+    from riverbend.engine.importing.mapping import Mapping, load_mapping
+
+    mapping = load_mapping(name) if name else Mapping()
+    changes = {field: value for field, value in options.items() if value is not None}
+    columns = mapping.columns | parse_assignments(assignments, "--column")
+    return msgspec.structs.replace(mapping, columns=columns, **changes)
+
+
+def _find_current_dataset(client: Client | None, name: str | None) -> tuple[str | None, Schema]:
+    """Return the dataset's name and current schema, so that an omitted --schema changes neither."""
+    candidates = [
+        (dataset.name, dataset.schema)
+        for dataset in (client.list_datasets() if client else [])
+        if client and dataset.owner == client.group and name in (None, dataset.name)
+    ]
+    if len(candidates) > 1:
+        names = ", ".join(name for name, _ in candidates)
+        raise InvalidRequestError(f"your hospital has the datasets {names}; pass --dataset")
+    return candidates[0] if candidates else (name, load_default_schema())
+
+
+def _check_target(client: Client, dataset: str) -> str:
+    """Refuse before the files are read what the hospital would refuse afterwards."""
+    check_dataset_name(dataset)
+    if client.role != "operator" or get_owner(dataset) != client.group:
+        raise PermissionDeniedError(f"only an operator of its hospital can import {dataset}")
+    return dataset
+
+
+def _print_report(report: "ImportReport", dataset: str | None, output_format: OutputFormat) -> None:
+    if output_format != "table":
+        print_record({"dataset": dataset} | msgspec.structs.asdict(report), output_format)
+        return
+    for line in (*report.problems, *report.notes):
+        print_note(line)
+    counts = f"{report.row_count:,} rows"
+    if report.skipped_row_count:
+        counts += f" ({report.skipped_row_count:,} invalid rows skipped)"
+    if report.snapshot_id:
+        print_text(f"{dataset} now has {counts}, as snapshot {report.snapshot_id}.")
+    else:
+        print_text(f"The files hold {counts}. This was a dry run, so nothing changed.")
