@@ -1,0 +1,56 @@
+"""Burst and Growth on one machine: the wait from each run's submission to its combined answer."""
+
+import argparse
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from benchmarks import options
+from benchmarks.deployment import run_cluster
+from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan
+from benchmarks.measurement import print_result, summarize_bursts
+from benchmarks.series import check_bursts, run_bursts
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.burst", description=__doc__)
+    options.add_size_options(parser)
+    options.add_data_option(parser)
+    options.add_traffic_options(parser)
+    options.add_check_options(parser)
+    parser.add_argument(
+        "--cluster-directory",
+        type=Path,
+        help="create or reuse the cluster here, and leave it running until `cluster down`",
+    )
+    parser.add_argument("--fsync-delay", type=float, default=0.0, help="seconds added to each")
+    parser.add_argument("--fault", choices=FAULT_KINDS, help="inject this into every burst")
+    parser.add_argument("--fault-at", type=float, help="seconds; default: half of --window")
+    parser.add_argument(
+        "--fault-duration", type=float, help=f"seconds; default: {DEFAULT_DURATION_SECONDS}"
+    )
+    return parser
+
+
+def _build_fault_plan(arguments: argparse.Namespace) -> FaultPlan | None:
+    if not arguments.fault:
+        return None
+    offset_seconds = arguments.window / 2 if arguments.fault_at is None else arguments.fault_at
+    duration_seconds = arguments.fault_duration or DEFAULT_DURATION_SECONDS.get(arguments.fault, 0)
+    return FaultPlan(arguments.fault, offset_seconds, duration_seconds)
+
+
+def main(argument_list: Sequence[str] | None = None) -> int:
+    """Run the benchmark. The exit code is 1 if any answer is wrong, incomplete or missing."""
+    arguments = options.parse_arguments(_build_parser(), argument_list)
+    settings = options.build_settings(arguments)
+    with run_cluster(
+        settings, arguments.cluster_directory, arguments.data_directory, arguments.fsync_delay
+    ) as cluster:
+        records = run_bursts(cluster, arguments, _build_fault_plan(arguments))
+        problems = check_bursts(cluster, arguments, records)
+    return print_result(summarize_bursts(records), problems)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,170 @@
+"""Preparing a cluster for a benchmark: keys, data, approved requests and budgets."""
+
+import asyncio
+import contextlib
+import shutil
+import tempfile
+import time
+import tomllib
+from collections.abc import Iterator, Mapping, Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import riverbend
+from benchmarks.workload import ApprovedStatistic, find_request_files
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.cluster_data import get_data_seed, link_snapshot
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.deploy.watchdog import Watchdog
+from riverbend.engine.synthetic import create_synthetic_snapshots
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.request_file import MAX_RUNS
+from tests.faults.disk_faults import build_slow_sync_environment, compile_library
+
+_CALL_TIMEOUT_SECONDS = 120.0
+_SNAPSHOT_PATTERN = "[0-9a-f]" * 64
+
+
+def connect_user(cluster: LocalCluster, name: str) -> AsyncClient:
+    """Return a client for untimed calls."""
+    return riverbend.connect_async(cluster.get_profile_path(name), None, _CALL_TIMEOUT_SECONDS)
+
+
+def connect_data_owner(cluster: LocalCluster, hospital: str) -> AsyncClient:
+    """Return a client for untimed calls of a hospital's first data owner."""
+    return connect_user(cluster, f"{hospital}-owner-1")
+
+
+def get_row_counts(cluster: LocalCluster) -> dict[str, int]:
+    """Return the row count of each dataset."""
+    return dict(zip(cluster.datasets, cluster.settings.row_counts, strict=True))
+
+
+def generate_snapshots(
+    settings: ClusterSettings, hospitals: Sequence[str], data_directory: Path
+) -> dict[str, Path]:
+    """Return each hospital's snapshot, after generating those that data_directory lacks."""
+    jobs = {}
+    for index, hospital in enumerate(settings.get_hospital_names()):
+        if hospital in hospitals:
+            row_count, seed = settings.row_counts[index], get_data_seed(settings, index)
+            jobs[hospital] = (row_count, seed, data_directory / f"rows-{row_count}-seed-{seed}")
+    missing_jobs = [job for job in jobs.values() if not any(job[2].glob(_SNAPSHOT_PATTERN))]
+    if missing_jobs:
+        started_at = time.monotonic()
+        for _, _, directory in missing_jobs:
+            directory.mkdir(parents=True, exist_ok=True)
+        create_synthetic_snapshots(settings.schema, missing_jobs)
+        row_count = sum(job[0] for job in missing_jobs)
+        print(f"generated {row_count:,} rows in {time.monotonic() - started_at:.1f} s")
+    return {hospital: next(job[2].glob(_SNAPSHOT_PATTERN)) for hospital, job in jobs.items()}
+
+
+def install_snapshots(
+    cluster: LocalCluster, node_names: Sequence[str], data_directory: Path | None
+) -> dict[str, str]:
+    """Hard-link each named node's snapshot into place, and return the ids by hospital."""
+    configs = [cluster.load_node_config(name) for name in node_names]
+    groups = [config.group for config in configs]
+    data_directory = data_directory or cluster.directory / "generated"
+    paths = generate_snapshots(cluster.settings, groups, data_directory)
+    for config in configs:
+        if config.group in paths:
+            directory = Path(config.data_directory, "snapshots")
+            directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            directory.mkdir(exist_ok=True)
+            link_snapshot(paths[config.group], directory)
+    return {hospital: path.name for hospital, path in paths.items()}
+
+
+def find_snapshots(cluster: LocalCluster, node_names: Sequence[str]) -> dict[str, Path]:
+    """Return the installed snapshot of the named nodes' hospitals."""
+    return {
+        config.group: path
+        for config in map(cluster.load_node_config, node_names)
+        for path in Path(config.data_directory, "snapshots").glob(_SNAPSHOT_PATTERN)
+    }
+
+
+@contextlib.contextmanager
+def run_cluster(
+    settings: ClusterSettings,
+    directory: Path | None = None,
+    data_directory: Path | None = None,
+    fsync_delay_seconds: float = 0.0,
+) -> Iterator[LocalCluster]:
+    """Run a local cluster. One in directory is reused and left running; any other is deleted."""
+    with contextlib.ExitStack() as stack:
+        is_temporary = directory is None
+        if directory is None:
+            if data_directory:
+                data_directory.mkdir(parents=True, exist_ok=True)
+            # Hard links require the file system of data_directory.
+            directory = Path(tempfile.mkdtemp(prefix="riverbend-benchmark-", dir=data_directory))
+            stack.callback(Watchdog(directory, is_temporary=True).cancel)
+            stack.callback(shutil.rmtree, directory)
+        if LocalCluster.exists(directory):
+            cluster = LocalCluster(directory)
+            if cluster.settings != settings:
+                raise InvalidRequestError(f"the cluster in {directory} has other sizes or seed")
+        else:
+            cluster = LocalCluster.provision(directory, settings)
+        if is_temporary:
+            stack.callback(cluster.down, force=True)
+        if fsync_delay_seconds:
+            if any(map(cluster.get_pid, cluster.get_node_names())):
+                raise InvalidRequestError(f"stop the cluster in {directory} to delay its fsyncs")
+            library_path = compile_library(directory)
+            cluster.environment = build_slow_sync_environment(library_path, fsync_delay_seconds)
+            print(f"every fsync of a node takes a further {fsync_delay_seconds * 1000:g} ms")
+        _start_cluster(cluster, data_directory)
+        yield cluster
+
+
+def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
+    names = cluster.get_node_names()
+    snapshot_ids = install_snapshots(cluster, names, data_directory)
+    stopped_names = [name for name in names if cluster.get_pid(name) is None]
+    started_at = time.monotonic()
+    for name in stopped_names:
+        cluster.start(name)
+    cluster.wait_until_ready()
+    if stopped_names:
+        cluster.initialize(snapshot_ids)
+        cluster.wait_until_ready()
+        print(f"started {len(stopped_names)} nodes in {time.monotonic() - started_at:.1f} s")
+
+
+async def approve_examples(
+    cluster: LocalCluster, patterns: Sequence[str]
+) -> list[ApprovedStatistic]:
+    """Integrate the matching examples. Each researcher belongs to the team of one of them."""
+    requests = {
+        (path.parent.name, path.stem): tomllib.loads(path.read_text(), parse_float=Decimal)
+        for path in find_request_files(patterns)
+    }
+    return await approve_requests(cluster, requests)
+
+
+async def approve_requests(
+    cluster: LocalCluster, requests: Mapping[tuple[str, str], dict[str, Any]]
+) -> list[ApprovedStatistic]:
+    """Integrate each request, keyed by category and name, on all datasets. This is idempotent."""
+    statistics = []
+    async with contextlib.AsyncExitStack() as stack:
+        data_owners = [
+            await stack.enter_async_context(connect_data_owner(cluster, hospital))
+            for hospital in cluster.hospitals
+        ]
+        for index, ((category, name), fields) in enumerate(requests.items()):
+            team = cluster.researchers[index % len(cluster.researchers) :: len(requests)]
+            scope = {"datasets": cluster.datasets, "collaborators": team[1:], "max_runs": MAX_RUNS}
+            async with connect_user(cluster, team[0]) as author:
+                request = await author.submit_request(fields | scope)
+            if request.state != "integrated":
+                await asyncio.gather(*(owner.approve_request(request.id) for owner in data_owners))
+            parameters = request.document.draft.statistic.parameters
+            statistics.append(ApprovedStatistic(name, category, request.id, team, parameters))
+    return statistics

@@ -1,0 +1,104 @@
+"""Faults that hit a local cluster in the middle of a burst."""
+
+import collections
+import os
+import shutil
+import signal
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.machine import ProcessUsage, sample_processes
+from benchmarks.workload import PlannedRun
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.documents import get_owner
+from tests.faults.disk_faults import FaultyDisk, compile_library
+
+FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", "pause-hospital", "power-loss")
+DEFAULT_DURATION_SECONDS = {"pause-hospital": 180.0, "power-loss": 2.0}
+_DISK_STATE_NAME = "disk-faults"
+
+
+class FaultPlan(msgspec.Struct, frozen=True):
+    """A fault at offset_seconds into the burst. A hospital is out for duration_seconds."""
+
+    kind: str
+    offset_seconds: float
+    duration_seconds: float
+
+
+class Fault:
+    """One fault, aimed at the hub or at the hospital that most of the runs read."""
+
+    def __init__(self, cluster: LocalCluster, plan: FaultPlan, runs: Sequence[PlannedRun]) -> None:
+        self._cluster = cluster
+        self.plan = plan
+        counts = collections.Counter(dataset for run in runs for dataset in run.datasets)
+        busiest_hospital = get_owner(counts.most_common(1)[0][0])
+        group = HUB_GROUP if plan.kind == "kill-hub-leader" else busiest_hospital
+        # The hospital that runs may exclude. The loss of a leader excuses none.
+        self.unhealthy_hospital = group if plan.kind in DEFAULT_DURATION_SECONDS else None
+        if self.unhealthy_hospital:
+            self.node_names = cluster.get_node_names(group)
+        else:
+            self.node_names = [cluster.find_leader(group).name]
+        self._disks = self._record_writes() if plan.kind == "power-loss" else []
+        self._pids = [pid for name in self.node_names if (pid := cluster.get_pid(name))]
+
+    def inject_fault(self, start_time: float) -> dict[int, ProcessUsage]:
+        """Apply the fault on schedule, and return the last CPU times of the processes it hit.
+
+        A killed leader stays down. For an outage, this returns when the hospital is starting again.
+        """
+        time.sleep(max(0, start_time + self.plan.offset_seconds - time.time()))
+        processes = sample_processes(self._cluster, self.node_names)
+        if self.plan.kind == "pause-hospital":
+            self._signal_nodes(signal.SIGSTOP)
+            try:
+                time.sleep(self.plan.duration_seconds)
+            finally:
+                self._signal_nodes(signal.SIGCONT)
+            return processes
+        self._cluster.stop(*self.node_names, force=True)
+        if self.plan.kind == "power-loss":
+            for disk in self._disks:
+                disk.drop_unsynced_writes()
+            shutil.rmtree(self._cluster.directory / _DISK_STATE_NAME)
+            # A reboot clears tmpfs.
+            for config in map(self._cluster.load_node_config, self.node_names):
+                for path in Path(config.witness_directory).iterdir():
+                    path.unlink()
+            time.sleep(self.plan.duration_seconds)
+            self._start_nodes()
+        return processes
+
+    def restore_cluster(self) -> None:
+        """Start what is down, and wait until every node is healthy."""
+        self._start_nodes()
+        self._cluster.wait_until_ready()
+
+    def _record_writes(self) -> list[FaultyDisk]:
+        """Restart the nodes with a library that logs their unsynced writes."""
+        cluster, disks = self._cluster, []
+        state_directory = cluster.directory / _DISK_STATE_NAME
+        state_directory.mkdir()
+        library_path = compile_library(state_directory)
+        cluster.stop(*self.node_names)
+        for name in self.node_names:
+            data_directory = cluster.load_node_config(name).data_directory
+            disks.append(FaultyDisk(library_path, data_directory, state_directory / name))
+            LocalCluster(cluster.directory, cluster.environment | disks[-1].environment).start(name)
+        cluster.wait_until_ready(self.node_names)
+        return disks
+
+    def _signal_nodes(self, signal_number: int) -> None:
+        for pid in self._pids:
+            os.killpg(pid, signal_number)
+
+    def _start_nodes(self) -> None:
+        for name in self.node_names:
+            if self._cluster.get_pid(name) is None:
+                self._cluster.start(name)

@@ -1,0 +1,67 @@
+"""A series of bursts against a running cluster, local or not, as the options describe it."""
+
+import argparse
+import asyncio
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from benchmarks.deployment import approve_examples, find_snapshots, get_row_counts
+from benchmarks.faults import FaultPlan
+from benchmarks.load import LoadGenerator
+from benchmarks.machine import describe_hardware, describe_memory
+from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
+from benchmarks.options import build_traffic
+from benchmarks.values import check_values
+from benchmarks.workload import plan_burst
+from riverbend.deploy.cluster import LocalCluster
+
+# Owners plan a request when it is integrated, which in practice is long before its first run.
+_PLANNING_SECONDS_PER_REQUEST = 0.1
+
+
+def run_bursts(
+    cluster: LocalCluster, arguments: argparse.Namespace, fault_plan: FaultPlan | None = None
+) -> list[BurstRecord]:
+    """Measure and print each burst, and save its runs in the cluster's bursts/ directory.
+
+    Bursts are numbered over the cluster's life, so a reused cluster also gets fresh parameters.
+    """
+    output_directory = cluster.directory / "bursts"
+    output_directory.mkdir(exist_ok=True)
+    first_index = len(list(output_directory.iterdir()))
+    traffic, row_counts = build_traffic(arguments), get_row_counts(cluster)
+    records = []
+    with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
+        statistics = asyncio.run(approve_examples(cluster, arguments.statistics))
+        time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
+        for index in range(first_index, first_index + arguments.bursts):
+            runs = plan_burst(traffic, statistics, row_counts, index)
+            record = measure_burst(
+                cluster, generator, runs, fault_plan, arguments.rate_multiplier > 1
+            )
+            print_burst(f"burst {index + 1}", cluster, record)
+            outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
+            (output_directory / f"{index + 1}.json").write_bytes(msgspec.json.encode(outcomes))
+            records.append(record)
+    print(describe_memory(cluster))
+    print(
+        f"{len(row_counts)} hospitals, {sum(row_counts.values()):,} rows, "
+        f"{len(cluster.researchers):,} researchers; {describe_hardware(cluster.directory)}"
+    )
+    return records
+
+
+def check_bursts(
+    cluster: LocalCluster, arguments: argparse.Namespace, records: Sequence[BurstRecord]
+) -> list[str]:
+    """Return the bursts' problems, and those of their values on a local cluster's snapshots."""
+    problems = [problem for record in records for problem in record.list_problems()]
+    if arguments.check == "none":
+        return problems
+    snapshot_paths = find_snapshots(cluster, cluster.get_node_names())
+    debits, uses_engine = merge_debits(records), arguments.check == "all"
+    return (
+        check_values(cluster, snapshot_paths, debits, arguments.sample_size, uses_engine) + problems
+    )

@@ -1,0 +1,168 @@
+"""Burst and Growth step by step, for a deployment on several machines.
+
+1. provision, on any machine. Then copy DIRECTORY to every machine.
+2. generate, and then `riverbend cluster start DIRECTORY NODE`, on each node's machine.
+3. publish, on one machine of each hospital.
+4. load, on the researchers' machine. It first integrates the requests, as setup does.
+5. check, on one machine of each hospital. usage may be called there at any time.
+
+setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
+"""
+
+import argparse
+import asyncio
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from benchmarks import options
+from benchmarks.deployment import (
+    approve_examples,
+    connect_data_owner,
+    find_snapshots,
+    generate_snapshots,
+    get_row_counts,
+    install_snapshots,
+)
+from benchmarks.machine import (
+    describe_cpu,
+    describe_hardware,
+    describe_memory,
+    sample_processes,
+    subtract_samples,
+)
+from benchmarks.measurement import print_result, summarize_bursts
+from benchmarks.series import run_bursts
+from benchmarks.values import check_values
+from riverbend.client.models import Debit
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.configuration import parse_member
+from riverbend.protocol.documents import get_owner
+
+
+def prepare_data(arguments: argparse.Namespace) -> int:
+    """Generate all snapshots into DIRECTORY, for later use as --data-directory."""
+    settings = options.build_settings(arguments)
+    generate_snapshots(settings, settings.get_hospital_names(), arguments.directory)
+    return 0
+
+
+def provision_cluster(arguments: argparse.Namespace) -> int:
+    """Write keys, configurations and profiles, and print each node with its row count."""
+    settings, members = options.build_settings(arguments), None
+    if arguments.members:
+        lines = arguments.members.read_text().split()
+        members = {member.name: member for member in map(parse_member, lines)}
+    cluster = LocalCluster.provision(arguments.directory, settings, members=members)
+    row_counts = {get_owner(name): count for name, count in get_row_counts(cluster).items()}
+    for name, group in settings.get_node_groups().items():
+        print(name, row_counts.get(group, 0))
+    return 0
+
+
+def generate_data(arguments: argparse.Namespace) -> int:
+    """Generate the nodes' snapshots from the seed."""
+    cluster = LocalCluster(arguments.directory)
+    snapshot_ids = install_snapshots(cluster, arguments.nodes, arguments.data_directory)
+    for hospital, snapshot_id in snapshot_ids.items():
+        print(hospital, snapshot_id)
+    return 0
+
+
+def publish_data(arguments: argparse.Namespace) -> int:
+    """Publish the datasets of the nodes' hospitals, and wait until the hub lists all datasets."""
+    cluster = LocalCluster(arguments.directory)
+    paths = find_snapshots(cluster, arguments.nodes)
+    cluster.initialize({hospital: path.name for hospital, path in paths.items()})
+    return 0
+
+
+def set_up_requests(arguments: argparse.Namespace) -> int:
+    """Wait until every node is healthy, and then submit and approve the requests."""
+    cluster = LocalCluster(arguments.directory)
+    cluster.wait_until_ready(are_local=False)
+    for statistic in asyncio.run(approve_examples(cluster, arguments.statistics)):
+        print(statistic.name, statistic.request_id)
+    return 0
+
+
+def submit_load(arguments: argparse.Namespace) -> int:
+    """Measure bursts, and reconcile their results with the ledgers."""
+    records = run_bursts(LocalCluster(arguments.directory), arguments)
+    problems = [problem for record in records for problem in record.list_problems()]
+    return print_result(summarize_bursts(records), problems)
+
+
+def check_ledgers(arguments: argparse.Namespace) -> int:
+    """Check the values in the ledgers of the nodes' hospitals against their snapshots."""
+    cluster = LocalCluster(arguments.directory)
+    paths = find_snapshots(cluster, arguments.nodes)
+
+    async def list_settled_debits(dataset: str) -> list[Debit]:
+        async with connect_data_owner(cluster, get_owner(dataset)) as owner:
+            debits = await owner.list_debits(dataset, limit=arguments.last)
+        return [debit for debit in debits if debit.state == "settled"]
+
+    debits = {
+        get_owner(dataset): asyncio.run(list_settled_debits(dataset))
+        for dataset in cluster.datasets
+        if get_owner(dataset) in paths
+    }
+    problems = check_values(cluster, paths, debits, arguments.sample_size)
+    return print_result(f"debits={sum(map(len, debits.values()))}", problems)
+
+
+def print_usage(arguments: argparse.Namespace) -> int:
+    """Print the CPU time since their start, and the memory, of this machine's nodes."""
+    cluster = LocalCluster(arguments.directory)
+    print(describe_cpu(subtract_samples(sample_processes(cluster), {})))
+    print(describe_memory(cluster))
+    print(describe_hardware(cluster.directory))
+    return 0
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="python -m benchmarks.steps",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    subparsers = parser.add_subparsers(required=True)
+    commands = {}
+    for name, function in {
+        "prepare-data": prepare_data,
+        "provision": provision_cluster,
+        "generate": generate_data,
+        "publish": publish_data,
+        "setup": set_up_requests,
+        "load": submit_load,
+        "check": check_ledgers,
+        "usage": print_usage,
+    }.items():
+        commands[name] = subparsers.add_parser(name, help=function.__doc__)
+        commands[name].add_argument("directory", type=Path, metavar="DIRECTORY")
+        commands[name].set_defaults(function=function)
+    for name in ("prepare-data", "provision"):
+        options.add_size_options(commands[name])
+    for name in ("generate", "publish", "check"):
+        commands[name].add_argument("nodes", nargs="+", metavar="NODE", help="on this machine")
+    commands["provision"].add_argument(
+        "--members", type=Path, help="a file with a line NODE=HOST:PORT for every node"
+    )
+    options.add_data_option(commands["generate"])
+    options.add_statistics_option(commands["setup"])
+    options.add_preset_option(commands["load"])
+    options.add_traffic_options(commands["load"])
+    options.add_sample_option(commands["check"])
+    commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
+    return parser
+
+
+def main(argument_list: Sequence[str] | None = None) -> int:
+    """Run one step, and return its exit code."""
+    arguments = options.parse_arguments(_build_parser(), argument_list)
+    return int(arguments.function(arguments))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,169 @@
+"""The traffic of a burst: who runs which statistic on which hospitals, with what, and when."""
+
+import datetime
+import fnmatch
+import itertools
+import random
+from collections.abc import Sequence
+from decimal import Decimal
+from pathlib import Path
+
+import msgspec
+
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.scalars import format_scalar
+from riverbend.protocol.statistic import EncodedParameters, ParameterDomain
+
+EXAMPLES_DIRECTORY = Path(__file__).resolve().parent.parent / "examples"
+CATEGORY_SHARES = {"single_pass": 0.5, "patient_level": 0.3, "temporal": 0.2}
+SELECTIVE_COUNTS = "count_*"
+_USUAL_HOSPITAL_COUNT = 12
+_SMALL_HOSPITAL_COUNT = 3
+_SMALL_RUN_SHARE = 0.15
+_EPSILON_STEP = Decimal("0.0001")
+
+
+class ApprovedStatistic(msgspec.Struct, frozen=True):
+    """An integrated request. researchers lists its author and then its collaborators."""
+
+    name: str
+    category: str
+    request_id: str
+    researchers: list[str]
+    parameters: dict[str, ParameterDomain]
+
+
+class Traffic(msgspec.Struct, frozen=True, kw_only=True):
+    """The shape of one burst."""
+
+    run_count: int = 500
+    window_seconds: float = 1.0
+    min_epsilon: Decimal = Decimal("0.005")
+    max_epsilon: Decimal = Decimal("0.02")
+    deadline_seconds: float = 30.0
+    all_hospitals_share: float = 0.05
+    seed: int = 0
+
+
+class PlannedRun(msgspec.Struct, frozen=True, kw_only=True):
+    """One run. offset_seconds is its scheduled submission, counted from the burst's start."""
+
+    offset_seconds: float
+    researcher: str
+    statistic: str
+    category: str
+    request_id: str
+    parameters: EncodedParameters
+    datasets: list[str]
+    epsilon: Decimal
+    deadline_seconds: float
+
+
+def find_request_files(patterns: Sequence[str]) -> list[Path]:
+    """Return the examples whose name or category matches any of the shell-style patterns."""
+    paths = [
+        path
+        for category in CATEGORY_SHARES
+        for path in sorted((EXAMPLES_DIRECTORY / category).glob("*.toml"))
+        if any(fnmatch.filter([path.stem, category], pattern) for pattern in patterns)
+    ]
+    if not paths:
+        raise InvalidRequestError(f"no statistic in {EXAMPLES_DIRECTORY} matches {list(patterns)}")
+    return paths
+
+
+def plan_burst(
+    traffic: Traffic,
+    statistics: Sequence[ApprovedStatistic],
+    row_counts: dict[str, int],
+    burst_index: int,
+) -> list[PlannedRun]:
+    """Return the runs in order of arrival. row_counts is keyed by dataset.
+
+    traffic.seed alone decides which statistics are popular. All else also depends on burst_index.
+    """
+    generator = random.Random(f"{traffic.seed}/{burst_index}")
+    run_count = traffic.run_count
+    offsets = sorted(generator.uniform(0, traffic.window_seconds) for _ in range(run_count))
+    chosen_statistics = _draw_statistics(traffic, statistics, generator)
+    shares = [
+        (len(row_counts), traffic.all_hospitals_share),
+        (_SMALL_HOSPITAL_COUNT, _SMALL_RUN_SHARE),
+        (_USUAL_HOSPITAL_COUNT, 1 - traffic.all_hospitals_share - _SMALL_RUN_SHARE),
+    ]
+    quotas = _divide_by_weight(run_count, [share for _, share in shares])
+    sizes = [size for (size, _), quota in zip(shares, quotas, strict=True) for _ in range(quota)]
+    generator.shuffle(sizes)
+    step_count = int((traffic.max_epsilon - traffic.min_epsilon) / _EPSILON_STEP)
+    return [
+        PlannedRun(
+            offset_seconds=offset,
+            researcher=generator.choices(
+                statistic.researchers, _get_zipf_weights(len(statistic.researchers))
+            )[0],
+            statistic=statistic.name,
+            category=statistic.category,
+            request_id=statistic.request_id,
+            parameters={
+                name: _draw_parameter(domain, generator)
+                for name, domain in statistic.parameters.items()
+            },
+            datasets=_draw_datasets(row_counts, size, generator),
+            epsilon=traffic.min_epsilon + _EPSILON_STEP * generator.randint(0, step_count),
+            deadline_seconds=traffic.deadline_seconds,
+        )
+        for offset, statistic, size in zip(offsets, chosen_statistics, sizes, strict=True)
+    ]
+
+
+def _get_zipf_weights(count: int) -> list[float]:
+    return [1 / rank for rank in range(1, count + 1)]
+
+
+def _divide_by_weight(total: int, weights: Sequence[float]) -> list[int]:
+    """Return integers that sum to total, each within 1 of its exact share."""
+    ends = [round(total * sum(weights[:end]) / sum(weights)) for end in range(len(weights) + 1)]
+    return [end - start for start, end in itertools.pairwise(ends)]
+
+
+def _draw_statistics(
+    traffic: Traffic, statistics: Sequence[ApprovedStatistic], generator: random.Random
+) -> list[ApprovedStatistic]:
+    """Give each category its share of the runs, and divide that by Zipf's law."""
+    by_category: dict[str, list[ApprovedStatistic]] = {}
+    for statistic in statistics:
+        by_category.setdefault(statistic.category, []).append(statistic)
+    quotas = _divide_by_weight(traffic.run_count, [CATEGORY_SHARES[name] for name in by_category])
+    chosen_statistics = []
+    for (category, members), quota in zip(by_category.items(), quotas, strict=True):
+        random.Random(f"{traffic.seed}/{category}").shuffle(members)
+        counts = _divide_by_weight(quota, _get_zipf_weights(len(members)))
+        for statistic, count in zip(members, counts, strict=True):
+            chosen_statistics += [statistic] * count
+    generator.shuffle(chosen_statistics)
+    return chosen_statistics
+
+
+def _draw_datasets(row_counts: dict[str, int], count: int, generator: random.Random) -> list[str]:
+    """Sample without replacement, with probability proportional to the row count."""
+    return sorted(sorted(row_counts, key=lambda n: generator.expovariate(row_counts[n]))[:count])
+
+
+def _draw_parameter(domain: ParameterDomain, generator: random.Random) -> str | list[str]:
+    if not domain.is_list:
+        return _draw_scalar(domain, generator)
+    item_count = generator.randint(1, domain.max_items)
+    return sorted({_draw_scalar(domain, generator) for _ in range(item_count)})
+
+
+def _draw_scalar(domain: ParameterDomain, generator: random.Random) -> str:
+    if domain.values is not None:
+        return generator.choice(domain.values)
+    if domain.minimum is None or domain.maximum is None:
+        return format_scalar(generator.random() < 0.5)
+    limits = (domain.minimum, domain.maximum)
+    if domain.type == "date":
+        low, high = (datetime.date.fromisoformat(limit).toordinal() for limit in limits)
+        return format_scalar(datetime.date.fromordinal(generator.randint(low, high)))
+    low, high = (int(Decimal(limit).scaleb(domain.scale)) for limit in limits)
+    return format_scalar(Decimal(generator.randint(low, high)).scaleb(-domain.scale))
