@@ -4,8 +4,6 @@ import functools
 import os
 import sqlite3
 
-from riverbend.query.compiler import compile_statistic
-
 from riverbend.owner import commands
 from riverbend.owner.state import OwnerState
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
@@ -14,6 +12,7 @@ from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, IntegrationEntry
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
 
 DATASET = "hospital-01/visits"
 UNIT = 10**9

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from riverbend.engine.reference import PreparedStatistic, prepare_statistic
+from riverbend.engine.reference import ReferenceStatistic, prepare_statistic
 from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
@@ -54,7 +54,7 @@ _NICENESS = 15
 @dataclass(slots=True)
 class _Statistic:
     limits: RunLimits
-    prepared: PreparedStatistic
+    prepared: ReferenceStatistic
 
 
 def _compile_request(request: RequestDocument, schema: Schema) -> Plan:

@@ -1,0 +1,228 @@
+"""Real hospitals against a mock hub that holds the hub's key and lies."""
+
+import asyncio
+import itertools
+import time
+
+import msgspec
+import pytest
+
+import riverbend
+from riverbend.node.service import Service
+from riverbend.owner import tasks
+from riverbend.protocol import calls, hub_calls, owner_calls
+from riverbend.protocol.config import Profile, load_config
+from riverbend.protocol.documents import DecisionDocument, EndorsementDocument, RunDocument
+from riverbend.protocol.encoding import decode, encode
+from riverbend.transport import sockets
+from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Credentials
+
+VICTIM = "hospital-01"
+REQUEST = {
+    "title": "Visits",
+    "purpose": "Test",
+    "datasets": ["hospital-01/visits", "hospital-02/visits"],
+    "epsilon": 0.1,
+    "max_runs": 100,
+    "max_rows_per_patient": 1,
+    "sql": "SELECT COUNT(*) AS n FROM visits WHERE age > 40",
+}
+
+
+class Scenario:
+    """Three requests: approved by both hospitals, by the victim alone, and by the other alone."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.keys = itertools.count()
+        self.request_ids, self.requests = {}, {}
+        with self.cluster.connect("rika") as rika:
+            for revision, approvers in enumerate(["12", "1", "2"]):
+                request_id = rika.submit_request(REQUEST | {"revision": revision}).id
+                for number in approvers:
+                    with self.cluster.connect(f"hospital-0{number}-owner-1") as owner:
+                        owner.approve_request(request_id)
+                call = rika.asynchronous.call_hub(hub_calls.GetRequestDocument(request_id))
+                self.request_ids[approvers] = request_id
+                self.requests[approvers] = rika.run_coroutine(call)
+            result = rika.wait_for_result(rika.submit_run(self.request_ids["12"]).id)
+        assert result.state == "complete"
+        self.released_run = result.signed_run
+        with self.cluster.connect(f"{VICTIM}-owner-1") as owner:
+            while owner.get_budget(f"{VICTIM}/visits").held:
+                time.sleep(0.05)
+        cluster.stop(*cluster.get_node_names("hub"), force=True)
+
+    def sign(self, signer, kind, document):
+        path = self.cluster.get_profile_path(signer)
+        files = (
+            load_config(path, Profile) if path.exists() else self.cluster.load_node_config(signer)
+        )
+        return Credentials(files).sign(kind, encode(document))
+
+    def endorse(self, approvers, hospital, data_owner=None, node=None, kind="approve"):
+        request_id, dataset = self.request_ids[approvers], f"{hospital}/visits"
+        data_owner = data_owner or f"{hospital}-owner-1"
+        decision = DecisionDocument(request_id=request_id, dataset=dataset, kind=kind)
+        signed = self.sign(data_owner, "decision", decision)
+        endorsement = EndorsementDocument(position=1, data_owner=data_owner, decision=signed)
+        return self.sign(node or f"{hospital}-1", "endorsement", endorsement)
+
+    def create_run(self, approvers, signer="rika", **changes):
+        run = msgspec.structs.replace(
+            decode(self.released_run.payload, RunDocument),
+            request_id=self.request_ids[approvers],
+            idempotency_key=str(next(self.keys)),
+            **changes,
+        )
+        return self.sign(signer, "run", run)
+
+    def feed_run(self, run, integration=None):
+        """Return the victim's answer to run, and the change in its number of debits."""
+        with self.cluster.connect(f"{VICTIM}-owner-1") as owner:
+            debit_count = len(owner.list_debits(f"{VICTIM}/visits"))
+            answer = asyncio.run(asyncio.wait_for(self.serve_run(run, integration), 120))
+            return answer, len(owner.list_debits(f"{VICTIM}/visits")) - debit_count
+
+    async def serve_run(self, run, integration):
+        config = self.cluster.load_node_config("hub-1")
+        credentials = Credentials(config)
+        service, connections = Service(credentials), []
+        answered = asyncio.get_running_loop().create_future()
+        run_id, sequence = decode(run.payload, RunDocument).compute_id(), time.time_ns() // 1000
+
+        async def open_session(*_):
+            return hub_calls.Session(1, None, 0)
+
+        async def pull_work(caller, call):
+            await asyncio.sleep(0.05)
+            is_new = caller.group == VICTIM and call.run_sequence < sequence
+            runs = [hub_calls.OpenRun(sequence, 100.0, run)] if is_new else []
+            return hub_calls.Work(runs, [], 0, 0.05, time.time(), None)
+
+        async def get_integration(*_):
+            return integration
+
+        async def apply_report(_, report):
+            for answer in report.answers:
+                if answer.run_id == run_id and not answered.done():
+                    answered.set_result(answer)
+            return [hub_calls.Outcome.ACCEPTED] * len(report.answers)
+
+        def accept(connection):
+            connections.append(connection)
+            connection.on_message = lambda *message: service.dispatch(connection.peer, *message)
+
+        service.register(hub_calls.OpenSession, ["owner"], open_session)
+        service.register(hub_calls.PullWork, ["owner"], pull_work)
+        service.register(hub_calls.GetIntegration, ["owner"], get_integration)
+        service.register(hub_calls.Report, ["owner"], apply_report)
+        listener = sockets.bind_socket(config.get_own_member().address)
+        server = await sockets.listen(listener, credentials, accept)
+        try:
+            return await answered
+        finally:
+            server.close()
+            for connection in connections:
+                connection.close()
+
+
+@pytest.fixture(scope="module")
+def scenario(create_module_cluster):
+    return Scenario(create_module_cluster(hospital_count=2))
+
+
+def assert_declined(outcome, reason):
+    answer, new_debit_count = outcome
+    assert (answer.decline_reason, answer.partial, new_debit_count) == (reason, b"", 0)
+
+
+def test_the_mock_hub_gets_a_partial_for_a_valid_run(scenario):
+    answer, new_debit_count = scenario.feed_run(scenario.create_run("12"))
+    assert answer.partial
+    assert new_debit_count == 1
+
+
+def test_a_forged_approval_releases_nothing(scenario):
+    own_approval = scenario.endorse("1", VICTIM)
+    genuine = scenario.endorse("1", "hospital-02")
+    for forged in [
+        own_approval,
+        msgspec.structs.replace(genuine, signature=bytes(64)),
+        scenario.endorse("12", "hospital-02"),
+        scenario.endorse("1", "hospital-02", kind="reject"),
+        scenario.endorse("1", "hospital-02", node="hub-1"),
+        scenario.endorse("1", "hospital-02", node=f"{VICTIM}-1"),
+        scenario.endorse("1", "hospital-02", data_owner=f"{VICTIM}-owner-1"),
+        scenario.endorse("1", "hospital-02", data_owner="hospital-02-operator"),
+    ]:
+        integration = hub_calls.Integration(scenario.requests["1"], [own_approval, forged])
+        assert_declined(scenario.feed_run(scenario.create_run("1"), integration), "not_integrated")
+
+
+def test_a_signed_approval_that_the_own_log_lacks_releases_nothing(scenario):
+    endorsements = [scenario.endorse("2", hospital) for hospital in (VICTIM, "hospital-02")]
+    integration = hub_calls.Integration(scenario.requests["2"], endorsements)
+    assert_declined(scenario.feed_run(scenario.create_run("2"), integration), "not_integrated")
+
+
+def test_a_request_altered_by_one_byte_releases_nothing(scenario):
+    payload = scenario.requests["1"].payload.replace(b"age > 40", b"age > 41")
+    assert payload != scenario.requests["1"].payload
+    altered = scenario.sign("rika", "request", msgspec.Raw(payload))
+    endorsements = [scenario.endorse("1", hospital) for hospital in (VICTIM, "hospital-02")]
+    integration = hub_calls.Integration(altered, endorsements)
+    assert_declined(scenario.feed_run(scenario.create_run("1"), integration), "not_integrated")
+
+
+def test_a_replayed_run_releases_nothing(scenario):
+    assert_declined(scenario.feed_run(scenario.released_run), "already_answered")
+
+
+def test_an_altered_or_unauthorized_run_releases_nothing(scenario):
+    genuine = scenario.create_run("12")
+    other_key = msgspec.structs.replace(decode(genuine.payload, RunDocument), partial_key=b"k" * 32)
+    for run in [
+        msgspec.structs.replace(genuine, payload=encode(other_key)),
+        scenario.create_run("12", signer="hub-1"),
+        scenario.create_run("12", signer="researcher-0001"),
+        scenario.create_run("12", signer="researcher-0001", researcher="researcher-0001"),
+        scenario.create_run("12", epsilon=10**9),
+        scenario.create_run("12", parameters={"age": "1"}),
+    ]:
+        assert_declined(scenario.feed_run(run), "invalid_run")
+
+
+def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
+    victim_address = scenario.cluster.load_node_config(f"{VICTIM}-1").get_own_member().address
+    dataset = f"{VICTIM}/visits"
+    decision = DecisionDocument(
+        request_id=scenario.request_ids["2"], dataset=dataset, kind="approve"
+    )
+
+    async def call_victim(name, call):
+        credentials = Credentials(load_config(scenario.cluster.get_profile_path(name), Profile))
+        await GroupClient([victim_address], credentials, VICTIM).call(call, 30)
+
+    own_decision = scenario.sign(f"{VICTIM}-owner-1", "decision", decision)
+    for name in ["rika", "admin", "hospital-02-owner-1", f"{VICTIM}-operator"]:
+        for call in [
+            owner_calls.Decide(scenario.sign(name, "decision", decision)),
+            owner_calls.Decide(own_decision),
+            owner_calls.SetPolicy(bytes(16), dataset, {"budget": 10**12}),
+            owner_calls.ListDebits(dataset, None, None, None, 10),
+            tasks.ComputePartial(
+                scenario.request_ids["12"], dataset, "0" * 64, scenario.released_run
+            ),
+        ]:
+            with pytest.raises(riverbend.PermissionDeniedError):
+                asyncio.run(call_victim(name, call))
+    for name, call in [
+        (f"{VICTIM}-owner-2", owner_calls.Decide(own_decision)),
+        (f"{VICTIM}-owner-1", owner_calls.RemoveDataOwner(bytes(16), f"{VICTIM}-owner-2")),
+        (f"{VICTIM}-owner-1", owner_calls.GetBudget("hospital-02/visits")),
+        ("admin", calls.RemoveMember(f"{VICTIM}-2")),
+    ]:
+        with pytest.raises(riverbend.PermissionDeniedError):
+            asyncio.run(call_victim(name, call))
