@@ -1,0 +1,148 @@
+"""Checks that a snapshot is consistent with itself. Its hashes show only that it is unchanged."""
+
+import itertools
+import re
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.snapshot_format import (
+    ARRAY_ALIGNMENT,
+    MONTH_SUFFIX,
+    Manifest,
+    Segment,
+    SnapshotError,
+    StoredColumn,
+    get_bit_width,
+    get_plane_count,
+)
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.schema import Column, validate_schema
+
+if TYPE_CHECKING:
+    from riverbend.engine.snapshot import MappedSegment
+
+_FILE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,99}")
+_MAX_COUNT = 2**31 - 1
+
+
+def validate_manifest(manifest: Manifest) -> None:
+    """Raise SnapshotError unless the encodings fit the schema and the arrays fit the encodings."""
+    schema = manifest.schema
+    try:
+        validate_schema(schema)
+    except InvalidRequestError as error:
+        raise SnapshotError(f"the snapshot's schema is invalid: {error}") from None
+    columns = {column.name: column for column in manifest.columns}
+    declared = {c.name: c for c in schema.columns if c.name != schema.privacy_unit}
+    stored_names = columns.keys() - {schema.order_column + MONTH_SUFFIX}
+    _require(stored_names == declared.keys(), "the stored columns are not the schema's")
+    for name, stored in columns.items():
+        _require(_is_valid_encoding(stored, declared.get(name)), f"{name} has an invalid encoding")
+    for projection in manifest.projections:
+        is_known = columns.keys() >= {projection.column, *projection.columns}
+        _require(is_known, "a projection names an unknown column")
+        bounds = [0, *itertools.chain(*projection.partitions)]
+        bounds.append(len(columns[projection.column].dictionary))
+        _require(bounds == sorted(bounds), "a projection has invalid partitions")
+    file_names = {segment.file_name for segment in manifest.segments}
+    _require(len(file_names) == len(manifest.segments), "two segments share a file")
+    for segment in manifest.segments:
+        _require(bool(_FILE_NAME_PATTERN.fullmatch(segment.file_name)), "a file name is invalid")
+        has_valid_counts = 0 < segment.patient_count <= segment.row_count <= _MAX_COUNT
+        _require(has_valid_counts, f"{segment.file_name} has invalid row and patient counts")
+        shapes = {name: (array.length, array.bit_width) for name, array in segment.arrays.items()}
+        _require(
+            shapes == dict(_list_array_shapes(manifest, segment))
+            and not any(array.byte_offset % ARRAY_ALIGNMENT for array in segment.arrays.values()),
+            f"{segment.file_name} does not have the arrays that its columns need",
+        )
+
+
+def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
+    """Raise SnapshotError unless each offset, row number and code of segment is in range."""
+    row_count, file_name = segment.description.row_count, segment.description.file_name
+    offsets = segment.read_array("offsets").astype(np.int64)
+    _require(
+        _spans_range(offsets, row_count)
+        and np.diff(offsets).max() <= manifest.max_patient_row_count
+        and np.array_equal(np.flatnonzero(segment.read_array("starts")), offsets[:-1])
+        and np.array_equal(
+            segment.read_array("ranks"), np.searchsorted(offsets, np.arange(0, row_count, 64))
+        ),
+        f"{file_name} has inconsistent patient boundaries",
+    )
+    for column in manifest.columns:
+        is_in_range = segment.read_codes(column).max() < column.value_count + column.has_nulls
+        _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
+    for projection in manifest.projections:
+        prefix = f"{projection.column}/"
+        rows = segment.read_array(prefix + "rows")
+        _require(
+            _spans_range(segment.read_array(prefix + "offsets"), len(rows))
+            and (rows < row_count).all()
+            and all(
+                np.array_equal(segment.read_array(prefix + name), segment.read_array(name)[rows])
+                for column in manifest.columns
+                if column.name in projection.columns
+                for name, _ in _list_code_arrays(column)
+            ),
+            f"the projection on {projection.column} in {file_name} does not match its rows",
+        )
+
+
+def _require(condition: bool | np.bool_, problem: str) -> None:
+    if not condition:
+        raise SnapshotError(f"the snapshot is inconsistent: {problem}")
+
+
+def _spans_range(offsets: NDArray[Any], end: int) -> bool:
+    return bool(offsets[0] == 0 and offsets[-1] == end and (offsets[1:] >= offsets[:-1]).all())
+
+
+def _is_valid_encoding(stored: StoredColumn, column: Column | None) -> bool:
+    """column is None for the derived month."""
+    if stored.plane_count not in (0, get_plane_count(stored.value_count, stored.has_nulls)):
+        return False
+    if column is None or column.type == "identifier":
+        return 0 < stored.value_count <= _MAX_COUNT and abs(stored.minimum) <= _MAX_COUNT
+    if stored.has_nulls and not column.nullable:
+        return False
+    if column.type == "text":
+        is_sorted = all(left < right for left, right in itertools.pairwise(stored.dictionary))
+        is_declared = not column.values or set(stored.dictionary) <= set(column.values)
+        is_dense = (stored.minimum, stored.value_count) == (0, len(stored.dictionary))
+        return is_sorted and is_declared and is_dense
+    # Sensitivities are inferred from the public range, so no code may decode to a value beyond it.
+    maximum = stored.minimum + stored.value_count - 1
+    return column.minimum <= stored.minimum <= maximum <= column.maximum
+
+
+def _list_code_arrays(column: StoredColumn) -> list[tuple[str, int]]:
+    """Return the name and bit width of each array that holds column's codes."""
+    planes = [(f"{column.name}#{bit}", 1) for bit in range(column.plane_count)]
+    return planes or [(column.name, get_bit_width(column.value_count))]
+
+
+def _list_array_shapes(
+    manifest: Manifest, segment: Segment
+) -> Iterator[tuple[str, tuple[int, int]]]:
+    """Yield the name, length and bit width of each array that segment must have."""
+    yield "offsets", (segment.patient_count + 1, 32)
+    yield "seeds", (segment.patient_count, 16)
+    yield "ranks", (-(-segment.row_count // 64), 32)
+    tables = [("", segment.row_count, manifest.columns)]
+    for projection in manifest.projections:
+        prefix = f"{projection.column}/"
+        rows = segment.arrays.get(prefix + "rows")
+        entry_count = rows.length if rows else 0
+        yield prefix + "offsets", (len(projection.partitions) + 1, 32)
+        yield prefix + "rows", (entry_count, 32)
+        columns = tuple(column for column in manifest.columns if column.name in projection.columns)
+        tables.append((prefix, entry_count, columns))
+    for prefix, length, columns in tables:
+        yield prefix + "starts", (length, 1)
+        for name, bit_width in itertools.chain(*map(_list_code_arrays, columns)):
+            yield prefix + name, (length, bit_width)
