@@ -71,6 +71,7 @@ SIGNATURES: dict[str, Signature] = {
     "text_to_integer": Signature((TEXT,), INTEGER, "({0})::BIGINT"),
     "text_to_double": Signature((TEXT,), DOUBLE, "({0})::DOUBLE"),
     "text_to_date": Signature((TEXT,), DATE, "({0})::DATE"),
+    "remainder": Signature((DOUBLE, DOUBLE), DOUBLE, "{0} % {1}"),
     "log10": Signature((DOUBLE,), DOUBLE, "log10({0})"),
     "log2": Signature((DOUBLE,), DOUBLE, "log2({0})"),
 }

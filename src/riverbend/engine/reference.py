@@ -1,0 +1,155 @@
+"""The reference executor: DuckDB runs the checked plan, rendered as SQL.
+
+It is the oracle for the native engine, its fallback, and the benchmark's baseline. It reads the
+snapshot's cache file if `create_cache_file` has made one, and otherwise decodes one segment at a
+time, which is slower but needs no disk space.
+"""
+
+import fcntl
+import functools
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.reference_aggregation import SEED_BITS, collect_values, render_aggregation
+from riverbend.engine.snapshot import Snapshot
+from riverbend.engine.snapshot_format import SnapshotError
+from riverbend.protocol.relations import Scan, walk_relation
+from riverbend.protocol.release import MAX_PATIENT_COUNT
+from riverbend.protocol.schema import Schema
+from riverbend.query.evaluation import connect_duckdb, get_memory_database
+from riverbend.query.expression_sql import SQL_TYPES, Parameters
+from riverbend.query.plan import Plan
+
+if TYPE_CHECKING:
+    import duckdb
+
+CACHE_SUFFIX = ".v1.duckdb"
+# A rough mean over the examples.
+_SECONDS_PER_SCANNED_ROW = 2e-8
+
+
+class ReferenceStatistic:
+    """A plan, ready to be executed on one snapshot."""
+
+    def __init__(self, plan: Plan, snapshot: Snapshot, applies_bound: bool) -> None:
+        self._plan = plan
+        self._snapshot = snapshot
+        self._applies_bound = applies_bound
+
+    def estimate_cost(self, parameters: Parameters) -> float:
+        """Return a rough number of CPU seconds for one whole execution."""
+        nodes = (node for item in self._plan.aggregations for node in walk_relation(item.input))
+        scan_count = sum(isinstance(node, Scan) for node in nodes)
+        return 0.005 + scan_count * self._snapshot.row_count * _SECONDS_PER_SCANNED_ROW
+
+    def execute(
+        self, parameters: Parameters, part_index: int = 0, part_count: int = 1
+    ) -> NDArray[np.int64]:
+        """Return the exact components over one of `part_count` ranges of patients."""
+        first, end = (
+            self._snapshot.patient_count * index // part_count
+            for index in (part_index, part_index + 1)
+        )
+        in_part = f"_patient >= {first << SEED_BITS} AND _patient < {end << SEED_BITS}"
+        table_sql = "stored_rows" if part_count == 1 else f"(FROM stored_rows WHERE {in_part})"
+        statements = [
+            render_aggregation(aggregation, table_sql, parameters, self._applies_bound)
+            for aggregation in self._plan.aggregations
+        ]
+        totals = np.zeros(self._plan.release.value_count, np.int64)
+        for cursor in self._open_cursors(first, end):
+            totals += np.concatenate(
+                [
+                    collect_values(table, cursor.execute(sql).fetchall())
+                    for table, sql in zip(self._plan.release.tables, statements, strict=True)
+                ]
+            )
+        return totals
+
+    def _open_cursors(self, first: int, end: int) -> Iterator["duckdb.DuckDBPyConnection"]:
+        """Yield cursors whose tables `stored_rows` together hold the patients `first` to `end`."""
+        cache_path = get_cache_path(self._snapshot)
+        if cache_path.exists():
+            with _open_cache_file(cache_path, os.getpid()).cursor() as cursor:
+                yield cursor
+            return
+        schema = self._snapshot.schema
+        with get_memory_database(os.getpid()).cursor() as cursor:
+            for batch in self._snapshot.read_batches():
+                patients = batch[schema.privacy_unit]
+                if patients[0].as_py() >= end:
+                    return
+                if patients[-1].as_py() >= first:
+                    cursor.register("batch", batch)
+                    rows_sql = _render_stored_rows(schema, self._plan.columns_read)
+                    cursor.execute(f"CREATE OR REPLACE TEMP TABLE stored_rows AS {rows_sql}")
+                    yield cursor
+
+
+def prepare_statistic(
+    plan: Plan, snapshot: Snapshot, *, applies_bound: bool = True
+) -> ReferenceStatistic:
+    """Return `plan` bound to `snapshot`.
+
+    Without `applies_bound` the values have no bounded sensitivity and must never be released; a
+    dry run on synthetic data uses them to show what the bound cuts off.
+    """
+    if snapshot.patient_count > MAX_PATIENT_COUNT:
+        raise SnapshotError(f"a snapshot may have at most {MAX_PATIENT_COUNT} patients")
+    return ReferenceStatistic(plan, snapshot, applies_bound)
+
+
+def get_cache_path(snapshot: Snapshot) -> Path:
+    """Return the path of the DuckDB copy of `snapshot`, which is next to its directory."""
+    return snapshot.directory.with_name(snapshot.directory.name + CACHE_SUFFIX)
+
+
+def create_cache_file(snapshot: Snapshot) -> Path:
+    """Copy `snapshot` into DuckDB's own storage, unless another process has, and return the path.
+
+    The file never changes, so replicas on one machine can share it by hard link.
+    """
+    import duckdb
+
+    path = get_cache_path(snapshot)
+    partial_path = path.with_name(path.name + ".partial")
+    names = tuple(column.name for column in snapshot.schema.columns)
+    rows_sql = _render_stored_rows(snapshot.schema, names)
+    directory_descriptor = os.open(snapshot.directory, os.O_RDONLY)
+    try:
+        fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
+        if path.exists() or not snapshot.row_count:
+            return path
+        for stale_path in (partial_path, Path(f"{partial_path}.wal")):
+            stale_path.unlink(missing_ok=True)
+        with duckdb.connect(partial_path, config={"threads": 1, "memory_limit": "1GB"}) as database:
+            for index, batch in enumerate(snapshot.read_batches()):
+                database.register("batch", batch)
+                command = "INSERT INTO stored_rows" if index else "CREATE TABLE stored_rows AS"
+                database.execute(f"{command} {rows_sql}")
+        partial_path.chmod(0o600)
+        return partial_path.rename(path)
+    finally:
+        os.close(directory_descriptor)
+
+
+@functools.lru_cache(maxsize=4)
+def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection":
+    return connect_duckdb(str(path))
+
+
+def _render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:
+    """Return SQL that converts the Arrow table `batch` to the plan's representation."""
+    items = [f'"{schema.privacy_unit}" * {2**SEED_BITS} + _seed AS _patient', "_ordinal"]
+    for column in map(schema.get_column, names):
+        value = f'"{column.name}"'
+        if column.type == "decimal":
+            value = f"({value}::DECIMAL(38, {column.scale}) * {10**column.scale})"
+        if column.name != schema.privacy_unit:
+            items.append(f'{value}::{SQL_TYPES[column.type]} AS "{column.name}"')
+    return f"SELECT {', '.join(items)} FROM batch"

@@ -1,0 +1,122 @@
+"""Compiles a statistic's SQL to a checked plan."""
+
+import sys
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from riverbend.protocol.expressions import Column, get_column_names
+from riverbend.protocol.relations import Relation, Scan, walk_relation
+from riverbend.protocol.release import OutputColumn, ReleaseSpec
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.statistic import Statistic, validate_statistic
+from riverbend.query import limits, optimizer
+from riverbend.query.declarations import Declarations
+from riverbend.query.expression_binder import bind_expression
+from riverbend.query.join_rewrites import lower_output_joins, rewrite_patient_joins
+from riverbend.query.noise_flow import find_noised_names
+from riverbend.query.parsing import parse_sql
+from riverbend.query.plan import Aggregation, Plan
+from riverbend.query.queries import bind_query
+from riverbend.query.refusals import RefusalError, locate_refusals
+from riverbend.query.rewriting import list_expressions
+from riverbend.query.scopes import Binders, BoundQuery, Compilation, Environment, open_block
+from riverbend.query.sources import check_table_names
+from riverbend.query.subqueries import bind_subquery
+from riverbend.query.text_lengths import TextLengthCheck
+
+# Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
+_RECURSION_LIMIT = 10_000
+
+
+def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
+    """Return the plan of `statistic`, or raise InvalidRequestError that says what to rewrite.
+
+    The plan depends on the two arguments only, never on data.
+    """
+    validate_statistic(statistic)
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
+    root = parse_sql(statistic.sql)
+    check_table_names(root, schema.table)
+    binders = Binders(bind_expression, bind_query, bind_subquery)
+    compilation = Compilation(schema, Declarations(statistic), binders)
+    query = bind_query(root, Environment(compilation))
+    if query.level != "cells":
+        raise RefusalError(
+            "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "
+            f"quantile over {schema.table}, and without {schema.privacy_unit} in GROUP BY; "
+            "put this SELECT in a CTE and aggregate its rows",
+            root,
+        )
+    compilation.declarations.check_usage()
+    _check_size(compilation, query.relation)
+    aggregations = []
+    for select, aggregation in compilation.aggregations.values():
+        with locate_refusals(select):
+            aggregations.append(_finish_aggregation(aggregation, compilation))
+    inputs = [aggregation.input for aggregation in aggregations]
+    sources = {source for scan in _list_scans(inputs) for source in scan.sources}
+    columns_read = tuple(column.name for column in schema.columns if column.name in sources)
+    return Plan(tuple(aggregations), _build_release(query, compilation), columns_read)
+
+
+def _list_scans(relations: Iterable[Relation]) -> list[Scan]:
+    return [node for root in relations for node in walk_relation(root) if isinstance(node, Scan)]
+
+
+def _check_size(compilation: Compilation, output: Relation) -> None:
+    aggregations = [aggregation for _, aggregation in compilation.aggregations.values()]
+    tables = [aggregation.table for aggregation in aggregations]
+    roots = [output, *(aggregation.input for aggregation in aggregations)]
+    counts = (
+        (len(tables), limits.MAX_CELL_TABLES, "aggregations across patients"),
+        (sum(len(t.components) for t in tables), limits.MAX_COMPONENTS, "noised components"),
+        (sum(table.value_count for table in tables), limits.MAX_PARTIAL_VALUES, "noised values"),
+        (sum(1 for root in roots for _ in walk_relation(root)), limits.MAX_OPERATORS, "operators"),
+    )
+    for count, limit, description in counts:
+        if count > limit:
+            raise RefusalError(
+                f"it needs {count} {description}, over the limit of {limit}; use fewer cells and "
+                "aggregates, narrow the bounds of quantiles, or split it into several requests"
+            )
+
+
+def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
+    text_lengths = TextLengthCheck(compilation.inference)
+    text_lengths.check_relation(aggregation.input)
+    text_lengths.check_part(aggregation)
+    relation = aggregation.input
+    # Turning a left join into an inner or anti join exposes more constants to a second pass.
+    for _ in range(2):
+        relation, constants = optimizer.propagate_constants(relation, is_per_patient=True)
+        aggregation = optimizer.simplify_part(aggregation, constants)
+        relation = optimizer.push_filters(relation, [])
+    names = get_column_names(*list_expressions(aggregation))
+    relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
+    compilation.cardinalities.check_patient_work(relation)
+    return replace(aggregation, input=relation)
+
+
+def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:
+    block = open_block(query, Environment(compilation))
+    fields = block.project_fields(query.fields, keeps_constants=False)
+    TextLengthCheck(compilation.inference).check_relation(block.relation)
+    relation = optimizer.push_filters(block.relation, [])
+    names = get_column_names(
+        *(item.expression for item in fields), *list_expressions(query.order_by)
+    )
+    relation = optimizer.prune_columns(relation, names)
+    compilation.cardinalities.check_output_work(relation)
+    noised_names = find_noised_names(relation, compilation.noised_names)
+    columns: dict[str, OutputColumn] = {}
+    for item in fields:
+        assert isinstance(item.expression, Column)
+        name, suffix = item.name, 0
+        while name in columns:
+            suffix += 1
+            name = f"{item.name}_{suffix}"
+        columns[name] = OutputColumn(name, item.expression, item.expression.name in noised_names)
+    tables = tuple(aggregation.table for _, aggregation in compilation.aggregations.values())
+    output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
+    return ReleaseSpec(tables, output, tuple(columns.values()), query.order_by)

@@ -1,0 +1,27 @@
+"""The limits of the SQL dialect, as docs/sql.md lists them. The request's are in protocol/."""
+
+MAX_TOKENS = 20_000
+# Parentheses, brackets and CASE expressions inside each other.
+MAX_NESTING = 32
+# The depth of the syntax tree or of an expression; a chain of AND or of OR counts once.
+MAX_DEPTH = 128
+# The parser backtracks, so its work is limited apart from the length of its input.
+MAX_PARSER_STEPS = 300_000
+# These two count after every reference to a CTE or an alias has been expanded.
+MAX_SOURCES = 400
+MAX_EXPRESSION_NODES = 50_000
+MAX_INFERENCE_STEPS = 300_000
+MAX_OPERATORS = 600
+MAX_CELL_TABLES = 32
+MAX_COMPONENTS = 128
+MAX_PARTIAL_VALUES = 100_000
+MAX_HISTOGRAM_BINS = 512
+MAX_CONSTANT_ROWS = 2_000
+MAX_TEXT_LENGTH = 8_192
+MAX_LIKE_WILDCARDS = 4
+# The most row pairs that one operator may examine for a patient with n rows is
+# MAX_WORK_FACTORS[d] * n**d, for one of d = 0, 1, 2.
+MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
+MAX_OUTPUT_ROWS = 250_000
+# Regular expressions and formats, counting each value of a parameter.
+MAX_PATTERNS = 500

@@ -1,0 +1,203 @@
+"""Parses SQL with sqlglot, and refuses all syntax that is not on the allow-list."""
+
+import typing
+from collections.abc import Iterator
+
+from sqlglot import exp
+from sqlglot.dialects.duckdb import DuckDB
+from sqlglot.errors import ParseError, SqlglotError
+from sqlglot.parsers.duckdb import DuckDBParser
+from sqlglot.tokenizer_core import Token, TokenType
+
+from riverbend.query import limits
+from riverbend.query.refusals import RefusalError
+
+_MODIFIERS = "with_ order limit offset"
+_BINARY_NODES = (
+    *(exp.And, exp.Or, exp.Add, exp.Sub, exp.Mul, exp.IntDiv, exp.Pow, exp.Escape, exp.Filter),
+    *(exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE, exp.NullSafeEQ, exp.NullSafeNEQ),
+    *(exp.RegexpLike, exp.RegexpFullMatch, exp.StartsWith, exp.Extract, exp.WithinGroup, exp.Slice),
+)
+_UNARY_NODES = (
+    *(exp.Not, exp.Neg, exp.Paren, exp.Exists, exp.Any, exp.All, exp.Boolean, exp.Placeholder),
+    *(exp.From, exp.Where, exp.Having, exp.Qualify, exp.Var, exp.IgnoreNulls, exp.RespectNulls),
+    *(exp.DataTypeParam, exp.PositionalColumn),
+)
+# Each allowed node class, and the arguments that it may have.
+_ALLOWED_ARGUMENTS: dict[type, str] = {
+    **dict.fromkeys(_BINARY_NODES, "this expression"),
+    **dict.fromkeys(_UNARY_NODES, "this"),
+    **dict.fromkeys((exp.Like, exp.ILike, exp.Is), "this expression negate"),
+    **dict.fromkeys((exp.Div, exp.Mod, exp.DPipe), "this expression safe"),
+    **dict.fromkeys((exp.Cast, exp.TryCast), "this to safe"),
+    **dict.fromkeys((exp.Anonymous, exp.Order), "this expressions"),
+    **dict.fromkeys((exp.Tuple, exp.Array, exp.With), "expressions"),
+    **dict.fromkeys((exp.Values, exp.Unnest), "expressions alias"),
+    **dict.fromkeys((exp.Alias, exp.Lateral, exp.Table), "this alias"),
+    **dict.fromkeys(
+        (exp.Union, exp.Intersect, exp.Except), f"this expression distinct by_name {_MODIFIERS}"
+    ),
+    exp.Select: f"expressions distinct from_ joins where group having windows qualify {_MODIFIERS}",
+    exp.Subquery: f"this alias {_MODIFIERS}",
+    exp.CTE: "this alias materialized",
+    exp.TableAlias: "this columns",
+    exp.Join: "this on using side kind method",
+    exp.Group: "expressions all",
+    exp.Distinct: "expressions on",
+    exp.Ordered: "this desc nulls_first",
+    exp.Limit: "expression",
+    exp.Offset: "expression",
+    exp.Fetch: "direction count limit_options",
+    exp.LimitOptions: "rows",
+    exp.Window: "this partition_by order spec alias over",
+    exp.WindowSpec: "kind start start_side end end_side",
+    exp.Star: "except_ replace",
+    exp.Column: "this table",
+    exp.Identifier: "this quoted",
+    exp.Literal: "this is_string",
+    exp.Null: "",
+    exp.Interval: "this unit",
+    exp.DataType: "this expressions",
+    exp.Between: "this low high",
+    exp.In: "this expressions query field unnest",
+    exp.Case: "this ifs default",
+    exp.If: "this true false",
+    exp.Bracket: "this expressions source_offset",
+    exp.Substring: "this start length",
+    exp.Trim: "this expression position",
+    exp.StrPosition: "this substr",
+}
+
+CLOCK_ADVICE = "the result would depend on when it runs; pass the date as a parameter, like $today"
+_SUBTOTAL_ADVICE = "compute subtotals in an outer SELECT over the cells, such as SUM(n) OVER ()"
+_SAMPLE_ADVICE = "a sample depends on other patients' rows; filter with WHERE instead"
+_ADVICE: dict[type | str, str] = {
+    **dict.fromkeys((exp.CurrentDate, exp.CurrentTimestamp, exp.CurrentTime), CLOCK_ADVICE),
+    **dict.fromkeys((exp.Rollup, exp.Cube, exp.GroupingSets, "rollup", "cube"), _SUBTOTAL_ADVICE),
+    **dict.fromkeys((exp.TableSample, "sample"), _SAMPLE_ADVICE),
+    **dict.fromkeys((exp.Pivot, "pivots"), "write one aggregate with FILTER for each column"),
+    **dict.fromkeys(("db", "catalog"), "name the table without a schema or a database"),
+    exp.Dot: "write a function call as function(argument), and a column as table.column",
+    exp.Glob: "use LIKE or regexp_matches",
+    "recursive": "a recursive CTE has no bound on its work; use a window function",
+    "exclude": "end the frame at 1 PRECEDING, or subtract the current row",
+    "joins": "remove the parentheses around the join, or move it into a CTE",
+}
+
+
+class _Parser(DuckDBParser):
+    """Keeps each function call under its DuckDB name, and limits backtracking."""
+
+    FUNCTIONS: typing.ClassVar = {}
+    FUNCTION_PARSERS: typing.ClassVar = {
+        name: DuckDBParser.FUNCTION_PARSERS[name]
+        for name in ("CAST", "TRY_CAST", "EXTRACT", "SUBSTRING", "TRIM", "POSITION")
+    }
+    step_count = 0
+
+    def _advance(self, times: int = 1) -> None:
+        self.step_count += 1
+        if self.step_count > limits.MAX_PARSER_STEPS:
+            raise RefusalError("it is too complex to parse; move nested parts into CTEs")
+        super()._advance(times)
+
+    def _warn_unsupported(self) -> None:
+        """Write no log record; the allow-list refuses the statement."""
+
+
+def parse_sql(sql: str) -> exp.Expr:
+    """Return the one statement or expression in `sql`, which uses allowed syntax only."""
+    dialect = DuckDB()
+    try:
+        tokens = dialect.tokenize(sql)
+        _check_tokens(tokens)
+        parsed = _Parser(dialect=dialect).parse(tokens, sql)
+    except ParseError as error:
+        raise RefusalError(_describe_parse_error(error)) from None
+    except RecursionError:
+        raise RefusalError("it is nested too deeply; move nested parts into CTEs") from None
+    except (SqlglotError, ValueError, LookupError, AttributeError, TypeError, AssertionError):
+        raise RefusalError("it cannot be parsed; check its quotes and comments") from None
+    statements = [item for item in parsed if item and not isinstance(item, exp.Semicolon)]
+    if len(statements) != 1:
+        raise RefusalError(f"it has {len(statements)} statements; write exactly one SELECT")
+    _check_depth(statements[0])
+    for node in statements[0].walk():
+        _check_node(node)
+    return statements[0]
+
+
+def _describe_parse_error(error: ParseError) -> str:
+    if not error.errors:
+        return "it has a syntax error"
+    detail = error.errors[0]
+    text = " ".join(f"{detail['start_context'][-40:]}{detail['highlight'][:40]}".split())
+    return f"syntax error on line {detail['line']}, at the end of `{text}`"
+
+
+def _check_tokens(tokens: list[Token]) -> None:
+    if len(tokens) > limits.MAX_TOKENS:
+        raise RefusalError(
+            f"it has {len(tokens)} tokens, over the limit of {limits.MAX_TOKENS}; "
+            "pass long code lists as list parameters"
+        )
+    depth = 0
+    for token in tokens:
+        depth += token.token_type in (TokenType.L_PAREN, TokenType.L_BRACKET, TokenType.CASE)
+        depth -= token.token_type in (TokenType.R_PAREN, TokenType.R_BRACKET, TokenType.END)
+        if depth > limits.MAX_NESTING:
+            raise RefusalError(
+                f"line {token.line} is nested more than {limits.MAX_NESTING} levels deep; "
+                "move nested parts into CTEs"
+            )
+
+
+def _check_depth(root: exp.Expr) -> None:
+    stack = [(root, 1)]
+    while stack:
+        node, depth = stack.pop()
+        if depth > limits.MAX_DEPTH:
+            raise RefusalError(
+                f"it has a chain of more than {limits.MAX_DEPTH} operators; split it across CTEs"
+            )
+        for child in node.iter_expressions():
+            is_chained = isinstance(node, exp.Connector) and type(child) is type(node)
+            stack.append((child, depth + (not is_chained)))
+
+
+def _check_node(node: exp.Expr) -> None:
+    allowed = _ALLOWED_ARGUMENTS.get(type(node))
+    if allowed is None:
+        default = "this syntax is not supported; docs/sql.md lists what is"
+        advice = "write one SELECT statement" if node.parent is None else default
+        raise RefusalError(_ADVICE.get(type(node), advice), node)
+    for name, value in node.args.items():
+        if value and name not in allowed.split():
+            advice = _ADVICE.get(
+                name, f"{name.strip('_').upper()} is not supported here; remove it"
+            )
+            raise RefusalError(advice, value if name == "sample" else node)
+
+
+def unwrap_parentheses(node: exp.Expr) -> exp.Expr:
+    """Return the expression inside any parentheses."""
+    while isinstance(node, exp.Paren):
+        node = node.this
+    return node
+
+
+def get_row_items(node: exp.Expr) -> list[exp.Expr]:
+    """Return the items of a row value such as (a, b), or `node` alone."""
+    node = unwrap_parentheses(node)
+    is_row = isinstance(node, exp.Tuple) or get_function_name(node) == "row"
+    return list(node.expressions) if is_row else [node]
+
+
+def get_function_name(node: exp.Expr) -> str:
+    """Return the lowercase name of the function that `node` calls, or an empty string."""
+    return node.name.lower() if isinstance(node, exp.Anonymous) else ""
+
+
+def walk_outside_subqueries(root: exp.Expr) -> Iterator[exp.Expr]:
+    """Yield `root` and its descendants in text order, without entering a subquery."""
+    return root.dfs(prune=lambda node: isinstance(node, exp.Query))

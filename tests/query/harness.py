@@ -1,0 +1,114 @@
+"""Runs a statistic without noise, and compares it with plain DuckDB on the raw SQL."""
+
+import datetime
+import math
+import re
+from decimal import Decimal
+
+import duckdb
+import pyarrow
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.engine.reference import prepare_statistic
+from riverbend.protocol.request_file import load_request_draft
+from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
+
+# In units of 1e-9. The aggregator then treats no count as lying within its noise.
+NOISELESS_EPSILON = 10**18
+
+
+def make_statistic(sql, max_rows_per_patient=1000, **sections):
+    """Return the statistic of a request with `sql` and the given parameters, bounds and keys."""
+    request = {"title": "Test", "purpose": "Test", "datasets": ["hospital-01/visits"]}
+    request |= {"epsilon": 1, "max_runs": 1, "sql": sql, **sections}
+    request["max_rows_per_patient"] = max_rows_per_patient
+    return load_request_draft(request).statistic
+
+
+def compile_sql(sql, max_rows_per_patient=1000, **sections):
+    statistic = make_statistic(sql, max_rows_per_patient, **sections)
+    return compile_statistic(statistic, load_default_schema())
+
+
+def load_plain_database(snapshot):
+    """Return a DuckDB database whose table holds the rows of `snapshot`, with usual SQL types."""
+    database = duckdb.connect(config={"threads": 1})
+    database.register("batches", pyarrow.Table.from_batches(list(snapshot.read_batches())))
+    # A snapshot keeps a visit's identifier only as a rank within its patient.
+    database.execute("""
+        CREATE TABLE visits AS
+        SELECT * EXCLUDE (_ordinal, _seed) REPLACE (
+            patient_id * 100000 + visit_id AS visit_id,
+            length_of_stay::INTEGER AS length_of_stay,
+            age::INTEGER AS age,
+            systolic_bp::INTEGER AS systolic_bp)
+        FROM batches""")
+    return database
+
+
+def run_plain(database, sql, parameters):
+    """Return the column names and rows of `sql`, with `parameters` written as literals."""
+
+    def render_literal(value):
+        if isinstance(value, tuple):
+            return "[" + ", ".join(map(render_literal, value)) + "]"
+        if isinstance(value, str | datetime.date):
+            return ("DATE " if isinstance(value, datetime.date) else "") + f"'{value}'"
+        return f"({value})"
+
+    text = re.sub(r"\$(\w+)", lambda match: render_literal(parameters[match[1]]), sql)
+    result = database.execute(text)
+    return [column[0] for column in result.description], result.fetchall()
+
+
+def run_noiseless(plan, snapshot, parameters, applies_bound=True):
+    """Return the combined table of the exact components."""
+    values = prepare_statistic(plan, snapshot, applies_bound=applies_bound).execute(parameters)
+    return combine_partials(plan.release, [values.tolist()], NOISELESS_EPSILON, parameters)
+
+
+def normalize_value(value):
+    if isinstance(value, datetime.datetime):
+        return value.date()
+    if isinstance(value, Decimal | float):
+        return float(value) if math.isfinite(value) else None
+    return value
+
+
+def is_close(actual, expected, tolerance):
+    if expected is None:
+        return not actual  # An empty sum is released as 0.
+    if isinstance(actual, int | float) and isinstance(expected, int | float):
+        return math.isclose(actual, expected, rel_tol=1e-6, abs_tol=tolerance)
+    return actual == expected
+
+
+def assert_same_rows(plan, table, expected_rows, tolerance=1e-5, allows_filled_cells=False):
+    """Assert that `table` has each expected row, and otherwise only cells without patients.
+
+    With `allows_filled_cells`, a window over the cells may give values to the empty ones.
+    """
+    is_noised = [column.is_noised for column in plan.release.columns]
+
+    def get_key(row):
+        values = (value for value, noised in zip(row, is_noised, strict=True) if not noised)
+        return tuple(round(value, 6) if isinstance(value, float) else value for value in values)
+
+    rows_by_key = {}
+    for row in table.rows:
+        values = tuple(map(normalize_value, row.values()))
+        rows_by_key.setdefault(get_key(values), []).append(values)
+    for row in expected_rows:
+        expected = tuple(map(normalize_value, row))
+        candidates = rows_by_key.get(get_key(expected), [])
+        matches = [
+            actual
+            for actual in candidates
+            if all(is_close(*pair, tolerance) for pair in zip(actual, expected, strict=True))
+        ]
+        assert matches, f"expected the row {expected}, got {candidates[:5] or table.rows[:5]}"
+        candidates.remove(matches[0])
+    for row in (row for rows in rows_by_key.values() for row in rows):
+        has_value = any(value for value, noised in zip(row, is_noised, strict=True) if noised)
+        assert allows_filled_cells or not has_value, f"unexpected row {row}"

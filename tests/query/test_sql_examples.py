@@ -1,0 +1,63 @@
+"""Every example is accepted as written, and equals plain DuckDB when no bound cuts anything."""
+
+from decimal import Decimal
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from riverbend.protocol.release import ReleaseSpec
+from riverbend.protocol.request_file import load_request_draft
+from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.statistic import Bounds, decode_parameters
+from riverbend.query.compiler import compile_statistic
+from tests.query.harness import assert_same_rows, run_noiseless, run_plain
+
+EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
+each_example = pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
+
+
+def choose_parameters(domains):
+    encoded = {}
+    for name, domain in domains.items():
+        values = domain.values or (domain.minimum,)
+        encoded[name] = list(values[:3]) if domain.is_list else values[0]
+    return decode_parameters(domains, encoded)
+
+
+def widen_bounds(statistic):
+    """Return `statistic` with bounds that clamp no value of the test data."""
+    wide_bounds = {
+        name: Bounds(min(10 * bounds.low, Decimal(0)), 40 * bounds.high)
+        for name, bounds in statistic.bounds.items()
+    }
+    return msgspec.structs.replace(statistic, bounds=wide_bounds)
+
+
+def test_there_are_at_least_30_examples():
+    assert len(EXAMPLE_PATHS) >= 30
+
+
+@each_example
+def test_example_compiles_to_the_same_encodable_release(path):
+    statistic = load_request_draft(path).statistic
+    release = compile_statistic(statistic, load_default_schema()).release
+    encoded = msgspec.msgpack.encode(release)
+    decoded = msgspec.msgpack.decode(encoded, type=ReleaseSpec)
+    assert decoded == compile_statistic(statistic, load_default_schema()).release
+
+
+@each_example
+def test_example_equals_plain_duckdb(path, snapshot, plain_database):
+    statistic = widen_bounds(load_request_draft(path).statistic)
+    plan = compile_statistic(statistic, load_default_schema())
+    parameters = choose_parameters(statistic.parameters)
+    table = run_noiseless(plan, snapshot, parameters, applies_bound=False)
+    names, expected_rows = run_plain(plain_database, statistic.sql, parameters)
+    assert table.columns == names
+    assert expected_rows
+    # A quantile is exact to one bin of its histogram.
+    components = [item for cells in plan.release.tables for item in cells.components]
+    bin_widths = [item.divisor / 10**item.scale for item in components if item.kind == "histogram"]
+    has_window = "OVER (ORDER BY" in statistic.sql
+    assert_same_rows(plan, table, expected_rows, max([1e-5, *bin_widths]), has_window)
