@@ -1,12 +1,15 @@
 """Preparing a cluster for a benchmark: keys, data, approved requests and budgets."""
 
 import asyncio
+import concurrent.futures
 import contextlib
+import multiprocessing
+import os
 import shutil
 import tempfile
 import time
 import tomllib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -18,6 +21,8 @@ from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.cluster_data import get_data_seed, link_snapshot
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.deploy.watchdog import Watchdog
+from riverbend.engine.reference import CACHE_SUFFIX, create_cache_file
+from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshots
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.request_file import MAX_RUNS
@@ -62,10 +67,30 @@ def generate_snapshots(
     return {hospital: next(job[2].glob(_SNAPSHOT_PATTERN)) for hospital, job in jobs.items()}
 
 
+def create_duckdb_copies(snapshot_paths: Iterable[Path]) -> None:
+    """Copy the snapshots into DuckDB's own storage, on which the reference is fastest."""
+    started_at = time.monotonic()
+    paths = sorted(snapshot_paths, key=lambda path: -open_snapshot(path).row_count)
+    with create_process_pool(len(paths)) as pool:
+        byte_count = sum(pool.map(_create_duckdb_copy, paths))
+    print(f"copied to DuckDB in {time.monotonic() - started_at:.1f} s: {byte_count / 1e9:.2f} GB")
+
+
+def _create_duckdb_copy(snapshot_path: Path) -> int:
+    return create_cache_file(open_snapshot(snapshot_path)).stat().st_size
+
+
+def create_process_pool(task_count: int) -> concurrent.futures.Executor:
+    """Return a pool with at most one process per core."""
+    process_count = min(len(os.sched_getaffinity(0)), task_count)
+    context = multiprocessing.get_context("spawn")
+    return concurrent.futures.ProcessPoolExecutor(process_count, context)
+
+
 def install_snapshots(
     cluster: LocalCluster, node_names: Sequence[str], data_directory: Path | None
 ) -> dict[str, str]:
-    """Hard-link each named node's snapshot into place, and return the ids by hospital."""
+    """Hard-link each named node's snapshot and any DuckDB copy, and return the ids by hospital."""
     configs = [cluster.load_node_config(name) for name in node_names]
     groups = [config.group for config in configs]
     data_directory = data_directory or cluster.directory / "generated"
@@ -76,6 +101,9 @@ def install_snapshots(
             directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             directory.mkdir(exist_ok=True)
             link_snapshot(paths[config.group], directory)
+            copy_path = Path(f"{paths[config.group]}{CACHE_SUFFIX}")
+            if copy_path.exists() and not (directory / copy_path.name).exists():
+                os.link(copy_path, directory / copy_path.name)
     return {hospital: path.name for hospital, path in paths.items()}
 
 

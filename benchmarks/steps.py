@@ -19,6 +19,7 @@ from benchmarks import options
 from benchmarks.deployment import (
     approve_examples,
     connect_data_owner,
+    create_duckdb_copies,
     find_snapshots,
     generate_snapshots,
     get_row_counts,
@@ -43,7 +44,9 @@ from riverbend.protocol.documents import get_owner
 def prepare_data(arguments: argparse.Namespace) -> int:
     """Generate all snapshots into DIRECTORY, for later use as --data-directory."""
     settings = options.build_settings(arguments)
-    generate_snapshots(settings, settings.get_hospital_names(), arguments.directory)
+    paths = generate_snapshots(settings, settings.get_hospital_names(), arguments.directory)
+    if arguments.duckdb:
+        create_duckdb_copies(paths.values())
     return 0
 
 
@@ -146,6 +149,11 @@ def _build_parser() -> argparse.ArgumentParser:
         options.add_size_options(commands[name])
     for name in ("generate", "publish", "check"):
         commands[name].add_argument("nodes", nargs="+", metavar="NODE", help="on this machine")
+    commands["prepare-data"].add_argument(
+        "--duckdb",
+        action="store_true",
+        help="also copy them into DuckDB's own storage",
+    )
     commands["provision"].add_argument(
         "--members", type=Path, help="a file with a line NODE=HOST:PORT for every node"
     )

@@ -1,11 +1,8 @@
 """Checking the released values in a ledger against exact values computed on the snapshot."""
 
 import asyncio
-import concurrent.futures
 import importlib
 import math
-import multiprocessing
-import os
 import random
 import time
 from collections.abc import Mapping, Sequence
@@ -15,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.deployment import connect_data_owner
+from benchmarks.deployment import connect_data_owner, create_process_pool
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.engine.snapshot import open_snapshot
@@ -128,9 +125,7 @@ def check_values(
         for (hospital, request_id, modules), group in groups.items()
         for start in range(0, len(group), _DEBITS_PER_TASK)
     ]
-    process_count = min(len(os.sched_getaffinity(0)), len(tasks))
-    context = multiprocessing.get_context("spawn")
-    with concurrent.futures.ProcessPoolExecutor(process_count, context) as pool:
+    with create_process_pool(len(tasks)) as pool:
         noise_sums, value_counts, task_problems = zip(*pool.map(_check_task, tasks), strict=True)
     print(
         f"checked {sum(len(task.debits) for task in tasks):,} of {len(items):,} partials "
