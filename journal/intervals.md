@@ -56,3 +56,15 @@ median of 6 and 101 bins, it gave 18. Counting the bins whose raw cumulative cou
 I expected the first crossing of the rank to be clearly worse than counting; on uniform data it was not (mean
 error -0.3 bins for both at 3,000 rows, -0.4 against +1.3 at 1,000). Counting stays because it is one
 vectorized comparison and symmetric.
+
+## The examples
+
+Over the 73 noised columns of the 41 examples, with 500 trials each, mean coverage was 94.8%. The lowest was
+92.2%, for plain counts, whose margins are exact; one column's standard error is a point. The quartiles of
+HbA1c were covered over 99% of the time.
+
+## A fault that the examples did not find
+
+Sums were converted from fixed point with an integer factor. That factor was 0 when the fixed point was finer
+than the output type, as for a sum of doubles, and the result was silently 0. It turned up while reading how
+the compiler chooses scales. A test now covers each direction of conversion on both paths.

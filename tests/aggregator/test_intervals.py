@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from scipy import stats
@@ -14,7 +15,8 @@ from riverbend.aggregator.description import REFERENCE_ROW_COUNT, describe_relea
 from riverbend.aggregator.margins import compute_margin
 from riverbend.protocol.epsilon import MAX_EPSILON_UNITS, parse_epsilon
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import DOUBLE, ValueType
+from riverbend.protocol.expressions import DOUBLE, INTEGER, ValueType
+from riverbend.protocol.relations import SortKey
 from riverbend.protocol.release import Component, Measure
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.privacy.releases import COUNT, COUNT_MEASURE, build_release
@@ -78,6 +80,29 @@ def test_count_is_the_unclamped_sum_of_the_partials():
     table = combine_partials(build_release(), [[-7]] * 11 + [[2]], parse_epsilon("0.1"), {})
     assert table.rows == [{"cell": 0, "n": -75}]
     assert table.intervals == [{"n": (-75 - 97, -75 + 97)}]
+
+
+@pytest.mark.parametrize("is_sorted", [False, True], ids=["plain", "output_plan"])
+@pytest.mark.parametrize(
+    ("value_type", "scale", "expected", "margin"),
+    [
+        (DOUBLE, 6, 0.123456, 0.0003),
+        (DOUBLE, -1, 1_234_560.0, 3_000),
+        (INTEGER, 1, 12_346, 30),
+        (INTEGER, -2, 12_345_600, 30_000),
+        (ValueType("decimal", 2), 1, 12_345.6, 30),
+        (ValueType("decimal", 1), 2, 1_234.6, 3),
+    ],
+)
+def test_sum_is_converted_from_any_fixed_point(value_type, scale, expected, margin, is_sorted):
+    component = Component("sum", "x", 1, lower=0, upper=100, scale=scale)
+    release = build_release([component], [Measure("x", "sum", (0,), value_type)])
+    if is_sorted:
+        release = msgspec.structs.replace(release, order_by=(SortKey(release.columns[0].source),))
+    table = combine_partials(release, [[123_456]], parse_epsilon(1), {})
+    assert table.rows[0]["x"] == pytest.approx(expected)
+    assert type(table.rows[0]["x"]) is type(expected)
+    assert table.intervals[0]["x"] == pytest.approx((expected - margin, expected + margin))
 
 
 @pytest.mark.parametrize("partials", [[], [[1], [1, 2]], [[]]])

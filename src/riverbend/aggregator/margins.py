@@ -4,8 +4,6 @@ import functools
 import itertools
 import math
 
-from riverbend.protocol.release import Component, Measure
-
 TAIL_PROBABILITY = 0.025
 
 
@@ -18,11 +16,6 @@ def compute_margin(scale: float, owner_count: int) -> int:
     """Return the least integer h for which |total noise| <= h has probability about 95%."""
     continuous_margin = _compute_unit_margin(owner_count) * match_continuous_scale(scale)
     return math.ceil(continuous_margin - 0.5)
-
-
-def compute_sum_multiplier(measure: Measure, component: Component) -> int:
-    """Return the factor from a count or sum component to the representation of measure.type."""
-    return int(10 ** (measure.type.scale - component.scale))
 
 
 @functools.cache

@@ -19,7 +19,6 @@ from numpy.typing import NDArray
 from riverbend.aggregator.margins import (
     TAIL_PROBABILITY,
     compute_margin,
-    compute_sum_multiplier,
     match_continuous_scale,
 )
 from riverbend.protocol.release import CellTable, Component, Measure
@@ -74,10 +73,9 @@ def estimate_measure(
     """Return measure for each cell, in the representation of its type."""
     first_index, last_index = measure.component_indexes[0], measure.component_indexes[-1]
     component = table.components[last_index]
-    if measure.function in ("count", "sum"):
-        multiplier = float(compute_sum_multiplier(measure, component))
-        return components[first_index] if multiplier == 1 else components[first_index] * multiplier
     unit = 10.0 ** (measure.type.scale - component.scale)
+    if measure.function in ("count", "sum"):
+        return components[first_index] if unit == 1 else components[first_index] * unit
     if component.kind == "histogram":
         histograms = components[first_index].reshape(table.cell_count, component.bin_count, -1)
         counts = histograms[:, :, 0].sum(axis=1)

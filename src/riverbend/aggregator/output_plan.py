@@ -59,7 +59,7 @@ class _Executor:
         self.evaluator = Evaluator(parameters)
         self._totals = totals
         # The exact margins of the columns that are plain counts and sums.
-        self._margins: dict[str, int] = {}
+        self._margins: dict[str, float] = {}
         release = totals.release
         has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
         pair_count = min(release.value_count**2, MAX_JOIN_PAIRS) if has_join else 0

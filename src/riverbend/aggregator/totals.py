@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from riverbend.aggregator.margins import compute_margin, compute_sum_multiplier
+from riverbend.aggregator.margins import compute_margin
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.expressions import Value
@@ -47,20 +47,29 @@ class Totals:
         inner_count = math.prod(len(key.values) for key in keys[index + 1 :])
         return [value for value in keys[index].values for _ in range(inner_count)] * outer_count
 
-    def compute_sum_margin(self, table_index: int, measure: Measure) -> int:
+    def compute_sum_margin(self, table_index: int, measure: Measure) -> float:
         """Return the 95% margin of a count or a sum, in the representation of its type."""
-        index = measure.component_indexes[0]
-        component = self.release.tables[table_index].components[index]
-        margin = compute_margin(self.scales[table_index][index], self.owner_count)
-        return margin * compute_sum_multiplier(measure, component)
+        scale = self.scales[table_index][measure.component_indexes[0]]
+        return self._convert_sums(table_index, measure, [compute_margin(scale, self.owner_count)])[
+            0
+        ]
 
     def read_sums(self, table_index: int, measure: Measure) -> ResultColumn:
         """Return a count or a sum for each cell of a table."""
-        index = measure.component_indexes[0]
-        component = self.release.tables[table_index].components[index]
-        multiplier = compute_sum_multiplier(measure, component)
+        span = self.spans[table_index][measure.component_indexes[0]]
+        values = self._convert_sums(table_index, measure, self.values[span])
         margin = self.compute_sum_margin(table_index, measure)
-        values = [value * multiplier for value in self.values[self.spans[table_index][index]]]
         return ResultColumn(
             values, [value - margin for value in values], [value + margin for value in values]
         )
+
+    def _convert_sums(self, table_index: int, measure: Measure, sums: list[int]) -> Sequence[float]:
+        """Convert from the fixed point of measure's component to the representation of its type."""
+        component = self.release.tables[table_index].components[measure.component_indexes[0]]
+        exponent = measure.type.scale - component.scale
+        multiplier, divisor = 10 ** max(exponent, 0), 10 ** max(-exponent, 0)
+        if measure.type.kind == "double":
+            return [value * multiplier / divisor for value in sums]
+        if exponent == 0:
+            return sums
+        return [(value * multiplier + divisor // 2) // divisor for value in sums]

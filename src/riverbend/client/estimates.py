@@ -23,7 +23,6 @@ from riverbend.protocol.statistic import (
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
-_TRIAL_VALUE = 10**6
 
 
 class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,9 +65,6 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
 
     plan = compile_statistic(draft.statistic, schema)
     release = plan.release
-    # A trial combination finds an output plan that is past a limit before any budget is spent.
-    parameters = decode_parameters(draft.statistic.parameters, _complete_parameters(draft, {}))
-    combine_partials(release, [[_TRIAL_VALUE] * release.value_count], draft.epsilon, parameters)
     return RequestCheck(
         title=draft.title,
         datasets=list(draft.datasets),
