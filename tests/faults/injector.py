@@ -1,0 +1,216 @@
+"""Injects faults into the processes, links and disks of a local cluster."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import secrets
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import msgspec
+
+from riverbend import UnavailableError
+from riverbend.deploy.backup import create_backup, restore_backup
+from riverbend.deploy.cluster import LocalCluster
+from tests.faults import history
+from tests.faults.disk_faults import FaultyDisk, compile_library
+
+RECOVERY_TIMEOUT_SECONDS = 120.0
+_POLL_SECONDS = 0.05
+_PROBE_TIMEOUT_SECONDS = 1.0
+
+
+async def wait_until(condition, description, timeout_seconds=RECOVERY_TIMEOUT_SECONDS):
+    """Return the first true value of condition, a function or a coroutine function."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        value = condition()
+        if value := await value if asyncio.iscoroutine(value) else value:
+            return value
+        assert time.monotonic() < deadline, f"no {description} after {timeout_seconds:g} s"
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+class FaultyCluster(LocalCluster):
+    """A cluster whose nodes each have a FaultyDisk."""
+
+    def attach_disks(self):
+        library_path = compile_library(self.directory)
+        self.disks = {
+            name: FaultyDisk(
+                library_path,
+                self.load_node_config(name).data_directory,
+                self.directory / "disks" / name,
+            )
+            for name in self.get_node_names()
+        }
+
+    def start(self, name):
+        self.environment = self.disks[name].environment
+        return super().start(name)
+
+
+class FaultInjector:
+    """Each action is recorded in the history. proxy is the process that proxy.py runs in."""
+
+    def __init__(self, cluster, proxy, recorder, random):
+        self.cluster, self.random = cluster, random
+        self._proxy, self._recorder = proxy, recorder
+        self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
+        self._paused_names, self._cut_links = set(), set()
+
+    def list_nodes(self, group):
+        return [name for name, config in self.configs.items() if config.group == group]
+
+    def get_address(self, name):
+        return self.configs[name].get_own_member().address
+
+    def record_fault(self, action, targets):
+        event = history.Fault(injected_at=time.monotonic(), action=action, targets=list(targets))
+        self._recorder.writer.append(event)
+
+    async def get_status(self, name):
+        """Return a node's status, or None if it does not answer."""
+        if name in self._paused_names:
+            return None
+        admin, group = self._recorder.get_client("admin"), self.configs[name].group
+        with contextlib.suppress(UnavailableError):
+            return await admin.get_node_status(
+                self.get_address(name), group, _PROBE_TIMEOUT_SECONDS
+            )
+        return None
+
+    async def find_leader(self, group, excluded_name=None):
+        """Wait until a node of group reports that it leads. The latest term wins."""
+
+        async def list_leaders():
+            names = [name for name in self.list_nodes(group) if name != excluded_name]
+            statuses = await asyncio.gather(*map(self.get_status, names))
+            replicas = [status.replica for status in statuses if status]
+            return [(item.term, item.name) for item in replicas if item.role == "leader"]
+
+        return max(await wait_until(list_leaders, f"leader of {group}"))[1]
+
+    async def list_leader_first(self, group):
+        leader = await self.find_leader(group)
+        return sorted(self.list_nodes(group), key=lambda name: name != leader)
+
+    async def wait_until_ready(self, *names):
+        await asyncio.to_thread(self.cluster.wait_until_ready, names)
+
+    async def kill(self, *names):
+        self.record_fault("kill", names)
+        await asyncio.to_thread(self.cluster.stop, *names, force=True)
+        self._paused_names.difference_update(names)
+
+    def start(self, *names):
+        """Start those of the nodes that are down."""
+        for name in names:
+            if self.cluster.get_pid(name) is None:
+                self.record_fault("start", [name])
+                self.cluster.start(name)
+
+    def pause(self, *names):
+        self._paused_names.update(names)
+        self._signal_nodes("pause", names, signal.SIGSTOP)
+
+    def resume(self, *names):
+        self._paused_names.difference_update(names)
+        self._signal_nodes("resume", names, signal.SIGCONT)
+
+    def _signal_nodes(self, action, names, signal_number):
+        self.record_fault(action, names)
+        for pid in filter(None, map(self.cluster.get_pid, names)):
+            os.killpg(pid, signal_number)
+
+    def kill_workers(self, name):
+        """Kill every process in a node's process group but the node. Return their number."""
+        self.record_fault("kill_workers", [name])
+        node_pid, killed_count = self.cluster.get_pid(name), 0
+        for pid in (int(path.name) for path in Path("/proc").glob("[0-9]*")):
+            with contextlib.suppress(ProcessLookupError):
+                if pid != node_pid and os.getpgid(pid) == node_pid:
+                    os.kill(pid, signal.SIGKILL)
+                    killed_count += 1
+        return killed_count
+
+    def cut_links(self, senders, receivers, is_one_way=False):
+        """Hold back what senders send to receivers. Return the links, for heal_links."""
+        links = {link for link in itertools.product(senders, receivers) if link[0] != link[1]}
+        if not is_one_way:
+            links |= {(receiver, sender) for sender, receiver in links}
+        self.record_fault("cut_one_way" if is_one_way else "cut", [*senders, "to", *receivers])
+        self._set_cut_links(self._cut_links | links)
+        return links
+
+    def isolate(self, name):
+        """Cut a node off from all other nodes. Clients still reach it."""
+        return self.cut_links([name], self.configs)
+
+    def heal_links(self, links):
+        self.record_fault("heal", sorted({sender for sender, _ in links}))
+        self._set_cut_links(self._cut_links - links)
+
+    def _set_cut_links(self, links):
+        self._cut_links = links
+        self._proxy.stdin.write(msgspec.json.encode(links) + b"\n")
+        self._proxy.stdin.flush()
+        assert self._proxy.stdout.readline() == b"applied\n"
+
+    def set_disk_faults(self, name, **faults):
+        self.record_fault(" ".join(["set_disk_faults", *faults]), [name])
+        self.cluster.disks[name].set_faults(**faults)
+
+    async def cut_power(self, *names, keeps_some_writes=False):
+        """Kill the nodes, and drop their unsynced writes and witnesses. Return the write count."""
+        await self.kill(*names)
+        self.record_fault("cut_power", names)
+        self.delete_witnesses(*names)
+        random = self.random if keeps_some_writes else None
+        return sum(self.cluster.disks[name].drop_unsynced_writes(random) for name in names)
+
+    def delete_witnesses(self, *names):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                shutil.rmtree(self.configs[name].witness_directory)
+
+    async def create_backup(self, name):
+        path = self.cluster.directory / "backups" / f"{name}-{secrets.token_hex(4)}"
+        await asyncio.to_thread(create_backup, self.configs[name], path)
+        return path
+
+    def restore_backup(self, name, path):
+        """Roll a stopped node's disk back. Its witness stays."""
+        self.record_fault("restore_backup", [name])
+        self.cluster.disks[name].clear_undo_logs()
+        restore_backup(self.configs[name], path)
+
+    def erase_disk(self, name):
+        """Delete all of a stopped node's data, its dataset included. Its witness stays."""
+        self.record_fault("erase_disk", [name])
+        self.cluster.disks[name].clear_undo_logs()
+        shutil.rmtree(self.configs[name].data_directory)
+
+    def damage_files(self, name, subdirectory):
+        """Invert a byte in each file under a subdirectory of a stopped node's data_directory."""
+        self.record_fault(f"damage {subdirectory}", [name])
+        self.cluster.disks[name].clear_undo_logs()
+        for path in sorted(Path(self.configs[name].data_directory, subdirectory).rglob("*")):
+            if path.is_file() and (content := bytearray(path.read_bytes())):
+                # Zeros at the end are preallocated space, in which damage changes nothing.
+                content[self.random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0xFF
+                # A new inode, because the other replicas share snapshot files by hard link.
+                path.unlink()
+                path.write_bytes(content)
+
+    async def repair_all(self):
+        """End every fault, and wait until every node is healthy."""
+        self.heal_links(self._cut_links)
+        self.resume(*self._paused_names)
+        for disk in self.cluster.disks.values():
+            disk.set_faults()
+        self.start(*self.configs)
+        await self.wait_until_ready(*self.configs)

@@ -1,0 +1,92 @@
+"""Reads a dataset's final ledger into the history."""
+
+import asyncio
+import hashlib
+
+from riverbend import UnavailableError
+from riverbend.protocol import ledger, owner_calls
+from riverbend.protocol.documents import DecisionDocument
+from riverbend.protocol.encoding import decode
+from tests.faults import history
+
+_POLL_SECONDS = 0.2
+
+
+def _convert_entry(record, dataset):
+    """Return the history's form of a record, or None if no rule reads it."""
+    entry = record.entry
+    common = {"position": record.position, "is_recovered": record.is_recovered}
+    match entry:
+        case ledger.HoldEntry() if entry.dataset == dataset:
+            names = ("run_id", "request_id", "year", "epsilon", "is_escrow")
+            fields = {name: getattr(entry, name) for name in names}
+            return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
+        case ledger.SettlementEntry():
+            return history.Settlement(settled=entry.settled, voided=entry.voided, **common)
+        case ledger.DecisionEntry():
+            decision = decode(entry.decision.payload, DecisionDocument)
+            return history.LoggedDecision(
+                request_id=decision.request_id, kind=decision.kind, **common
+            )
+        case ledger.IntegrationEntry():
+            request_id = hashlib.sha256(entry.request.payload).hexdigest()
+            return history.Integration(request_id=request_id, **common)
+        case ledger.PolicyEntry() if entry.dataset == dataset:
+            allowance = entry.policy.get_escrow_allowance()
+            return history.PolicyChange(
+                year=entry.year, limit=entry.policy.budget, escrow_allowance=allowance, **common
+            )
+    return None
+
+
+async def _read_head(client):
+    signed = await client.call_hospital(owner_calls.GetLedgerHead())
+    head = decode(signed.payload, owner_calls.LedgerHeadDocument)
+    return head.position, head.record_hash.hex()
+
+
+async def _read_ledger(client, dataset):
+    last_position, _ = await _read_head(client)
+    result = history.Ledger(dataset=dataset, entries=[], debits=[], chain=[], heads={})
+    while len(result.chain) < last_position:
+        call = owner_calls.ReadLedger(len(result.chain) + 1, last_position)
+        for encoded, _ in await client.call_hospital(call):
+            record = decode(encoded, ledger.LedgerRecord)
+            result.chain.append((record.previous_hash.hex(), hashlib.sha256(encoded).hexdigest()))
+            if entry := _convert_entry(record, dataset):
+                result.entries.append(entry)
+    result.debits = [
+        history.DebitView(debit.run_id, debit.state, debit.partial)
+        for debit in await client.list_debits(dataset)
+    ]
+    return result
+
+
+def _is_resolved(result, run_ids):
+    states = {debit.state for debit in result.debits if debit.run_id in run_ids}
+    unresolved = {entry.run_id for entry in result.entries if isinstance(entry, history.Hold)}
+    for entry in result.entries:
+        if isinstance(entry, history.Settlement):
+            unresolved.difference_update(entry.settled, entry.voided)
+    return "held" not in states and not unresolved & run_ids
+
+
+async def record_ledger(recorder, dataset, run_ids):
+    """Record the ledger once no debit of run_ids is held, or else as it was when cancelled."""
+    name = recorder.get_data_owner(dataset)
+    result = None
+    try:
+        while not result or not _is_resolved(result, run_ids):
+            await asyncio.sleep(_POLL_SECONDS)
+            try:
+                result = await _read_ledger(recorder.get_client(name), dataset)
+            except UnavailableError:
+                continue
+        for address in recorder.get_owner_addresses(dataset):
+            try:
+                result.heads[address] = await _read_head(recorder.get_client(name, address))
+            except UnavailableError:
+                continue
+    finally:
+        if result:
+            recorder.writer.append(result)

@@ -1,0 +1,151 @@
+"""A CONNECT proxy between the nodes of one test cluster, which taps and cuts their links.
+
+A node names itself as the proxy user, and only the cluster's own addresses are served. Connections
+to the hub's API are decrypted with the cluster's keys. A cut holds back the bytes and the close of
+one direction, as TCP does while packets are lost, and they arrive when the cut ends.
+"""
+
+import asyncio
+import base64
+import functools
+import http
+import http.server
+import socket
+import sys
+import threading
+
+import msgspec
+
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.protocol.config import HUB_GROUP, split_address
+from riverbend.transport.identity import Credentials
+from tests.faults.history import HistoryWriter
+from tests.faults.tap import Tap
+
+
+def build_proxy_url(address, node_name):
+    """Return the value for NodeConfig.proxy or NodeConfig.peer_proxy."""
+    return f"http://{node_name}@{address}"
+
+
+class _TunnelEnd(asyncio.Protocol):
+    """Forwards what the node link[0] sends to the node link[1]."""
+
+    def __init__(self, proxy, link, observe=None):
+        self._proxy, self._link, self._observe = proxy, link, observe
+        self.transport = self.other_end = None
+        self._chunks = []
+        self._is_closed = False
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self.other_end.forward()
+
+    def data_received(self, data):
+        if self._observe:
+            self._observe(data)
+        self._chunks.append(data)
+        self.forward()
+
+    def connection_lost(self, exc):
+        self._is_closed = True
+        self.forward()
+
+    def forward(self):
+        output = self.other_end.transport
+        if self._link in self._proxy.cut_links:
+            self._proxy.blocked_ends.add(self)
+        elif output and not output.is_closing():
+            output.write(b"".join(self._chunks))
+            self._chunks.clear()
+            if self._is_closed:
+                output.close()
+
+
+class _ConnectHandler(http.server.BaseHTTPRequestHandler):
+    def do_CONNECT(self):
+        proxy = self.server.proxy
+        token = self.headers.get("Proxy-Authorization", "").removeprefix("Basic ")
+        source = base64.b64decode(token).decode().partition(":")[0]
+        if source not in proxy.configs or self.path not in proxy.node_names:
+            self.send_error(http.HTTPStatus.FORBIDDEN)
+            return
+        try:
+            upstream = socket.create_connection(split_address(self.path))
+        except OSError:
+            self.send_error(http.HTTPStatus.BAD_GATEWAY)
+            return
+        self.send_response(http.HTTPStatus.OK)
+        self.end_headers()
+        tunnel = proxy.open_tunnel(source, self.path, self.connection.dup(), upstream)
+        asyncio.run_coroutine_threadsafe(tunnel, proxy.loop)
+
+    def log_message(self, *arguments):
+        pass
+
+
+class _ConnectServer(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+    def shutdown_request(self, request):
+        # The base class also calls shutdown, which would end the duplicated socket.
+        request.close()
+
+
+class Proxy:
+    def __init__(self, cluster_directory, address, history_path):
+        cluster = LocalCluster(cluster_directory)
+        self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
+        members = [config.get_own_member() for config in self.configs.values()]
+        self.node_names = {member.address: member.name for member in members}
+        self.node_names |= {member.peer_address: member.name for member in members}
+        self.cut_links, self.blocked_ends = set(), set()
+        self.loop = asyncio.get_running_loop()
+        self._writer = HistoryWriter(history_path)
+        self._writer.flush()
+        self._get_credentials = functools.cache(lambda name: Credentials(self.configs[name]))
+        server = _ConnectServer(split_address(address), _ConnectHandler)
+        server.proxy = self
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+    def set_cut_links(self, links):
+        self.cut_links = set(links)
+        ends, self.blocked_ends = self.blocked_ends, set()
+        for end in ends:
+            end.forward()
+
+    async def open_tunnel(self, source, address, downstream, upstream):
+        target = self.node_names[address]
+        source_group = self.configs[source].group
+        tap, upstream_options, downstream_options = None, {}, {}
+        if self.configs[target].group == HUB_GROUP != source_group:
+            tap = Tap(self._writer, source_group, source)
+            client_context = self._get_credentials(source).client_context
+            upstream_options = {"ssl": client_context, "server_hostname": ""}
+            downstream_options = {"ssl": self._get_credentials(target).server_context}
+        source_end = _TunnelEnd(self, (source, target), tap and tap.observe_owner)
+        target_end = _TunnelEnd(self, (target, source), tap and tap.observe_hub)
+        source_end.other_end, target_end.other_end = target_end, source_end
+        try:
+            await self.loop.create_connection(lambda: target_end, sock=upstream, **upstream_options)
+            await self.loop.connect_accepted_socket(
+                lambda: source_end, downstream, **downstream_options
+            )
+        except OSError:
+            if target_end.transport:
+                target_end.transport.abort()
+            downstream.close()
+
+
+async def serve_proxy(cluster_directory, address, history_path, reads_cuts):
+    """Serve until cancelled or, with reads_cuts, until stdin ends.
+
+    Each line of stdin is the JSON list of all cut [sender, receiver] links, and is acknowledged.
+    """
+    proxy = Proxy(cluster_directory, address, history_path)
+    print("ready", flush=True)
+    if not reads_cuts:
+        await asyncio.Future()
+    while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+        proxy.set_cut_links(msgspec.json.decode(line, type=list[tuple[str, str]]))
+        print("applied", flush=True)

@@ -1,0 +1,204 @@
+"""Calls a deployment through the public client, and records each call in the history."""
+
+import asyncio
+import collections
+import time
+from pathlib import Path
+
+import riverbend
+from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.epsilon import parse_epsilon
+from tests.faults import history
+
+MINIMUM_AGES = range(91)
+CALL_TIMEOUT_SECONDS = 10.0
+PINNED_CALL_TIMEOUT_SECONDS = 3.0
+
+
+def build_request_source(title, datasets, epsilon, max_runs, collaborators=()):
+    """Return the request that every history uses: the number of patients from an age upward."""
+    return {
+        "title": title,
+        "purpose": "Checks the promises of the network",
+        "datasets": list(datasets),
+        "collaborators": list(collaborators),
+        "epsilon": epsilon,
+        "max_runs": max_runs,
+        "max_rows_per_patient": 1,
+        "sql": "SELECT COUNT(*) AS patient_count FROM visits WHERE age >= $minimum_age",
+        "parameters": {"minimum_age": {"type": "int", "min": 0, "max": MINIMUM_AGES[-1]}},
+    }
+
+
+def compute_run_id(researcher, request_id, idempotency_key):
+    """Return the id under which a submission takes effect, even if it is never acknowledged."""
+    return RunDocument(
+        researcher=researcher,
+        request_id=request_id,
+        idempotency_key=idempotency_key,
+        parameters={},
+        datasets=(),
+        epsilon=0,
+        deadline_milliseconds=0,
+        partial_key=b"",
+    ).compute_id()
+
+
+def _convert_request(request):
+    decisions = {dataset: decision.state for dataset, decision in request.decisions.items()}
+    return history.RequestView(request.state, decisions, request.run_count)
+
+
+def _convert_run(run):
+    return history.RunView(run.state, run.owners)
+
+
+def _convert_result(result):
+    commitments = {
+        owner: decode(signed.payload, PartialDocument).commitment.hex()
+        for owner, (signed, _) in result.openings.items()
+    }
+    total = result.rows[0]["patient_count"] if result.rows else None
+    view = history.ResultView(
+        result.contributors, result.excluded, result.partials, commitments, total
+    )
+    return history.RunView(result.state, result.run.owners, view)
+
+
+def _convert_budget(budget):
+    amounts = (budget.limit, budget.spent, budget.held)
+    return history.BudgetView(budget.year, *(parse_epsilon(a, allow_zero=True) for a in amounts))
+
+
+class Recorder:
+    """Each call returns its recorded operation and raises nothing. address pins one replica."""
+
+    def __init__(self, profile_directory, writer):
+        self.writer = writer
+        self.researchers = []
+        self.data_owners = collections.defaultdict(list)
+        self._profile_paths, self._clients = {}, {}
+        for path in sorted(Path(profile_directory).glob("*.toml")):
+            client = riverbend.connect_async(path, timeout_seconds=CALL_TIMEOUT_SECONDS)
+            self._profile_paths[client.name] = path
+            self._clients[client.name, ""] = client
+            if client.role == "researcher":
+                self.researchers.append(client.name)
+            elif client.role == "data_owner":
+                self.data_owners[client.group].append(client.name)
+        if not self.researchers or not self.data_owners:
+            raise ValueError(f"{profile_directory} lacks a researcher's or a data owner's profile")
+        self.hub_addresses = self.get_client(self.researchers[0]).profile.hub_addresses
+
+    def get_client(self, name, address=""):
+        if (name, address) not in self._clients:
+            self._clients[name, address] = riverbend.connect_async(
+                self._profile_paths[name], address, PINNED_CALL_TIMEOUT_SECONDS
+            )
+        return self._clients[name, address]
+
+    def get_data_owner(self, dataset, index=0):
+        names = self.data_owners[get_owner(dataset)]
+        return names[index % len(names)]
+
+    def get_owner_addresses(self, dataset):
+        return self.get_client(self.get_data_owner(dataset)).profile.owner_addresses
+
+    async def aclose(self):
+        for client in self._clients.values():
+            await client.close()
+
+    async def _record(self, operation, name, address, invoke, convert):
+        operation.client, operation.address = name, address
+        client = self.get_client(name, address)
+        operation.invoked_at = time.monotonic()
+        try:
+            operation.view = convert(await invoke(client))
+        except (Exception, asyncio.CancelledError) as error:
+            operation.error, operation.message = type(error).__name__, str(error)
+            if isinstance(error, asyncio.CancelledError):
+                raise
+        finally:
+            operation.completed_at = time.monotonic()
+            self.writer.append(operation)
+        return operation
+
+    async def submit_request(self, name, source, address=""):
+        operation = history.RequestSubmission(
+            datasets=source["datasets"], max_runs=source["max_runs"]
+        )
+
+        def convert(request):
+            operation.request_id = request.id
+            return _convert_request(request)
+
+        return await self._record(
+            operation, name, address, lambda client: client.submit_request(source), convert
+        )
+
+    async def decide_request(self, name, request_id, kind, dataset="", address=""):
+        def invoke(client):
+            return getattr(client, f"{kind}_request")(request_id)
+
+        operation = history.Decision(request_id=request_id, kind=kind, dataset=dataset)
+        return await self._record(operation, name, address, invoke, _convert_request)
+
+    async def read_request(self, name, request_id, address=""):
+        def invoke(client):
+            return client.get_request(request_id)
+
+        operation = history.RequestRead(request_id=request_id)
+        return await self._record(operation, name, address, invoke, _convert_request)
+
+    async def submit_run(self, run, address=""):
+        """run is a workload.RunPlan."""
+
+        def invoke(client):
+            return client.submit_run(
+                run.request_id,
+                {"minimum_age": run.minimum_age},
+                run.datasets,
+                run.epsilon,
+                run.deadline_seconds,
+                run.idempotency_key,
+            )
+
+        operation = history.RunSubmission(
+            run_id=run.id,
+            request_id=run.request_id,
+            datasets=run.datasets,
+            epsilon=parse_epsilon(run.epsilon),
+            minimum_age=run.minimum_age,
+            deadline_seconds=run.deadline_seconds,
+        )
+        return await self._record(operation, run.researcher, address, invoke, _convert_run)
+
+    async def read_run(self, run, address=""):
+        def invoke(client):
+            return client.get_run(run.id)
+
+        operation = history.RunRead(run_id=run.id)
+        return await self._record(operation, run.researcher, address, invoke, _convert_run)
+
+    async def read_result(self, run, address=""):
+        def invoke(client):
+            return client.wait_for_result(run.id)
+
+        operation = history.RunRead(run_id=run.id)
+        return await self._record(operation, run.researcher, address, invoke, _convert_result)
+
+    async def read_budget(self, dataset, address=""):
+        def invoke(client):
+            return client.get_budget(dataset)
+
+        operation, name = history.BudgetRead(dataset=dataset), self.get_data_owner(dataset)
+        return await self._record(operation, name, address, invoke, _convert_budget)
+
+    async def set_budget(self, dataset, limit, address=""):
+        def invoke(client):
+            return client.set_policy(dataset, budget=limit)
+
+        operation = history.BudgetChange(dataset=dataset, limit=parse_epsilon(limit))
+        name = self.get_data_owner(dataset)
+        return await self._record(operation, name, address, invoke, _convert_budget)

@@ -1,0 +1,137 @@
+"""A local cluster with a tap, a workload and a fault injector, whose history is checked at exit."""
+
+import asyncio
+import contextlib
+import os
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.engine.snapshot import open_snapshot
+from tests.faults import history
+from tests.faults.checker.report import Report
+from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster
+from tests.faults.proxy import build_proxy_url
+from tests.faults.recorder import MINIMUM_AGES, Recorder
+from tests.faults.workload import Workload
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+RUNS_PER_SECOND = 20 if CORE_COUNT >= 8 else 5
+EPSILON = "0.5"
+# Longer than any fault of a test, so that no healthy or recovering owner may be excluded.
+LONG_DEADLINE_SECONDS = 120
+_DEFAULT_SETTINGS = {"hospital_count": 2, "researcher_count": 3, "budget": 1_000_000}
+_REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+class Scenario:
+    """report is set when the scenario ends."""
+
+    def __init__(self, cluster, workload, faults):
+        self.cluster, self.workload, self.faults = cluster, workload, faults
+        self.recorder, self.datasets = workload.recorder, workload.datasets
+        self.report = None
+
+    async def set_escrow_allowance(self, dataset, allowance):
+        client = self.recorder.get_client(self.recorder.get_data_owner(dataset))
+        await client.set_policy(dataset, escrow_allowance=allowance)
+
+    def assert_runs_are_complete(self):
+        exclusions = {
+            run.id: run.result.excluded
+            for run in self.report.index.runs.values()
+            if run.result and run.result.excluded
+        }
+        assert not exclusions
+        assert self.report.counts["Run complete"]
+
+
+def _count_patients(snapshot_path):
+    """Return the true answer for each minimum_age, computed without the query engine."""
+    maximum_ages = {}
+    for batch in open_snapshot(snapshot_path).read_batches():
+        for patient, age in zip(
+            *batch.select(["patient_id", "age"]).to_pydict().values(), strict=True
+        ):
+            maximum_ages[patient] = max(age, maximum_ages.get(patient, age))
+    return [sum(age >= minimum for age in maximum_ages.values()) for minimum in MINIMUM_AGES]
+
+
+def _provision_cluster(directory, proxy_address, can_cut_peers, fields):
+    def edit_config(config):
+        url = build_proxy_url(proxy_address, config.name)
+        return msgspec.structs.replace(config, proxy=url, peer_proxy=url if can_cut_peers else "")
+
+    fields = _DEFAULT_SETTINGS | fields
+    # Sizes differ, so that a partial of the wrong hospital is far outside its noise.
+    fields.setdefault("row_counts", [3000 + 500 * i for i in range(fields["hospital_count"])])
+    cluster = FaultyCluster.provision(directory, ClusterSettings(**fields), edit_config=edit_config)
+    cluster.attach_disks()
+    return cluster
+
+
+@contextlib.contextmanager
+def _start_proxy(cluster, address, history_path):
+    command = [sys.executable, "-m", "tests.faults", "tap", "--read-cuts"]
+    command += ["--cluster", cluster.directory, "--listen", address, "--history", history_path]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=_REPOSITORY_DIRECTORY, **pipes) as process:
+        assert process.stdout.readline() == b"ready\n"
+        yield process
+
+
+@contextlib.asynccontextmanager
+async def run_scenario(
+    directory,
+    *,
+    seed=0,
+    deadline_seconds=LONG_DEADLINE_SECONDS,
+    deadline_slack_seconds=None,
+    can_cut_peers=True,
+    **fields,
+):
+    """Yield a Scenario. Afterwards repair every fault, and assert that no promise was broken.
+
+    fields are those of ClusterSettings. directory keeps the logs and histories.
+    """
+    directory = Path(directory).resolve()
+    paths = [directory / "clients.jsonl", directory / "tap.jsonl"]
+    (proxy_address,) = choose_addresses(1)
+    cluster = _provision_cluster(directory / "cluster", proxy_address, can_cut_peers, fields)
+    with (
+        _start_proxy(cluster, proxy_address, paths[1]) as proxy,
+        cluster.run(),
+        contextlib.closing(history.HistoryWriter(paths[0])) as writer,
+    ):
+        for hospital, dataset in zip(cluster.hospitals, cluster.datasets, strict=True):
+            counts = _count_patients(cluster.get_snapshot_path(hospital))
+            writer.append(history.ExactCounts(dataset=dataset, counts=counts))
+        recorder = Recorder(cluster.directory / "profiles", writer)
+        workload = Workload(recorder, cluster.datasets, EPSILON, deadline_seconds, seed)
+        faults = FaultInjector(cluster, proxy, recorder, random.Random(seed))
+        scenario = Scenario(cluster, workload, faults)
+        try:
+            yield scenario
+            await faults.repair_all()
+            is_finished = await finish_workload(workload)
+        finally:
+            await workload.cancel_tasks()
+            await recorder.aclose()
+    scenario.report = Report(history.load_events(paths), deadline_slack_seconds)
+    assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
+    assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
+
+
+async def finish_workload(workload):
+    """Record the final state. Return False if that is not possible within the recovery timeout."""
+    try:
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS + workload.deadline_seconds):
+            await workload.record_final_state()
+    except TimeoutError:
+        return False
+    return True

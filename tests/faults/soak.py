@@ -1,0 +1,148 @@
+"""Seeded random faults under load, in several groups at once.
+
+The seed fixes each group's sequence of faults and their durations. It cannot fix the schedule of
+real processes. A group loses at most one disk at a time, which is the limit of the fault model.
+"""
+
+import asyncio
+import random
+import time
+
+from riverbend.protocol.config import HUB_GROUP
+from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
+
+# Shorter than some faults, so that owners are excluded and their holds voided.
+_DEADLINE_SECONDS = 3
+_FAULT_SECONDS = (0.05, 4.0)
+_GAP_SECONDS = (0.0, 3.0)
+_ROUND_SECONDS = 45
+
+
+class GroupFaults:
+    """One group's faults. Each inject method also repairs its fault."""
+
+    def __init__(self, faults, group, seed):
+        self._faults, self._group = faults, group
+        self._names = faults.list_nodes(group)
+        self._random = random.Random(f"{seed} {group}")
+        self._methods = [getattr(self, name) for name in dir(self) if name.startswith("_inject_")]
+
+    async def run_until(self, end_time):
+        while time.monotonic() < end_time:
+            await asyncio.sleep(self._random.uniform(*_GAP_SECONDS))
+            leader, *followers = await self._faults.list_leader_first(self._group)
+            target = self._random.choice([leader, self._random.choice(followers)])
+            await self._random.choice(self._methods)(target)
+
+    async def _hold_fault(self):
+        await asyncio.sleep(self._random.uniform(*_FAULT_SECONDS))
+
+    def _choose_nodes(self, target):
+        others = [name for name in self._names if name != target]
+        return [target, *self._random.sample(others, self._random.randint(0, len(others)))]
+
+    async def _hold_cut(self, links):
+        await self._hold_fault()
+        self._faults.heal_links(links)
+
+    async def _restart(self, *names):
+        await self._hold_fault()
+        self._faults.start(*names)
+
+    async def _inject_kill(self, target):
+        names = self._choose_nodes(target)
+        await self._faults.kill(*names)
+        await self._restart(*names)
+
+    async def _inject_pause(self, target):
+        names = self._choose_nodes(target)
+        self._faults.pause(*names)
+        await self._hold_fault()
+        self._faults.resume(*names)
+
+    async def _inject_power_loss(self, target):
+        names = self._choose_nodes(target)
+        await self._faults.cut_power(*names, keeps_some_writes=self._random.random() < 0.5)
+        await self._restart(*names)
+
+    async def _inject_isolation(self, target):
+        await self._hold_cut(self._faults.isolate(target))
+
+    async def _inject_partition(self, target):
+        sides = [[target], self._choose_nodes(self._random.choice(self._names))]
+        self._random.shuffle(sides)
+        await self._hold_cut(self._faults.cut_links(*sides, self._random.random() < 0.6))
+
+    async def _inject_cut_between_groups(self, target):
+        others = [name for name in self._faults.configs if name not in self._names]
+        sides = [self._choose_nodes(target), others]
+        self._random.shuffle(sides)
+        await self._hold_cut(self._faults.cut_links(*sides, self._random.random() < 0.6))
+
+    async def _inject_worker_crash(self, target):
+        self._faults.kill_workers(target)
+
+    async def _inject_slow_disks(self, target):
+        names = self._choose_nodes(target)
+        for name in names:
+            delay_seconds = self._random.choice([0.005, 0.05, 0.5])
+            self._faults.set_disk_faults(name, sync_delay_seconds=delay_seconds)
+        await self._hold_fault()
+        if self._random.random() < 0.5:
+            await self._faults.cut_power(*names)
+        for name in names:
+            self._faults.set_disk_faults(name)
+        self._faults.start(*names)
+
+    async def _inject_disk_error(self, target):
+        fault = self._random.choice(["fails_next_sync", "is_full"])
+        self._faults.set_disk_faults(target, **{fault: True})
+        await self._hold_fault()
+        await self._faults.kill(target)
+        self._faults.set_disk_faults(target)
+        self._faults.start(target)
+
+    async def _inject_disk_loss(self, target):
+        faults = self._faults
+        await faults.wait_until_ready(*self._names)
+        backup_path = await faults.create_backup(target)
+        await self._hold_fault()
+        await faults.kill(target)
+        self._random.choice(
+            [
+                lambda: faults.restore_backup(target, backup_path),
+                lambda: faults.erase_disk(target),
+                lambda: faults.damage_files(target, "consensus"),
+                lambda: faults.damage_files(target, "snapshots"),
+            ]
+        )()
+        if self._random.random() < 0.5:
+            faults.delete_witnesses(target)
+        backup_path.unlink()
+        faults.start(target)
+        await faults.wait_until_ready(target)
+
+
+async def run_soak(directory, seed, duration_seconds, runs_per_second=RUNS_PER_SECOND, **fields):
+    """Return the report of a soak. The whole network loses power between rounds of faults.
+
+    The first hospital releases strictly, and the last one is always short of budget.
+    """
+    options = {"seed": seed, "deadline_seconds": _DEADLINE_SECONDS, "hospital_count": 3} | fields
+    async with run_scenario(directory, **options) as scenario:
+        faults, workload = scenario.faults, scenario.workload
+        groups = [GroupFaults(faults, g, seed) for g in (HUB_GROUP, *scenario.cluster.hospitals)]
+        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        end_time = time.monotonic() + duration_seconds
+        async with workload.generate_load(runs_per_second, has_races=True):
+            budget_task = workload.start_task(
+                workload.keep_budget_scarce(scenario.datasets[-1], runs_per_second // 2)
+            )
+            while time.monotonic() < end_time:
+                round_end_time = min(end_time, time.monotonic() + _ROUND_SECONDS)
+                await asyncio.gather(*(group.run_until(round_end_time) for group in groups))
+                await faults.cut_power(*faults.configs)
+                await faults.repair_all()
+            budget_task.cancel()
+            await asyncio.wait([budget_task])
+    return scenario.report

@@ -1,0 +1,72 @@
+"""Records the answers and verdicts in the plaintext of one owner's connection to the hub."""
+
+import hashlib
+import struct
+import time
+
+import msgspec
+
+from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.transport.rpc import FrameKind
+from tests.faults import history
+
+_FRAME_HEADER = struct.Struct("!IIB")
+
+
+def _extract_frames(buffer):
+    """Remove the complete frames from buffer, and yield each as (call_id, kind, body)."""
+    while len(buffer) >= _FRAME_HEADER.size:
+        length, call_id, kind = _FRAME_HEADER.unpack_from(buffer)
+        end = _FRAME_HEADER.size + length
+        if len(buffer) < end:
+            return
+        yield call_id, kind, bytes(buffer[_FRAME_HEADER.size : end])
+        del buffer[:end]
+
+
+class Tap:
+    def __init__(self, writer, owner, node):
+        self._writer, self._owner, self._node = writer, owner, node
+        self._owner_bytes, self._hub_bytes = bytearray(), bytearray()
+        self._run_ids_by_call = {}
+
+    def observe_owner(self, data):
+        self._owner_bytes += data
+        for call_id, kind, body in _extract_frames(self._owner_bytes):
+            if kind == FrameKind.MESSAGE and msgspec.msgpack.decode(body)[0] == Report.__name__:
+                answers = decode(body, Report).answers
+                self._run_ids_by_call[call_id] = [answer.run_id for answer in answers]
+                for answer in answers:
+                    self._record_answer(answer)
+                self._writer.flush()
+
+    def observe_hub(self, data):
+        self._hub_bytes += data
+        for call_id, kind, body in _extract_frames(self._hub_bytes):
+            run_ids = self._run_ids_by_call.pop(call_id, None)
+            if run_ids and kind == FrameKind.REPLY:
+                for run_id, outcome in zip(run_ids, decode(body, list[Outcome]), strict=True):
+                    verdict = history.HubVerdict(
+                        owner=self._owner,
+                        run_id=run_id,
+                        sent_at=time.monotonic(),
+                        outcome=outcome.name.lower(),
+                    )
+                    self._writer.append(verdict)
+                self._writer.flush()
+
+    def _record_answer(self, answer):
+        event = history.OwnerAnswer(
+            owner=self._owner,
+            node=self._node,
+            run_id=answer.run_id,
+            sent_at=time.monotonic(),
+            decline_reason=answer.decline_reason,
+        )
+        if answer.partial:
+            partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
+            event.commitment = partial.commitment.hex()
+            event.envelope_digest = hashlib.sha256(partial.envelope).hexdigest()
+        self._writer.append(event)

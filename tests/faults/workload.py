@@ -1,0 +1,246 @@
+"""The load on a deployment: runs, racing decisions, and reads from single replicas."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import secrets
+from decimal import Decimal
+
+import msgspec
+
+from riverbend.protocol.epsilon import to_decimal
+from tests.faults.ledgers import record_ledger
+from tests.faults.recorder import MINIMUM_AGES, build_request_source, compute_run_id
+
+MAX_RUNS = 1_000_000
+_RETRY_DELAY_SECONDS = 0.1
+_RETRIED_ERRORS = ("UnavailableError", "OverloadedError")
+_RECENT_COUNT = 8
+_MAX_RESEARCHER_COUNT = 20
+_MAX_CONCURRENT_FINAL_READS = 32
+_MAX_RACE_OFFSET_SECONDS = 0.004
+_READS_PER_RUN = 4
+_RUNS_PER_RACE = 8
+
+
+class RunPlan(msgspec.Struct, frozen=True):
+    """The arguments of one run."""
+
+    id: str
+    researcher: str
+    request_id: str
+    idempotency_key: str
+    datasets: list[str]
+    epsilon: Decimal
+    minimum_age: int
+    deadline_seconds: float
+
+
+async def retry_call(call, address=""):
+    """Repeat a recorder call until its outcome is known. Only the first attempt is pinned."""
+    while (operation := await call(address=address)).error in _RETRIED_ERRORS:
+        address = ""
+        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    return operation
+
+
+class Workload:
+    """Every run costs epsilon, and has deadline_seconds unless it is given another deadline."""
+
+    def __init__(self, recorder, datasets, epsilon, deadline_seconds, seed):
+        self.recorder, self.datasets = recorder, datasets
+        self.epsilon, self.deadline_seconds = Decimal(epsilon), deadline_seconds
+        self.random = random.Random(seed)
+        self.runs = []
+        self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
+        self._request_ids = []
+        self._tasks = set()
+
+    def start_task(self, coroutine):
+        """Run coroutine in the background. wait_for_tasks raises its exception, if any."""
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._discard_task)
+        return task
+
+    def _discard_task(self, task):
+        if task.cancelled() or not task.exception():
+            self._tasks.discard(task)
+
+    async def wait_for_tasks(self):
+        while self._tasks:
+            await asyncio.gather(*self._tasks)
+            await asyncio.sleep(0)
+
+    async def cancel_tasks(self):
+        tasks = list(self._tasks)
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def build_source(self, datasets=None, max_runs=MAX_RUNS):
+        title = f"Fault check {secrets.token_hex(8)}"
+        datasets = sorted(datasets or self.datasets)
+        return build_request_source(title, datasets, self.epsilon, max_runs, self._collaborators)
+
+    async def submit_request(self, source):
+        call = functools.partial(self.recorder.submit_request, self.author, source)
+        operation = await retry_call(call)
+        assert not operation.error, operation
+        self._request_ids.append(operation.request_id)
+        return operation.request_id
+
+    async def decide_request(self, request_id, kind, dataset, address=""):
+        """Approvals come from a dataset's first data owner, and refusals from its second."""
+        name = self.recorder.get_data_owner(dataset, int(kind != "approve"))
+        if kind == "withdraw":
+            name, dataset, address = self.author, "", ""
+        call = functools.partial(self.recorder.decide_request, name, request_id, kind, dataset)
+        return await retry_call(call, address)
+
+    async def approve_request(self, request_id, datasets):
+        await asyncio.gather(*(self.decide_request(request_id, "approve", d) for d in datasets))
+
+    async def integrate_request(self, datasets=None, max_runs=MAX_RUNS):
+        source = self.build_source(datasets, max_runs)
+        request_id = await self.submit_request(source)
+        await self.approve_request(request_id, source["datasets"])
+        return request_id
+
+    async def read_request(self, request_id):
+        """Return the operations of one read from each hub replica."""
+        read = functools.partial(self.recorder.read_request, self.author, request_id)
+        return await asyncio.gather(*map(read, self.recorder.hub_addresses))
+
+    def plan_run(self, request_id, datasets=None, deadline_seconds=None):
+        researcher = self.random.choice([self.author, *self._collaborators])
+        key = secrets.token_hex(8)
+        return RunPlan(
+            id=compute_run_id(researcher, request_id, key),
+            researcher=researcher,
+            request_id=request_id,
+            idempotency_key=key,
+            datasets=sorted(datasets or self.datasets),
+            epsilon=self.epsilon,
+            minimum_age=self.random.choice(MINIMUM_AGES),
+            deadline_seconds=deadline_seconds or self.deadline_seconds,
+        )
+
+    async def submit_run(self, run, address=""):
+        """Submit run, and wait for its result in the background if it is admitted."""
+        operation = await retry_call(functools.partial(self.recorder.submit_run, run), address)
+        if not operation.error:
+            self.runs.append(run)
+            self.start_task(self.read_result(run))
+        return operation
+
+    async def read_result(self, run, address=""):
+        return await retry_call(functools.partial(self.recorder.read_result, run), address)
+
+    async def execute_run(self, run):
+        """Return the operation that ends run: its result, or its refused submission."""
+        operation = await self.submit_run(run)
+        return operation if operation.error else await self.read_result(run)
+
+    async def race_decisions(self, kind="reject"):
+        """Send a request's last approval, a decision of kind and a run at once. Return its id.
+
+        The two decisions go to different replicas, of one hospital or of two.
+        """
+        datasets = self.random.sample(self.datasets, min(3, len(self.datasets)))
+        request_id = await self.submit_request(self.build_source(datasets, max_runs=2))
+        await self.approve_request(request_id, datasets[1:])
+        rival_dataset = self.random.choice(datasets[:2])
+        address = self.random.choice(self.recorder.get_owner_addresses(datasets[0]))
+        rival_addresses = self.recorder.get_owner_addresses(rival_dataset)
+        rival_address = self.random.choice([a for a in rival_addresses if a != address])
+
+        async def start_after_offset(function, *arguments):
+            await asyncio.sleep(self.random.uniform(0, _MAX_RACE_OFFSET_SECONDS))
+            await function(*arguments)
+            await self.read_request(request_id)
+
+        await asyncio.gather(
+            start_after_offset(self.decide_request, request_id, "approve", datasets[0], address),
+            start_after_offset(self.decide_request, request_id, kind, rival_dataset, rival_address),
+            start_after_offset(self.submit_run, self.plan_run(request_id, datasets)),
+        )
+        await asyncio.gather(*(self.submit_run(self.plan_run(request_id, datasets)) for _ in "ab"))
+        return request_id
+
+    async def _submit_random_run(self, request_id, datasets):
+        size = self.random.randint(1, len(datasets))
+        run = self.plan_run(request_id, self.random.sample(datasets, size))
+        # A tenth are also submitted to a second replica, as a retry after a timeout would be.
+        addresses = [""] + [self.random.choice(self.recorder.hub_addresses)] * (
+            self.random.random() < 0.1
+        )
+        await asyncio.gather(*(self.submit_run(run, address) for address in addresses))
+
+    async def _read_from_random_replica(self, request_id):
+        recorder, choose = self.recorder, self.random.choice
+        hub_address, dataset = choose(recorder.hub_addresses), choose(self.datasets)
+        subject = choose(["request", "run", "budget"])
+        if subject == "run" and self.runs:
+            await recorder.read_run(choose(self.runs[-_RECENT_COUNT:]), hub_address)
+        elif subject == "request":
+            request_id = choose([request_id, choose(self._request_ids[-_RECENT_COUNT:])])
+            await recorder.read_request(self.author, request_id, hub_address)
+        else:
+            await recorder.read_budget(dataset, choose(recorder.get_owner_addresses(dataset)))
+
+    async def _race_random_decision(self):
+        await self.race_decisions(self.random.choice(["reject", "reject", "revoke", "withdraw"]))
+
+    async def _repeat_task(self, rate_per_second, function, *arguments):
+        while True:
+            await asyncio.sleep(self.random.expovariate(rate_per_second))
+            self.start_task(function(*arguments))
+
+    @contextlib.asynccontextmanager
+    async def generate_load(self, runs_per_second, datasets=None, has_races=False):
+        """Keep up an open-loop load of runs on datasets, and of reads, for a block."""
+        datasets = datasets or self.datasets
+        request_id = await self.integrate_request(datasets)
+        streams = [
+            (runs_per_second, self._submit_random_run, request_id, datasets),
+            (runs_per_second * _READS_PER_RUN, self._read_from_random_replica, request_id),
+        ]
+        if has_races:
+            streams.append((runs_per_second / _RUNS_PER_RACE, self._race_random_decision))
+        tasks = [asyncio.create_task(self._repeat_task(*stream)) for stream in streams]
+        try:
+            yield request_id
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def keep_budget_scarce(self, dataset, runs_per_second):
+        """Every second, let dataset's budget cover runs_per_second further runs."""
+        while True:
+            budget = (await retry_call(functools.partial(self.recorder.read_budget, dataset))).view
+            limit = to_decimal(budget.spent) + self.epsilon * runs_per_second
+            await self.recorder.set_budget(dataset, limit)
+            await asyncio.sleep(1)
+
+    async def record_final_state(self):
+        """Wait for every operation, read each request and result again, and read the ledgers."""
+        await self.wait_for_tasks()
+        semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FINAL_READS)
+
+        async def read(call):
+            async with semaphore:
+                await retry_call(call)
+
+        recorder, runs = self.recorder, {run.id: run for run in self.runs}
+        calls = [functools.partial(recorder.read_result, run) for run in runs.values()]
+        calls += [
+            functools.partial(recorder.read_request, self.author, request_id)
+            for request_id in self._request_ids
+        ]
+        calls += [functools.partial(recorder.read_budget, name) for name in self.datasets]
+        await asyncio.gather(*map(read, calls))
+        await asyncio.gather(
+            *(record_ledger(recorder, name, runs.keys()) for name in self.datasets)
+        )
