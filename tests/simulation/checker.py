@@ -26,6 +26,7 @@ class SafetyChecker:
         # The last committed entry, and the members that committed it.
         self._last_commit = None
         self._leaderships = {}
+        self._election_ids = set()
         self._commit_indexes = {}
         self._last_indexes = {}
         # As of the previous flush, since a leader commits before it appends a membership change.
@@ -46,13 +47,22 @@ class SafetyChecker:
         for _, message in effects.outgoing:
             if description := _COUNTED_MESSAGES.get(type(message)):
                 self._path_counts[description] += 1
+            elif isinstance(message, messages.VoteRequest) and not message.is_pre_vote:
+                self._election_ids.add(message.election_id)
             elif isinstance(message, messages.VoteResponse) and message.is_granted:
-                self.on_transition(replica)
+                self._check_vote(replica, message)
         batch = effects.write_batch
         if batch:
             if batch.entries and batch.entries[0].index <= self._last_indexes[replica.name]:
                 self._path_counts["log truncation"] += 1
             self._last_indexes[replica.name] = core.log.last_index
+
+    def _check_vote(self, replica, vote):
+        if vote.election_id in self._election_ids:
+            states = [batch.hard_state for batch in replica.disk.batches[-1:]]
+            is_durable = any((item.term, bool(item.vote)) >= (vote.term, True) for item in states)
+            assert is_durable, f"the vote of {replica.name} in term {vote.term} is not durable"
+            self.on_transition(replica)
 
     def _check_new_leader(self, core):
         assert core.term not in self._leaderships, f"two leaders in term {core.term}"

@@ -223,7 +223,7 @@ class RaftCore:
         self._is_campaign_extended = is_extended
 
     def _restart_election_timer(self) -> None:
-        jitter_seconds = self._draw_random() * timing.HEARTBEAT_SECONDS
+        jitter_seconds = self._draw_random() * timing.ELECTION_JITTER_SECONDS
         self._schedule_campaign(timing.ELECTION_TIMEOUT_SECONDS + jitter_seconds, is_extended=True)
 
     def _expedite_campaign(self) -> None:
@@ -238,7 +238,7 @@ class RaftCore:
             due_time = self._campaign_time
             if self._is_campaign_extended:
                 due_time += self.clock.extension_seconds
-        return max(0.0, min(due_time - self.clock.now, timing.HEARTBEAT_SECONDS))
+        return max(0.0, min(due_time - self.clock.now, timing.MAX_TICK_SECONDS))
 
     def tick(self) -> None:
         """Act on the timeouts that have expired."""

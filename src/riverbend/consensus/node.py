@@ -13,7 +13,7 @@ from riverbend.consensus.records import SnapshotInfo, Standing, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import Clock
+from riverbend.consensus.timing import HEARTBEAT_SECONDS, Clock
 from riverbend.protocol.config import Member
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 
@@ -125,6 +125,10 @@ class ConsensusNode:
             self._requests.handle_response(message)
         else:
             self.core.handle_message(sender, message)
+        # Ticking early on a heartbeat halves the wake-ups of an idle follower.
+        is_tick_near = self.tick_time - self.clock.monotonic_time < HEARTBEAT_SECONDS / 2
+        if is_tick_near and isinstance(message, messages.Heartbeat):
+            self.tick()
 
     def tick(self) -> None:
         """Act on the timeouts that have expired."""

@@ -6,7 +6,9 @@ one for everything else, so that a heartbeat never queues behind megabytes of en
 
 import asyncio
 import contextlib
+import itertools
 import logging
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -27,7 +29,8 @@ _PURPOSES: tuple[_Purpose, ...] = ("control", "bulk")
 _MIN_REDIAL_SECONDS = 0.05
 _MAX_REDIAL_SECONDS = 1.0
 _PING_INTERVAL_SECONDS = 2.0
-_IDLE_PING_INTERVAL_COUNT = 10
+# An unused connection is pinged once in this many intervals, so that firewalls keep it.
+_KEEPALIVE_INTERVAL_COUNT = 10
 _CALL_TIMEOUT_SECONDS = 5
 # Extends the timeout of a call that is queued behind data.
 _MIN_BYTES_PER_SECOND = 2**20
@@ -75,7 +78,8 @@ class _Link:
     task: "asyncio.Task[None] | None" = None
     # Empty unless both are open.
     connections: dict[_Purpose, Connection] = field(default_factory=dict)
-    unconfirmed_byte_count: int = 0
+    # The bytes sent on each connection since its last ping.
+    sent_byte_counts: Counter[_Purpose] = field(default_factory=Counter)
     wake_event: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def sleep(self, duration_seconds: float) -> None:
@@ -148,9 +152,10 @@ class PeerNetwork:
             link = self._links.get(name)
             if link and link.connections:
                 is_bulk = isinstance(message, messages.Append | messages.Propose)
-                connection = link.connections["bulk" if is_bulk else "control"]
+                purpose: _Purpose = "bulk" if is_bulk else "control"
+                connection = link.connections[purpose]
                 body = encode(message)
-                link.unconfirmed_byte_count += len(body)
+                link.sent_byte_counts[purpose] += len(body)
                 connection.send(body)
                 used_connections.add(connection)
         for connection in used_connections:
@@ -199,21 +204,13 @@ class PeerNetwork:
 
     async def _monitor_link(self, link: _Link) -> None:
         """Raise when a connection closes or stalls. After a partition TCP retries too slowly."""
-        idle_interval_count = 0
-        while True:
-            connections = link.connections.values()
-            is_closed = any(connection.is_closed for connection in connections)
-            idle_interval_count += 1
-            is_keepalive_due = idle_interval_count >= _IDLE_PING_INTERVAL_COUNT
-            if is_closed or link.unconfirmed_byte_count or is_keepalive_due:
-                queue_seconds = link.unconfirmed_byte_count // _MIN_BYTES_PER_SECOND
-                link.unconfirmed_byte_count = idle_interval_count = 0
-                replies = [connection.call(encode(_Ping())) for connection in connections]
-                for reply in replies:
-                    # Keeps an unread exception out of the log.
-                    reply.add_done_callback(asyncio.Future.exception)
-                await wait_for_reply(replies[0], _CALL_TIMEOUT_SECONDS)
-                await wait_for_reply(replies[1], _CALL_TIMEOUT_SECONDS + queue_seconds)
+        for interval_count in itertools.count(1):
+            is_keepalive_due = interval_count % _KEEPALIVE_INTERVAL_COUNT == 0
+            for purpose, connection in link.connections.items():
+                byte_count = link.sent_byte_counts.pop(purpose, 0)
+                if byte_count or is_keepalive_due or connection.is_closed:
+                    timeout_seconds = _CALL_TIMEOUT_SECONDS + byte_count // _MIN_BYTES_PER_SECOND
+                    await wait_for_reply(connection.call(encode(_Ping())), timeout_seconds)
             await link.sleep(_PING_INTERVAL_SECONDS)
 
     def _accept(self, connection: Connection) -> None:

@@ -1,8 +1,11 @@
 """Timeouts, and a clock that adapts them to an overloaded machine."""
 
-HEARTBEAT_SECONDS = 0.2
-# A follower campaigns after this much silence, plus a random share of HEARTBEAT_SECONDS.
+HEARTBEAT_SECONDS = 0.25
+# The longest interval between ticks. It lets punctual heartbeats replace a follower's timer.
+MAX_TICK_SECONDS = 0.3
+# A follower campaigns after this much silence, plus a random share of the jitter.
 ELECTION_TIMEOUT_SECONDS = 0.8
+ELECTION_JITTER_SECONDS = 0.2
 # A replica that has heard from its leader this recently refuses pre-votes.
 LEADER_STICKINESS_SECONDS = 0.6
 # A peer that has been silent for this long is unreachable.
@@ -12,7 +15,7 @@ CAMPAIGN_RETRY_SECONDS = 0.05
 # The gap between successive members' campaigns after the leader's connection has closed.
 CAMPAIGN_STAGGER_SECONDS = 0.02
 
-_MAX_STEP_SECONDS = 1.25 * HEARTBEAT_SECONDS
+_MAX_STEP_SECONDS = MAX_TICK_SECONDS + 0.01
 _DELAY_FACTOR = 3.0
 _MAX_EXTENSION_SECONDS = 4.0
 _EXTENSION_HALF_LIFE_SECONDS = 5.0
@@ -21,7 +24,7 @@ _EXTENSION_HALF_LIFE_SECONDS = 5.0
 class Clock:
     """The time during which this process was able to run.
 
-    The driver advances it at least once per HEARTBEAT_SECONDS. A longer step is a local stall,
+    The driver advances it at least once per MAX_TICK_SECONDS. A longer step is a local stall,
     during which the silence of peers proves nothing, so the excess does not count.
     """
 
