@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
 
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
+_SETTLEMENT_WAIT_SECONDS = 0.3
 
 
 class OwnerApi:
@@ -68,15 +70,19 @@ class OwnerApi:
             self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
         if dataset and dataset not in self._state.governance.datasets:
             raise NotFoundError(f"{caller.group} has no dataset {dataset!r}")
+        # A read just after a result should show that run's debit as settled, not as still held.
+        position = self._state.ledger.position
+        await self._wait_until(
+            lambda: not self._state.debits.has_held_debit(position), _SETTLEMENT_WAIT_SECONDS
+        )
 
-    async def _wait_until_reported(self, position: int) -> None:
+    async def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         loop = asyncio.get_running_loop()
-        expires_at = loop.time() + _REPORT_WAIT_SECONDS
-        while self._state.reported_position < position:
+        expires_at = loop.time() + timeout_seconds
+        while not condition():
             if not await self._node.waiters.wait_for_key("applied", expires_at - loop.time()):
-                raise UnavailableError(
-                    "the hospital has committed the decision, and the hub has not yet answered"
-                )
+                return False
+        return True
 
     async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
         if self._node.credentials.verifier.verify("decision", call.decision) != caller:
@@ -86,7 +92,13 @@ class OwnerApi:
         check_prose(decision.reason, "reason")
         now = get_unix_milliseconds()
         command = commands.Decide(now, caller.name, caller.public_key, call.decision)
-        await self._wait_until_reported(await self._node.commit_command(command))
+        position = await self._node.commit_command(command)
+        if not await self._wait_until(
+            lambda: self._state.reported_position >= position, _REPORT_WAIT_SECONDS
+        ):
+            raise UnavailableError(
+                "the hospital has committed the decision, and the hub has not yet answered"
+            )
 
     async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
         self._check_dataset(caller, call.dataset)

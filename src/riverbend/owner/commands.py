@@ -96,7 +96,7 @@ class Hold(RecordedCommand, frozen=True):
     snapshot_id: Name
     candidate: Candidate
     # False waits for room in the escrow allowance instead of falling back to strict release.
-    allows_strict: bool
+    allows_strict: bool = False
 
 
 class Settle(RecordedCommand, frozen=True):

@@ -117,6 +117,10 @@ class Debits:
             (last_position,),
         ).fetchall()
 
+    def has_held_debit(self, last_position: int) -> bool:
+        """Tell whether a debit up to last_position awaits the hub's verdict."""
+        return any(state == "held" for _, _, state, _ in self.list_outbox(last_position))
+
     def read_partial(self, position: int) -> bytes:
         """Return the signed partial of a debit in the outbox."""
         query = "SELECT partial FROM outbox WHERE position = ?"

@@ -60,6 +60,8 @@ class Dispatcher:
         self._snapshots = snapshots
         self._loop = asyncio.get_running_loop()
         self._queue: list[_QueuedTask] = []
+        self._queued_seconds = 0.0
+        self._worker_count = 1
         self._sequence = itertools.count()
         # The key None is this replica.
         self._loads: dict[Peer | None, _Load] = collections.defaultdict(_Load)
@@ -72,6 +74,14 @@ class Dispatcher:
         now = self._loop.time()
         return now - min((q.queued_at for q in self._queue if not q.future.done()), default=now)
 
+    def is_idle(self) -> bool:
+        """Tell whether nothing is queued or being computed."""
+        return not self._queue and not any(load.task_count for load in self._loads.values())
+
+    def get_backlog_seconds(self) -> float:
+        """Return about how long the queue keeps every worker busy."""
+        return self._queued_seconds / self._worker_count if self._queue else 0.0
+
     async def compute_partial(self, task: tasks.ComputePartial, researcher: str) -> Candidate:
         """Return the candidate for a run."""
         key = (task.request_id, task.snapshot_id)
@@ -80,7 +90,7 @@ class Dispatcher:
             _DEFAULT_OTHER_SECONDS,
         )
         replicas = self._list_replicas(task.snapshot_id)
-        worker_count = sum(replicas.values()) or 1
+        worker_count = self._worker_count = sum(replicas.values()) or 1
         start_tag = self._advance_clock(researcher, (scan_seconds + other_seconds) / worker_count)
         busy_count = len(self._queue) + sum(self._loads[peer].task_count for peer in replicas)
         part_count = max(
@@ -140,20 +150,29 @@ class Dispatcher:
     def _queue_task(self, task: tasks.ComputePartial, start_tag: float) -> "asyncio.Future[bytes]":
         future: asyncio.Future[bytes] = self._loop.create_future()
         queued = _QueuedTask(start_tag, next(self._sequence), self._loop.time(), task, future)
-        heapq.heappush(self._queue, queued)
+        self._push_task(queued)
         self.dispatch_tasks()
         return future
+
+    def _push_task(self, queued: _QueuedTask) -> None:
+        self._queued_seconds += queued.task.estimated_seconds
+        heapq.heappush(self._queue, queued)
+
+    def _pop_task(self) -> _QueuedTask:
+        queued = heapq.heappop(self._queue)
+        self._queued_seconds -= queued.task.estimated_seconds
+        return queued
 
     def dispatch_tasks(self) -> None:
         """Start queued tasks while any replica has room."""
         while self._queue:
             queued = self._queue[0]
             if queued.future.done():
-                heapq.heappop(self._queue)
+                self._pop_task()
                 continue
             replicas = self._list_replicas(queued.task.snapshot_id)
             if not replicas:
-                heapq.heappop(self._queue)
+                self._pop_task()
                 queued.future.set_exception(UnavailableError("no replica has the snapshot ready"))
                 continue
             backlogs = {
@@ -164,7 +183,7 @@ class Dispatcher:
             }
             if not backlogs:
                 return
-            self._start_task(min(backlogs, key=backlogs.__getitem__), heapq.heappop(self._queue))
+            self._start_task(min(backlogs, key=backlogs.__getitem__), self._pop_task())
 
     def _start_task(self, peer: Peer | None, queued: _QueuedTask) -> None:
         load, task = self._loads[peer], queued.task
@@ -182,7 +201,7 @@ class Dispatcher:
         error = UnavailableError("cancelled") if reply.cancelled() else reply.exception()
         if peer and isinstance(error, UnavailableError):
             peer.status = None
-            heapq.heappush(self._queue, queued)
+            self._push_task(queued)
         elif queued.future.done():
             pass
         elif error:

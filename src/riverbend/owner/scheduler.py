@@ -1,14 +1,12 @@
 """Taking each pulled run to a hold or a decline before its deadline."""
 
 import asyncio
-import collections
 import contextlib
 import logging
 from typing import TYPE_CHECKING
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner import commands, release, tasks
-from riverbend.privacy.accountant import compute_cost
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
@@ -22,8 +20,6 @@ _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
 # No hold is made this close to the deadline, or within the last tenth of a shorter one.
 _DEADLINE_MARGIN_SECONDS = 0.25
-# A run waits this long, or half of its remaining time, for room in the escrow allowance.
-_MAX_ESCROW_WAIT_SECONDS = 3.0
 
 
 class Scheduler:
@@ -35,8 +31,6 @@ class Scheduler:
         self._loop = asyncio.get_running_loop()
         self._run_ids: set[str] = set()
         self._integrations: dict[str, asyncio.Task[bool | None]] = {}
-        # The cost of holds that are proposed and not yet applied, by dataset.
-        self._proposed_costs: collections.Counter[str] = collections.Counter()
 
     def add_run(self, signed: Signed, deadline: float) -> None:
         """Start serving a run. deadline is on the event loop's clock."""
@@ -56,6 +50,10 @@ class Scheduler:
             )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
 
+    def has_runs(self) -> bool:
+        """Tell whether any run is on its way to a hold."""
+        return bool(self._run_ids)
+
     def prefetch_integrations(self, request_ids: list[str]) -> None:
         """Integrate requests ahead of their first run."""
         governance = self._node.state.governance
@@ -64,10 +62,6 @@ class Scheduler:
                 standing = governance.get_standing(request_id, dataset)
                 if standing.approval_position and not standing.integration_position:
                     self._start_integration(request_id, dataset)
-
-    def handle_settlement(self) -> None:
-        """Wake the runs that wait for room in the escrow allowance."""
-        self._node.waiters.notify_key("escrow")
 
     async def _serve_run(
         self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
@@ -96,7 +90,7 @@ class Scheduler:
         self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
     ) -> str | None:
         """Return HELD, a reason to decline, or None to try again."""
-        node = self._node
+        node, received_at = self._node, self._loop.time()
         dataset = node.state.governance.datasets.get(terms.dataset)
         if dataset is None:
             return "unknown_dataset"
@@ -110,40 +104,11 @@ class Scheduler:
             return None if obstacle == release.NOT_READY else obstacle
         task = tasks.ComputePartial(terms.request_id, terms.dataset, dataset.snapshot_id, signed)
         candidate = await node.dispatcher.compute_partial(task, terms.researcher)
-        now = self._loop.time()
-        strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
-        while True:
-            await self._session.wait_for_hub()
-            allows_strict = self._loop.time() >= strict_time
-            hold = commands.Hold(
-                get_unix_milliseconds(),
-                terms,
-                run.parameters,
-                dataset.snapshot_id,
-                candidate,
-                allows_strict,
-            )
-            result = await self._propose_hold(hold)
-            if result != release.ESCROW_FULL:
-                return result
-            await node.waiters.wait_for_key("escrow", strict_time - self._loop.time())
-
-    async def _propose_hold(self, hold: commands.Hold) -> str:
-        """Commit a hold, unless it is already clear that it must wait for escrow."""
-        dataset = hold.terms.dataset
-        budget = self._node.state.budgets.get_budget(dataset)
-        cost = compute_cost(budget.policy.accountant, hold.terms.epsilon)
-        mode = release.choose_mode(budget, cost, self._proposed_costs[dataset])
-        if mode == "wait" and not hold.allows_strict:
-            return release.ESCROW_FULL
-        self._proposed_costs[dataset] += cost
-        try:
-            result = str(await self._node.commit_command(hold))
-        finally:
-            self._proposed_costs[dataset] -= cost
-        if result not in (release.HELD, release.ESCROW_FULL):
-            self.handle_settlement()
-        return result
+        hold = commands.Hold(
+            get_unix_milliseconds(), terms, run.parameters, dataset.snapshot_id, candidate
+        )
+        result = await self._session.holds.submit_hold(hold, received_at, deadline)
+        return None if result == release.NOT_READY else result
 
     def _start_integration(self, request_id: str, dataset: str) -> "asyncio.Task[bool | None]":
         key = f"{request_id}/{dataset}"

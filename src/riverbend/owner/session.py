@@ -3,17 +3,20 @@
 import asyncio
 import contextlib
 import datetime
+import functools
 import logging
 import os
 from typing import TYPE_CHECKING
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner import commands
+from riverbend.owner.holds import HoldQueue
 from riverbend.owner.recovery import recover_ledger
 from riverbend.owner.reports import ReportBuilder
 from riverbend.owner.scheduler import Scheduler
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import RiverbendError, UnavailableError
 
 if TYPE_CHECKING:
@@ -25,6 +28,10 @@ _CALL_TIMEOUT_SECONDS = 10.0
 _PULL_TIMEOUT_SECONDS = 4.0
 # No hold is made unless the hub has answered this recently.
 _FRESHNESS_SECONDS = 1.0
+_MAX_PULL_DELAY_SECONDS = 0.1
+# Nothing waits for the settlement of an escrow debit, so it waits this long to share a commit.
+_IDLE_SETTLE_SECONDS = 0.02
+_BUSY_SETTLE_SECONDS = 0.2
 
 
 async def serve_as_leader(node: "OwnerNode") -> None:
@@ -47,6 +54,9 @@ class HubSession:
         self.start_task = self._tasks.create_task
         self._has_news = asyncio.Event()
         self._scheduler = Scheduler(self)
+        self.holds = HoldQueue(self)
+        self._settlements: list[commands.Settle] = []
+        self._settlement_timer: asyncio.TimerHandle | None = None
         self._is_opening_year = False
 
     async def run_until_error(self) -> None:
@@ -77,10 +87,9 @@ class HubSession:
         self._reports.decline_run(run_id, reason)
         self._has_news.set()
 
-    async def wait_for_hub(self) -> None:
-        """Return once the hub has just answered, so that a hold is likely to be accepted."""
-        while self._loop.time() - self.node.hub_answered_at > _FRESHNESS_SECONDS:
-            await self.node.waiters.wait_for_key("hub", _FRESHNESS_SECONDS)
+    def is_hub_fresh(self) -> bool:
+        """Tell whether the hub has just answered, so that a hold is likely to be accepted."""
+        return self._loop.time() - self.node.hub_answered_at <= _FRESHNESS_SECONDS
 
     async def _pull_work(self) -> None:
         node = self.node
@@ -99,7 +108,7 @@ class HubSession:
             if self._loop.time() - answered_at > _FRESHNESS_SECONDS:
                 continue
             node.hub_answered_at = answered_at
-            node.waiters.notify_key("hub")
+            self.holds.unblock_holds()
             if work.revocation_list:
                 await node.commit_revocations(work.revocation_list)
             self._check_year(work.clock)
@@ -108,6 +117,11 @@ class HubSession:
                 self._scheduler.add_run(open_run.run, answered_at + open_run.remaining_seconds)
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
+            # While the workers have a backlog, runs may as well collect at the hub.
+            if delay_seconds := min(
+                node.dispatcher.get_backlog_seconds() / 2, _MAX_PULL_DELAY_SECONDS
+            ):
+                await asyncio.sleep(delay_seconds)
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)
@@ -134,16 +148,32 @@ class HubSession:
                 continue
             outcomes = await self.call_hub(report)
             if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
-                self.start_task(self._commit_settlement(settle))
+                self._settlements.append(settle)
+                is_strict = not all(is_last_message for _, _, is_last_message in settle.outcomes)
+                if is_strict or report.endorsements or self.holds.is_blocked:
+                    self.commit_settlements()
+                elif len(self._settlements) == 1:
+                    delay_seconds = (
+                        _BUSY_SETTLE_SECONDS if self._scheduler.has_runs() else _IDLE_SETTLE_SECONDS
+                    )
+                    self._settlement_timer = self._loop.call_later(
+                        delay_seconds, self.commit_settlements
+                    )
 
-    async def _commit_settlement(self, settle: commands.Settle) -> None:
-        try:
-            await self.node.commit_command(settle)
-        except UnavailableError:
-            await asyncio.sleep(_RETRY_SECONDS)
+    def commit_settlements(self) -> None:
+        """Propose the settlements that have waited to share a commit."""
+        if self._settlement_timer:
+            self._settlement_timer.cancel()
+        for settle in self._settlements:
+            proposal = self.node.replica.propose(encode(settle))
+            proposal.add_done_callback(functools.partial(self._finish_settlement, settle))
+        self._settlements.clear()
+
+    def _finish_settlement(self, settle: commands.Settle, _: object) -> None:
+        """If the proposal failed, the next report asks for the verdicts again."""
         self._reports.finish_settlement(settle)
         self._has_news.set()
-        self._scheduler.handle_settlement()
+        self.holds.unblock_holds()
 
 
 def get_utc_year(unix_time: float) -> int:
