@@ -14,8 +14,8 @@ is exact discrete Laplace. Measured before the design:
 | Tumult Core 0.20 | Yes | 105 | 214 MB; depends on Spark |
 | Our own, in Python | Yes | 2 | 35 lines that every hospital would have to audit |
 
-OpenDP was chosen although our own is four times faster: a hospital's auditor can recognize it. The price is
-about 50 ms for the largest example, 5,184 cells. It is paid in a worker.
+OpenDP was chosen although our own is four times faster: a hospital's auditor can recognize it. The price was
+about 50 ms for the largest example, 5,184 cells, until the reserve below.
 
 ## Cost of a small partial
 
@@ -34,6 +34,28 @@ A buffer makes two new mistakes possible, and each has a test:
 - Buffered noise is drawn on zeros, and OpenDP saturates at 64 bits. With a scale near 2^63, the output
   -2^63 + x would show x. The first plan was to refuse scales above 2^50 at submission, which every caller
   would have had to remember. Instead such scales bypass the buffer, and OpenDP saturates after adding.
+
+## One reserve for every scale
+
+The per-scale buffer above suited one epsilon. In Burst each run has its own, so nearly every partial built
+new measurements (490 µs each) and drew 32 samples to use one. With a mean of 218 values per partial, that
+came to an estimated 3.4 ms, or 20 CPU s per burst. Quantizing the scale was rejected: it needs hundreds of
+buffers per worker, or visibly more noise.
+
+The last step of the Canonne-Kamath-Steinke sampler is an integer division of a geometric variable, and it is
+exact for any divisor. So OpenDP now draws at the single scale 2^54, which costs the same 11 µs, and each
+sample is divided down when it is used. Samples no longer depend on the run, so a worker draws them after a
+second of idleness, up to 32,768.
+
+| Values in a partial, at a new epsilon | Before | With samples in reserve |
+|---|--:|--:|
+| 1 | about 800 µs | 29 µs |
+| 5,184 | 50 ms | 1.8 ms |
+
+The 11 µs per sample are still spent, between bursts. Under sustained load the reserve empties and a value
+costs 11 µs again. The price in trust is five lines of integer arithmetic after OpenDP, covered by the same
+distribution tests. A side gain is that the sampler's running time, which shows a sample's magnitude, is no
+longer part of a run's.
 
 ## Splitting epsilon
 

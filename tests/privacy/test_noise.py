@@ -1,4 +1,4 @@
-"""The noise and its scale. Each statistical assertion has a false-alarm rate of 1e-8 or less."""
+"""The noise and its scale. False-alarm rates are 3e-6 for duplicates, and else 1e-8 or less."""
 
 import inspect
 import math
@@ -20,8 +20,8 @@ from riverbend.protocol.release import MAX_PATIENT_COUNT, MAX_SENSITIVITY, Compo
 from tests.privacy.releases import COUNT, build_release
 
 FALSE_ALARM_RATE = 1e-9
-# Scale 1e15: two independent samples are equal with probability 2.5e-16.
-WIDE_RELEASE = build_release([Component("count", "wide", max_contributions=10**6)])
+# Scale 2e11 at the least epsilon, so it uses the reserve. Two samples are equal once in 1e12.
+WIDE_RELEASE = build_release([Component("count", "wide", max_contributions=200)])
 
 
 def compute_laplace_p_value(samples, scale):
@@ -33,7 +33,7 @@ def compute_laplace_p_value(samples, scale):
     return stats.chisquare(observed, probabilities * len(samples)).pvalue
 
 
-@pytest.mark.parametrize("cell_count", [5, 10_000], ids=["buffered", "direct"])
+@pytest.mark.parametrize("cell_count", [5, 10_000], ids=["short", "long"])
 @pytest.mark.parametrize("epsilon", ["1.5", "1", "0.3", "0.007", "0.000000013"])
 def test_noise_is_discrete_laplace(epsilon, cell_count):
     release = build_release(cell_count=cell_count)
@@ -45,6 +45,15 @@ def test_noise_is_discrete_laplace(epsilon, cell_count):
     assert compute_laplace_p_value(samples, scale * 0.9) < FALSE_ALARM_RATE
     correlation = np.corrcoef(np.sign(samples[1:]), np.sign(samples[:-1]))[0, 1]
     assert abs(correlation) < stats.norm.isf(FALSE_ALARM_RATE) / math.sqrt(len(samples))
+
+
+@pytest.mark.parametrize("scale", [2**37, 2**39], ids=["reduced", "direct"])
+def test_wide_noise_is_discrete_laplace(scale):
+    release = build_release([Component("count", "wide", scale // 2**10)], cell_count=10_000)
+    units = parse_epsilon("0.000976562")
+    samples = np.ravel([add_noise(release, [0] * 10_000, units) for _ in range(8)])
+    assert compute_laplace_p_value(samples, scale) > FALSE_ALARM_RATE
+    assert compute_laplace_p_value(samples, scale * 0.9) < FALSE_ALARM_RATE
 
 
 def test_distribution_test_detects_rounded_continuous_noise():

@@ -4,6 +4,7 @@ It checks a run, computes the exact values, and noises, seals and signs them. Th
 candidate, which the hospital's log may drop.
 """
 
+import asyncio
 import contextlib
 import functools
 import gc
@@ -22,7 +23,7 @@ from riverbend.node.children import run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
 from riverbend.owner.snapshots import get_snapshot_directory
-from riverbend.privacy.noise import add_noise
+from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import decode, decode_union, encode
@@ -49,6 +50,10 @@ _TASK = (
 )
 # Workers yield the CPU to replicas, so that computing never starves consensus.
 _NICENESS = 15
+# After this long without a task, a worker draws noise for this many runs of each statistic.
+_IDLE_SECONDS = 1.0
+_RESERVED_RUN_COUNT = 4
+_MIN_RESERVE, _MAX_RESERVE = 512, 32_768
 
 
 @dataclass(slots=True)
@@ -72,6 +77,9 @@ class _Worker:
         self._credentials = credentials
         self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
         self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
+        self._last_task_time = 0.0
+        self._is_refill_scheduled = False
+        self._reserve_count = _MIN_RESERVE
         node.on_message = self._handle_task
 
     def _map_snapshot(self, snapshot_id: str) -> Snapshot:
@@ -88,6 +96,16 @@ class _Worker:
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
         node.flush()
+        self._last_task_time = time.monotonic()
+        if not self._is_refill_scheduled:
+            self._refill_noise()
+
+    def _refill_noise(self) -> None:
+        """Draw noise while idle, one short batch per loop iteration."""
+        delay_seconds = self._last_task_time + _IDLE_SECONDS - time.monotonic()
+        self._is_refill_scheduled = delay_seconds > 0 or refill_reserve(self._reserve_count)
+        if self._is_refill_scheduled:
+            asyncio.get_running_loop().call_later(max(delay_seconds, 0), self._refill_noise)
 
     def _run_task(self, task: object) -> object:
         match task:
@@ -110,6 +128,8 @@ class _Worker:
         try:
             prepared = prepare_statistic(_compile_request(request, snapshot.schema), snapshot)
             self._statistics[task.key] = _Statistic(RunLimits(request), prepared)
+            added_count = _RESERVED_RUN_COUNT * request.release.value_count
+            self._reserve_count = min(self._reserve_count + added_count, _MAX_RESERVE)
         except RiverbendError as error:
             self._statistics[task.key] = error.with_traceback(None)
 

@@ -1,9 +1,20 @@
-"""Exact discrete Laplace noise from OpenDP. There is no seed and no way to disable it."""
+"""Exact discrete Laplace noise from OpenDP. There is no seed and no way to disable it.
+
+OpenDP draws samples at one very large scale T, ahead of need. Each is later reduced to the scale
+that a run asks for, exactly and in integers (Canonne, Kamath and Steinke 2020, algorithm 2):
+
+- For a nonzero sample X, the sign is fair and G = |X| - 1 is geometric with ratio exp(-1 / T).
+- For an integer s, G // s is then geometric with ratio exp(-s / T).
+- With that sign, and rejecting a negative zero, it is discrete Laplace with scale T / s.
+
+s is rounded down, so the scale is never below the requested one. Each sample is used once.
+"""
 
 import functools
 import os
 from collections import deque
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,45 +29,58 @@ from riverbend.protocol.release import ReleaseSpec
 # OpenDP has not finished its review of make_laplace, and so requires this flag.
 enable_features("contrib")
 
-# One call into OpenDP costs as much as about ten samples, so short vectors take their noise from a
-# buffer that is filled in batches. See journal/noise.md.
-_BATCH_SIZE = 32
-# Buffered noise is drawn on zeros, where OpenDP saturates it to 64 bits before it is added to the
-# exact value. Up to this scale, saturation has probability exp(-8192).
-_MAX_BUFFERED_SCALE = 2.0**50
+# OpenDP saturates at 64 bits, which at this scale has probability exp(-512).
+_RESERVE_SCALE = 2**54
+# Up to this scale, rounding s adds at most one part in 2**16. Larger ones call OpenDP directly.
+_MAX_REDUCED_SCALE = 2.0**38
+# One call into OpenDP costs as much as about ten samples.
+_BATCH_SIZE = 64
 _INT64_MIN, _INT64_MAX = -(2**63), 2**63 - 1
 
+# popleft gives each sample to one thread only, and a forked child must not reuse its parent's.
+_reserve: deque[int] = deque()
+os.register_at_fork(after_in_child=_reserve.clear)
 
-class _Sampler:
-    """Discrete Laplace noise of one scale. Thread-safe: deque.popleft gives each sample once."""
 
-    def __init__(self, scale: float) -> None:
-        self._measurement = make_laplace(
-            vector_domain(atom_domain(T="i64")), l1_distance(T="i64"), scale
-        )
-        self._is_buffered = scale <= _MAX_BUFFERED_SCALE
-        self._samples: deque[int] = deque()
+@functools.lru_cache(maxsize=64)
+def _build_measurement(scale: float) -> Any:
+    return make_laplace(vector_domain(atom_domain(T="i64")), l1_distance(T="i64"), scale)
 
-    def perturb_values(self, values: NDArray[np.int64]) -> list[int]:
-        """Return each value plus an independent sample, saturated to 64 bits."""
-        if len(values) >= _BATCH_SIZE or not self._is_buffered:
-            return list(self._measurement(values))
-        return [
-            max(_INT64_MIN, min(value + self._take_sample(), _INT64_MAX))
-            for value in values.tolist()
-        ]
 
-    def _take_sample(self) -> int:
+def _draw_samples(sample_count: int) -> None:
+    samples = _build_measurement(float(_RESERVE_SCALE))(np.zeros(sample_count, np.int64))
+    _reserve.extend(filter(None, samples))
+
+
+def refill_reserve(target_count: int) -> bool:
+    """Draw one batch if fewer than target_count samples are in reserve, and tell if it did."""
+    if len(_reserve) >= target_count:
+        return False
+    _draw_samples(_BATCH_SIZE)
+    return True
+
+
+def _perturb_values(values: NDArray[np.int64], scale: float) -> list[int]:
+    """Return each value plus an independent sample, saturated to 64 bits."""
+    if scale > _MAX_REDUCED_SCALE:
+        return list(_build_measurement(scale)(values))
+    numerator, denominator = scale.as_integer_ratio()
+    divisor = _RESERVE_SCALE * denominator // numerator
+    noised_values: list[int] = []
+    for value in values.tolist():
         while True:
             try:
-                return self._samples.popleft()
+                sample = _reserve.popleft()
             except IndexError:
-                self._samples.extend(self._measurement(np.zeros(_BATCH_SIZE, np.int64)))
-
-
-_get_sampler = functools.lru_cache(maxsize=1024)(_Sampler)
-# A forked child must not reuse its parent's buffered samples.
-os.register_at_fork(after_in_child=_get_sampler.cache_clear)
+                _draw_samples(max(_BATCH_SIZE, len(values) - len(noised_values)))
+                continue
+            magnitude = (abs(sample) - 1) // divisor
+            if sample > 0 or magnitude:
+                break
+        noised_values.append(value + magnitude if sample > 0 else value - magnitude)
+    if min(noised_values) < _INT64_MIN or max(noised_values) > _INT64_MAX:
+        return [max(_INT64_MIN, min(value, _INT64_MAX)) for value in noised_values]
+    return noised_values
 
 
 def add_noise(
@@ -72,5 +96,5 @@ def add_noise(
         for component, scale in zip(table.components, scales, strict=True):
             start = len(noised_values)
             end = start + cell_count * component.bin_count
-            noised_values += _get_sampler(scale).perturb_values(values[start:end])
+            noised_values += _perturb_values(values[start:end], scale)
     return noised_values
