@@ -287,6 +287,11 @@ def test_line_numbers_are_exact_across_blocks(import_content, monkeypatch, line_
     ] == expected_lines
 
 
+def test_malformed_record_in_another_encoding_names_its_line(import_content):
+    report = import_content((CLEAN_TEXT + "Total: 12 €\n").encode("cp1252"), on_invalid="skip")
+    assert report.problems[0].endswith("line 122: expected 13 fields, found 1")
+
+
 def test_report_counts_every_skipped_row_but_lists_few(import_content):
     report = import_content(CLEAN_TEXT + "short\n" * 100, on_invalid="skip")
     assert (report.skipped_row_count, len(report.problems)) == (100, MAX_PROBLEM_COUNT)
@@ -303,7 +308,7 @@ REFUSED_FILES = {
     "'1.230'.*set decimal_separator": format_csv(
         replace_field(1, "total_cost", "1.230"), delimiter=";"
     ),
-    "line 3, column diagnosis_code.*not UTF-8": format_csv(
+    "line 3, column diagnosis_code.*not utf-8 text": format_csv(
         replace_field(1, "diagnosis_code", "é")
     ).encode("cp1252"),
     "set encoding, for example to utf-16": CLEAN_TEXT.encode("utf-16"),

@@ -21,6 +21,7 @@ from riverbend.engine.snapshot_format import (
     SnapshotError,
     StoredColumn,
 )
+from riverbend.engine.snapshot_validation import validate_arrays, validate_manifest
 from riverbend.protocol.schema import Column
 
 if TYPE_CHECKING:
@@ -40,8 +41,6 @@ class MappedSegment:
     def __init__(self, directory: Path, description: Segment) -> None:
         self.description = description
         self.path = directory / description.file_name
-        if self.path.parent != directory:
-            raise SnapshotError(f"{self.path} is outside the snapshot {directory}")
         try:
             with self.path.open("rb") as file:
                 self.mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
@@ -89,10 +88,11 @@ class Snapshot:
         self.patient_count = sum(segment.patient_count for segment in manifest.segments)
 
     def verify(self) -> None:
-        """Raise SnapshotError unless every file has its SHA-256. It reads the whole snapshot."""
+        """Raise SnapshotError unless every file has its SHA-256 and is consistent with itself."""
         for segment in self.segments:
             if hashlib.sha256(segment.mapping).hexdigest() != segment.description.sha256:
                 raise SnapshotError(f"{segment.path} does not match its SHA-256 in the manifest")
+            validate_arrays(self.manifest, segment)
 
     def prefault(self) -> None:
         """Map every page now, so that the first execution takes no page faults.
@@ -130,20 +130,13 @@ class Snapshot:
 def _decode_codes(codes: NDArray[np.int64], stored: StoredColumn, column: Column) -> Any:
     import pyarrow
 
+    from riverbend.engine.arrow_columns import build_arrow_array
+
     nulls = codes >= stored.value_count
     if column.type == "text":
         dictionary = pyarrow.array(stored.dictionary, pyarrow.string())
         return dictionary.take(pyarrow.array(codes, mask=nulls))
-    values = codes + stored.minimum
-    if column.type == "date":
-        return pyarrow.array(values.astype(np.int32), pyarrow.date32(), mask=nulls)
-    if column.type == "boolean":
-        return pyarrow.array(values != 0, mask=nulls)
-    integers = pyarrow.array(values, mask=nulls)
-    if column.type == "decimal":
-        decimals = integers.view(pyarrow.decimal64(column.precision, column.scale))
-        return decimals.cast(pyarrow.decimal128(column.precision, column.scale))
-    return integers
+    return build_arrow_array(column, codes + stored.minimum, nulls)
 
 
 def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:
@@ -159,9 +152,11 @@ def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:
             raise SnapshotError(
                 f"{manifest_path} has format version {version}, expected {FORMAT_VERSION}"
             )
-        return snapshot_id, msgspec.json.decode(content, type=Manifest)
-    except (OSError, msgspec.MsgspecError) as error:
+        manifest = msgspec.json.decode(content, type=Manifest)
+    except (OSError, RecursionError, UnicodeError, msgspec.MsgspecError) as error:
         raise SnapshotError(f"cannot read {manifest_path}: {error}") from None
+    validate_manifest(manifest)
+    return snapshot_id, manifest
 
 
 def open_snapshot(path: str | os.PathLike[str]) -> Snapshot:

@@ -100,7 +100,7 @@ class ColumnConverter:
         """Convert source, which holds bytes or values of any type that Arrow can print."""
         encoded = source.dictionary_encode(null_encoding="encode")
         problems = _Problems()
-        source_texts = _decode_texts(encoded.dictionary, problems)
+        source_texts = _decode_texts(encoded.dictionary)
         values = self._convert_texts(
             self._clean_texts(source_texts, problems), source.type, problems
         )
@@ -128,6 +128,10 @@ class ColumnConverter:
         if len(self._replacements):
             positions = pc.index_in(pc.utf8_lower(texts), self._replaced_values)
             texts = pc.coalesce(self._replacements.take(positions), texts)
+        is_undecodable = pc.match_substring(texts, "\ufffd")
+        problems.ambiguous_indexes += pc.indices_nonzero(is_undecodable).to_pylist()
+        cause = f"is not {self._mapping.encoding} text; set encoding, for example to cp1252"
+        texts = problems.reject_texts(texts, is_undecodable, cause)
         is_missing = pc.is_in(pc.utf8_lower(texts), self._null_values)
         if not self._column.nullable:
             problems.reject_texts(texts, is_missing, "is missing, and the column is not nullable")
@@ -222,20 +226,14 @@ class ColumnConverter:
         return pc.coalesce(plain_values.view(pa.int64()), other_values)
 
 
-def _decode_texts(values: pa.Array, problems: _Problems) -> pa.Array:
+def _decode_texts(values: pa.Array) -> pa.Array:
     try:
-        return values.cast(pa.string())
+        texts = values.cast(pa.string())
+        texts.validate(full=True)
+        return texts
     except pa.ArrowInvalid:
-        return problems.parse_texts(values.cast(pa.binary()), _decode_text, pa.string())
-
-
-def _decode_text(content: Any) -> str:
-    try:
-        return str(content, "utf-8")
-    except UnicodeDecodeError:
-        raise scalars.AmbiguousValueError(
-            "is not UTF-8; save the file as UTF-8, or set encoding, for example to cp1252"
-        ) from None
+        contents = values.cast(pa.binary()).fill_null(b"").to_pylist()
+        return pa.array([content.decode(errors="replace") for content in contents], pa.string())
 
 
 def _reject_unprintable(texts: pa.Array, problems: _Problems) -> pa.Array:

@@ -1,5 +1,6 @@
 """Reads a CSV file, compressed or not, in batches that know each row's line number."""
 
+import codecs
 import contextlib
 import csv
 import io
@@ -66,7 +67,7 @@ class CsvSource:
         """Yield the file's rows as bytes, without the blank ones."""
         lines = _LineCounter(self._header_line, self.delimiter)
         with self.path.open("rb") as file, _decompress_file(self.path, file) as stream:
-            for batch in self._parse_stream(stream, lines):
+            for batch in self._parse_stream(_transcode_stream(stream, self._encoding), lines):
                 positions, malformed_records = lines.number_rows(_count_line_breaks(batch))
                 self._check_quotes(batch, positions)
                 rows = _find_nonblank_rows(batch)
@@ -83,7 +84,6 @@ class CsvSource:
             block_size=BLOCK_BYTES,
             skip_rows=self._header_line,
             column_names=schema.names,
-            encoding=self._encoding,
         )
         parse_options = pyarrow.csv.ParseOptions(
             delimiter=self.delimiter,
@@ -190,6 +190,14 @@ def _decompress_file(path: Path, file: IO[bytes]) -> Iterator[Any]:
         yield pa.CompressedInputStream(file, _ARROW_CODECS[suffix])
     else:
         yield file
+
+
+def _transcode_stream(stream: Any, encoding: str) -> pa.NativeFile:
+    """Return stream as UTF-8. An invalid byte becomes U+FFFD, which conversion reports by line."""
+    decoder = codecs.getincrementaldecoder(encoding)(errors="replace")
+    return pa.TransformInputStream(
+        pa.input_stream(stream), lambda data: decoder.decode(bytes(data), not data.size).encode()
+    )
 
 
 def _find_header(
