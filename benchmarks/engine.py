@@ -1,0 +1,188 @@
+"""CPU time of one partial for each statistic, against DuckDB and the memory roofline.
+
+    python -m benchmarks.engine [--requests DIRECTORY] [--rows 30000000] [--seed 1] [--variant 0]
+
+Each execution has fresh parameters and starts with cold CPU caches. The roofline is the time to
+read, at this core's measured bandwidth, the cache lines of the snapshot that an execution reads.
+"""
+
+import argparse
+import fnmatch
+import random
+import statistics
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.engine_traffic import count_snapshot_bytes
+from benchmarks.machine import describe_hardware
+from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
+from riverbend.engine import _kernels as kernels
+from riverbend.engine import executor, reference
+from riverbend.engine.snapshot import Snapshot, open_snapshot
+from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.protocol.request_file import load_request_draft
+from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.statistic import decode_parameters
+from riverbend.query.compiler import compile_statistic
+
+_EVICTION_BYTES = 128 << 20
+
+
+class Result(NamedTuple):
+    """The measurements of one statistic. Times are CPU seconds."""
+
+    category: str
+    first_seconds: float
+    mean_seconds: float
+    max_seconds: float
+    byte_count: float
+    duckdb_seconds: float
+    is_correct: bool
+
+
+class Timer:
+    """Measures CPU time after evicting the CPU's caches."""
+
+    def __init__(self) -> None:
+        self._filler = np.ones(_EVICTION_BYTES // 8, np.uint64)
+
+    def measure_seconds(self, function: Callable[[], object]) -> float:
+        """Return the CPU time of one call."""
+        self._filler.sum()
+        started_at = time.process_time()
+        function()
+        return time.process_time() - started_at
+
+    def measure_bandwidth(self) -> float:
+        """Return the bytes per second at which the fastest kernel reads memory."""
+        length = 4 * _EVICTION_BYTES
+        vector = kernels.map_vector(np.ones(length + 512, np.uint8).data, 0, length // 8, 64)
+        return length / min(
+            self.measure_seconds(lambda: kernels.sum_values(vector)) for _ in range(3)
+        )
+
+
+def measure_statistic(
+    path: Path, snapshot: Snapshot, timer: Timer, options: argparse.Namespace
+) -> Result:
+    """Time one request file, and compare its first answers with DuckDB's."""
+    statistic = load_request_draft(path).statistic
+    plan = compile_statistic(statistic, snapshot.schema)
+    generator, domains = random.Random(f"{options.seed} {path.stem}"), statistic.parameters
+    runs = [
+        decode_parameters(
+            domains, {name: _draw_parameter(domain, generator) for name, domain in domains.items()}
+        )
+        for _ in range(options.runs + 1)
+    ]
+    prepared = executor.prepare_statistic(plan, snapshot)
+    first, *times = (timer.measure_seconds(lambda: prepared.execute(run)) for run in runs)  # noqa: B023
+    byte_count = statistics.mean(count_snapshot_bytes(snapshot, prepared, run) for run in runs[1:4])
+    oracle, duckdb_times, is_correct = reference.prepare_statistic(plan, snapshot), [], True
+    for run in runs[: options.checks]:
+        started_at = time.process_time()
+        expected = oracle.execute(run)
+        duckdb_times.append(time.process_time() - started_at)
+        is_correct &= np.array_equal(prepared.execute(run), expected)
+    duckdb_seconds = statistics.mean(duckdb_times or [float("nan")])
+    return Result(
+        path.parent.name,
+        first,
+        statistics.mean(times),
+        max(times),
+        byte_count,
+        duckdb_seconds,
+        is_correct,
+    )
+
+
+def compute_mix_mean(results: list[Result], get_value: Callable[[Result], float]) -> float:
+    """Return the mean under Burst's category shares or, for other directories, the plain mean."""
+    categories = {result.category for result in results}
+    if categories != set(CATEGORY_SHARES):
+        return statistics.mean(map(get_value, results))
+    return sum(
+        share * statistics.mean(get_value(item) for item in results if item.category == category)
+        for category, share in CATEGORY_SHARES.items()
+    )
+
+
+def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
+    """Print the table, and return whether every checked answer was right."""
+    paths = sorted(options.requests.glob("*/*.toml")) or sorted(options.requests.glob("*.toml"))
+    paths = [path for path in paths if fnmatch.fnmatch(path.stem, options.only)]
+    if options.checks:
+        reference.create_cache_file(snapshot)
+    kernels.select_instruction_set(options.instruction_set)
+    snapshot.prefault()
+    timer = Timer()
+    bandwidth = timer.measure_bandwidth()
+    print(f"{snapshot.row_count:,} rows, {options.instruction_set}, {bandwidth / 1e9:.0f} GB/s")
+    print(
+        f"{'CPU ms':32}{'first':>8}{'mean':>8}{'max':>8}{'MB read':>9}{'roofline':>9}{'DuckDB':>8}"
+    )
+
+    def print_row(name: str, get_value: Callable[[str], float], remark: str = "") -> None:
+        times = "".join(
+            f"{get_value(f'{key}_seconds') * 1000:8.2f}" for key in ("first", "mean", "max")
+        )
+        byte_count, duckdb_ms = get_value("byte_count"), get_value("duckdb_seconds") * 1000
+        roofline = f"{byte_count / 1e6:9.1f}{byte_count / bandwidth * 1000:9.2f}"
+        print(f"{name:32}{times}{roofline}{duckdb_ms:8.0f}{remark}", flush=True)
+
+    results = []
+    for path in paths:
+        results.append(result := measure_statistic(path, snapshot, timer, options))
+        print_row(
+            path.stem, result._asdict().__getitem__, "" if result.is_correct else "  WRONG ANSWER"
+        )
+    print_row(
+        "mean of the mix", lambda key: compute_mix_mean(results, lambda item: getattr(item, key))
+    )
+    return all(result.is_correct for result in results)
+
+
+def main() -> int:
+    """Run the benchmark from the command line."""
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--requests",
+        type=Path,
+        default=EXAMPLES_DIRECTORY,
+        help="a directory of request files, or of such directories",
+    )
+    parser.add_argument("--only", default="*", help="a shell-style pattern for the files' names")
+    parser.add_argument("--rows", type=int, default=30_000_000)
+    parser.add_argument("--seed", type=int, default=1, help="of the data and the parameters")
+    parser.add_argument(
+        "--variant", type=int, default=0, help="of the synthetic data's distributions"
+    )
+    parser.add_argument("--snapshot", type=Path, help="an existing snapshot, instead of new data")
+    parser.add_argument("--runs", type=int, default=10, help="timed executions of each statistic")
+    parser.add_argument("--checks", type=int, default=2, help="executions that DuckDB repeats")
+    names = kernels.list_instruction_sets()
+    parser.add_argument("--instruction-set", choices=names, default=names[0])
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        print(describe_hardware(Path(name)))
+        path = options.snapshot or Path(name) / create_synthetic_snapshot(
+            load_default_schema(),
+            options.rows,
+            options.seed,
+            Path(name),
+            thread_count=4,
+            variant=options.variant,
+        )
+        return 0 if run_benchmark(open_snapshot(path), options) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,65 @@
+"""Counts the cache lines of a snapshot that one execution reads, by observing the kernel calls."""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import Any
+from unittest import mock
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.executor import PreparedStatistic
+from riverbend.engine.scalars.binder import Parameters
+from riverbend.engine.snapshot import Snapshot
+from riverbend.engine.vectors import to_numpy
+
+LINE_BYTES = 64
+
+
+def count_snapshot_bytes(
+    snapshot: Snapshot, prepared: PreparedStatistic, parameters: Parameters
+) -> int:
+    """Return the bytes of the distinct cache lines that hold a stored value which a kernel uses."""
+    files = [np.frombuffer(segment.mapping, np.uint8) for segment in snapshot.segments]
+    lines = {file.ctypes.data: np.zeros(len(file) // LINE_BYTES + 1, np.bool_) for file in files}
+
+    def observe(name: str, function: Callable[..., Any], *arguments: Any) -> Any:
+        for position, vector in enumerate(arguments):
+            address = (
+                np.frombuffer(memoryview(vector), np.uint8).ctypes.data
+                if isinstance(vector, kernels.Vector)
+                else 0
+            )
+            for start, is_read in lines.items():
+                if 0 <= address - start < len(is_read) * LINE_BYTES:
+                    bit_offsets = _list_used_elements(name, position, arguments) * vector.bit_width
+                    is_read[(address - start + bit_offsets // 8) // LINE_BYTES] = True
+        return function(*arguments)
+
+    with ExitStack() as stack:
+        for name, function in list(vars(kernels).items()):
+            if callable(function) and not isinstance(function, type):
+                stack.enter_context(
+                    mock.patch.object(
+                        kernels, name, lambda *items, n=name, f=function: observe(n, f, *items)
+                    )
+                )
+        prepared.execute(parameters)
+    return LINE_BYTES * sum(int(is_read.sum()) for is_read in lines.values())
+
+
+def _list_used_elements(name: str, position: int, arguments: tuple[Any, ...]) -> NDArray[np.int64]:
+    """Return the indexes of the used elements of one argument, at least one per cache line."""
+    vector = arguments[position]
+    step = LINE_BYTES * 8 // vector.bit_width
+    if name == "slice_vector":
+        _, start, length, _ = arguments
+        is_view = vector.bit_width > 1 and start >= 0 and start + length <= vector.length
+        return np.arange(max(start, 0), 0 if is_view else min(start + length, vector.length), step)
+    if name in ("compress_vector", "match_range") and isinstance(arguments[-1], kernels.Vector):
+        return np.flatnonzero(to_numpy(arguments[-1]))
+    if name in ("gather_values", "rank_bits") and position < len(arguments) - 1:
+        indexes = to_numpy(arguments[-1]).astype(np.int64)
+        return indexes // 64 if position == 1 else indexes
+    return np.arange(0, vector.length, step)

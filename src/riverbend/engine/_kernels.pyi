@@ -1,0 +1,118 @@
+"""The C kernels (sources in native/). They check every length, and raise ValueError otherwise.
+
+Arithmetic wraps modulo 2**bit_width. An index past the end of a vector means its last element. A
+run is the elements from one set bit of `starts` up to the next.
+"""
+
+from typing import Any, final
+
+from numpy.typing import NDArray
+
+@final
+class Vector:
+    """An immutable array of bits or unsigned integers."""
+
+    @property
+    def length(self) -> int: ...
+    @property
+    def bit_width(self) -> int: ...
+    def __buffer__(self, flags: int, /) -> memoryview: ...
+
+def list_instruction_sets() -> list[str]:
+    """Return the instruction sets of this processor. The first is the fastest and the default."""
+
+def select_instruction_set(name: str, /) -> None: ...
+def reset_peak_bytes() -> int:
+    """Return the peak bytes of live vectors since the last call, less their present bytes."""
+
+def map_vector(buffer: memoryview, byte_offset: int, length: int, bit_width: int, /) -> Vector:
+    """Return a view of buffer, which must extend 512 bytes past the elements and never change."""
+
+def copy_vector(buffer: memoryview, length: int, bit_width: int, /) -> Vector: ...
+def fill_vector(length: int, bit_width: int, value: int, /) -> Vector: ...
+def slice_vector(vector: Vector, start: int, length: int, fill: int, /) -> Vector:
+    """Return length elements from start on. Those outside vector are fill."""
+
+def count_bits(bits: Vector, /) -> int: ...
+def combine_bits(truth_table: int, a: Vector, b: Vector, /) -> Vector:
+    """Return bit a + 2 * b of truth_table."""
+
+def find_bits(bits: Vector, /) -> Vector:
+    """Return the indexes of the set bits."""
+
+def set_bits(indexes: Vector, origin: int, length: int, /) -> Vector:
+    """Return a bitmap with the bits indexes - origin set."""
+
+def rank_bits(bits: Vector, ranks: Vector, indexes: Vector, /) -> Vector:
+    """Return the run of bits that holds each index. ranks counts the bits before each word."""
+
+def combine_values(
+    bit_width: int,
+    a: Vector,
+    a_factor: int,
+    b: Vector | int,
+    b_factor: int,
+    constant: int,
+    step: int,
+    shift: int,
+    /,
+) -> Vector:
+    """Return (a * a_factor + b * b_factor + constant + index * step) >> shift.
+
+    If shift is not 0, the sum has 64 bits.
+    """
+
+def multiply_values(bit_width: int, a: Vector, b: Vector, /) -> Vector: ...
+def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:
+    """Return min(max(values, low), high) + addend."""
+
+def blend_values(bit_width: int, mask: Vector, a: Vector | int, b: Vector | int, /) -> Vector:
+    """Return a where mask is set, and b elsewhere."""
+
+def match_range(
+    bit_width: int, a: Vector, b: Vector | int, low: int, high: int, mask: Vector | int, /
+) -> Vector:
+    """Return where a - b is in the cyclic range low to high and mask, if a vector, is set."""
+
+def match_set(codes: Vector, members: Vector, /) -> Vector:
+    """Return the bit of members for each code of at most 16 bits."""
+
+def compress_vector(vector: Vector, mask: Vector, /) -> Vector:
+    """Return the elements where mask is set."""
+
+def expand_vector(vector: Vector, mask: Vector, fill: int, /) -> Vector:
+    """Return the elements at the set bits of mask, and fill (0 for a bitmap) elsewhere."""
+
+def gather_values(table: Vector, indexes: Vector, /) -> Vector: ...
+def scatter_values(values: Vector, permutation: Vector, /) -> Vector:
+    """Return the vector whose element permutation[i] is values[i]."""
+
+def sum_values(values: Vector, /) -> int: ...
+def accumulate_cells(totals: NDArray[Any], cells: Vector, values: Vector | int, /) -> None:
+    """Add values (a vector, or 1) to the 64-bit totals[cells]."""
+
+def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:
+    """Return the running OR within each run or, if only_first, each run's first set bit."""
+
+def scan_runs(operator: int, values: Vector, starts: Vector, /) -> Vector:
+    """Return the running sum (0), minimum (1), maximum (2) or OR (3) within each run."""
+
+def broadcast_runs(values: Vector, starts: Vector, /) -> Vector:
+    """Repeat values[i] over run i."""
+
+def sort_runs(keys: Vector, starts: Vector, /) -> Vector:
+    """Return the permutation that sorts each run stably."""
+
+def search_ranges(keys: Vector, targets: Vector, lows: Vector, highs: Vector, /) -> Vector:
+    """Return the first index in each sorted range low <= index < high whose key is >= target."""
+
+def mark_distinct(keys: Vector, starts: Vector, key_count: int, /) -> Vector:
+    """Return the first occurrence of each key within each run."""
+
+def mark_excess(
+    offsets: Vector, lengths: Vector, seeds: Vector, limit: int, length: int, /
+) -> Vector:
+    """Return the elements outside each run's cyclic window of limit elements.
+
+    The runs are ascending. A window starts at element seed * length >> 16 of its run.
+    """

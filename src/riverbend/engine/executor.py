@@ -1,0 +1,143 @@
+"""Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
+
+import bisect
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.operators.aggregation import Aggregation
+from riverbend.engine.operators.blocks import Block, BlockTooLargeError
+from riverbend.engine.operators.cells import create_key_indexes
+from riverbend.engine.operators.planner import bind_relation
+from riverbend.engine.operators.storage import SegmentVectors, get_storage
+from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
+from riverbend.engine.snapshot import Snapshot
+from riverbend.engine.snapshot_format import SnapshotError
+from riverbend.engine.vectors import UnsupportedError
+from riverbend.protocol.expressions import Call, Column, walk_expression
+from riverbend.protocol.release import MAX_PATIENT_COUNT, CellTable
+from riverbend.query.plan import Plan
+
+# A block grows or shrinks until its intermediate results take about this many bytes.
+TARGET_BLOCK_BYTES = 3 << 20
+FIRST_BLOCK_ROW_COUNT = 1 << 18
+_SECONDS_PER_ROW = 4e-10
+_SECONDS_PER_RUN = 3e-4
+
+
+class PreparedStatistic:
+    """A plan on one snapshot. It keeps lookup tables that no parameter affects, but no results."""
+
+    def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
+        if snapshot.patient_count > MAX_PATIENT_COUNT:
+            raise SnapshotError(f"{snapshot.directory} has more than {MAX_PATIENT_COUNT} patients")
+        self._plan = plan
+        self._snapshot = snapshot
+        self._storage = get_storage(snapshot)
+        self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
+        self._static_cache: StaticCache = {}
+
+    def execute(
+        self, parameters: Parameters, part_index: int = 0, part_count: int = 1
+    ) -> NDArray[np.int64]:
+        """Return the exact components over one part of the patients. The parts add up."""
+        try:
+            return self.execute_natively(parameters, part_index, part_count)
+        except UnsupportedError:
+            from riverbend.engine import reference
+
+            first, end = (
+                self._storage.find_boundary(index, part_count)
+                for index in (part_index, part_index + 1)
+            )
+            statistic = reference.prepare_statistic(self._plan, self._snapshot)
+            return statistic.execute_patients(parameters, first, end)
+
+    def execute_natively(
+        self, parameters: Parameters, part_index: int = 0, part_count: int = 1
+    ) -> NDArray[np.int64]:
+        """Like execute, but raise UnsupportedError instead of falling back to DuckDB."""
+        values = []
+        ranges = self._storage.split_patients(
+            self._storage.find_boundary(part_index, part_count),
+            self._storage.find_boundary(part_index + 1, part_count),
+        )
+        for aggregation in self._bind_aggregations(parameters):
+            row_count = FIRST_BLOCK_ROW_COUNT
+            for segment, first, end in ranges:
+                row_count = _add_patients(aggregation, segment, first, end, row_count)
+            values += aggregation.collect_values()
+        return np.concatenate(values)
+
+    def estimate_cost(self, parameters: Parameters) -> float:
+        """Return a rough estimate of the CPU seconds of execute."""
+        share = sum(item.source.cost for item in self._bind_aggregations(parameters))
+        return _SECONDS_PER_RUN + share * self._storage.row_count * _SECONDS_PER_ROW
+
+    def _bind_aggregations(self, parameters: Parameters) -> Iterator[Aggregation]:
+        for aggregation, key_indexes in zip(
+            self._plan.aggregations, self._key_indexes, strict=True
+        ):
+            binder = Binder(parameters, self._static_cache)
+            source = bind_relation(binder, self._storage, aggregation.input)
+            yield Aggregation(binder, aggregation, key_indexes, source)
+
+
+def _add_patients(
+    aggregation: Aggregation, segment: SegmentVectors, first: int, end: int, row_count: int
+) -> int:
+    """Add a range of patients in blocks of about row_count rows, and return the adapted count."""
+    offsets = segment.integers["offsets"]
+    while first < end:
+        remaining = offsets[end] - offsets[first]
+        block_count = max(round(remaining / row_count), 1)
+        last = bisect.bisect_left(
+            offsets, offsets[first] + remaining // block_count, first + 1, end
+        )
+        length = offsets[last] - offsets[first]
+        kernels.reset_peak_bytes()
+        try:
+            aggregation.add_block(Block(segment, first, last))
+        except BlockTooLargeError:
+            if last == first + 1:
+                raise UnsupportedError("one patient has too many pairs of rows") from None
+            row_count = max(length // 4, 1)
+            continue
+        byte_count = max(kernels.reset_peak_bytes(), 1)
+        row_count = max(
+            min(length * TARGET_BLOCK_BYTES // byte_count, 8 * max(row_count, length)), 1
+        )
+        first = last
+    return row_count
+
+
+def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:
+    """Return plan, ready to execute on snapshot."""
+    return PreparedStatistic(plan, snapshot)
+
+
+def get_fallback_reason(plan: Plan) -> str | None:
+    """Return why DuckDB is likely to execute plan instead of the kernels, or None.
+
+    Text is stored as codes of a dictionary that is built before the rows are read, so a function
+    that returns text must have few possible inputs.
+    """
+    for call in _walk_calls(plan.aggregations):
+        columns = {node for node in walk_expression(call) if isinstance(node, Column)}
+        has_fraction = any(column.type.kind in ("decimal", "double") for column in columns)
+        if call.type.kind == "text" and (has_fraction or len(columns) > 2):
+            return (
+                f"{call.function} builds text from a decimal number or from more than two columns"
+            )
+    return None
+
+
+def _walk_calls(node: object) -> Iterator[Call]:
+    if isinstance(node, Call):
+        yield node
+    if isinstance(node, msgspec.Struct | tuple) and not isinstance(node, CellTable):
+        for child in node if isinstance(node, tuple) else msgspec.structs.astuple(node):
+            yield from _walk_calls(child)

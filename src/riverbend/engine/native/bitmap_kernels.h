@@ -1,0 +1,266 @@
+/* Kernels over bitmaps and fixed widths, and the table of all kernels. This file is included once
+ * for each instruction set. */
+#include "primitives.h"
+
+#define BITS 8
+#include "typed_kernels.h"
+#define BITS 16
+#include "typed_kernels.h"
+#define BITS 32
+#include "typed_kernels.h"
+#define BITS 64
+#include "typed_kernels.h"
+
+#define FOR_EACH_WORD(word) for (size_t word = 0; word < WORD_COUNT(length); word++)
+
+KERNEL size_t count_bits(const u64 *input, size_t length) {
+    size_t count = 0;
+    FOR_EACH_WORD(word) count += POPCOUNT(input[word]);
+    return count;
+}
+
+KERNEL void combine_bits(u64 *restrict output, const u64 *a, const u64 *b, size_t length,
+                         int truth_table) {
+    u64 neither = -(u64)(truth_table & 1), only_a = -(u64)(truth_table >> 1 & 1);
+    u64 only_b = -(u64)(truth_table >> 2 & 1), both = -(u64)(truth_table >> 3 & 1);
+    FOR_EACH_WORD(word) {
+        u64 without_b = (a[word] & only_a) | (~a[word] & neither);
+        u64 with_b = (a[word] & both) | (~a[word] & only_b);
+        output[word] = (b[word] & with_b) | (~b[word] & without_b);
+    }
+}
+
+KERNEL void shift_bits(u64 *restrict output, const u64 *input, size_t length, int shift) {
+    FOR_EACH_WORD(word) output[word] = input[word] >> shift | input[word + 1] << 1 << (63 - shift);
+}
+
+KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+    size_t position = 0;
+    u64 current = 0;
+    FOR_EACH_WORD(word) {
+        u64 bits = extract_bits(input[word], mask[word]);
+        size_t used = position % 64, count = POPCOUNT(mask[word]);
+        current |= bits << used;
+        output[position / 64] = current;
+        u64 is_full = -((used + count) / 64);
+        current = (current & ~is_full) | bits >> 1 >> (63 - used);
+        position += count;
+    }
+    output[position / 64] = current;
+}
+
+KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+    size_t position = 0;
+    FOR_EACH_WORD(word) {
+        const u64 *source = input + position / 64;
+        u64 bits = source[0] >> position % 64 | source[1] << 1 << (63 - position % 64);
+        output[word] = deposit_bits(bits, mask[word]);
+        position += POPCOUNT(mask[word]);
+    }
+}
+
+/* A prefix OR within runs is a carry chain: a set bit generates a carry, and a start absorbs it. */
+KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t length,
+                      int only_first) {
+    u64 carry = 0;
+#ifdef AVX512
+    const __m512i ones = _mm512_set1_epi64(-1);
+    for (size_t word = 0; word < WORD_COUNT(length); word += 8) {
+        __m512i bits = LOAD(input + word), continues = _mm512_xor_si512(LOAD(starts + word), ones);
+        __m512i addend = _mm512_or_si512(bits, continues), sum = _mm512_add_epi64(bits, addend);
+        u64 generated = _mm512_cmplt_epu64_mask(sum, bits);
+        u64 propagated = _mm512_cmpeq_epu64_mask(sum, ones);
+        carry += 2 * generated + propagated;
+        sum = _mm512_mask_sub_epi64(sum, carry ^ propagated, sum, ones);
+        carry >>= 8;
+        __m512i seen = _mm512_and_si512(_mm512_ternarylogic_epi64(sum, bits, addend, 0x96), continues);
+        STORE(output + word, only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
+    }
+#else
+    FOR_EACH_WORD(word) {
+        u64 bits = input[word], addend = bits | ~starts[word];
+        u64 seen = ((bits + addend + carry) ^ bits ^ addend) & ~starts[word];
+        carry = (seen | bits) >> 63;
+        output[word] = only_first ? bits & ~seen : bits | seen;
+    }
+#endif
+}
+
+KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
+    FOR_EACH_WORD(word) {
+#ifdef AVX512
+        __m512i indexes = _mm512_mask_compress_epi8(BYTE_INDEXES, input[word], BYTE_INDEXES);
+        size_t count = POPCOUNT(input[word]), written = 0;
+        do {
+            STORE(output + written, _mm512_add_epi32(widen_bytes_32(indexes), _mm512_set1_epi32(word * 64)));
+            indexes = _mm512_alignr_epi32(indexes, indexes, 4);
+        } while ((written += 16) < count);
+        output += count;
+#else
+        for (u64 bits = input[word]; bits; bits &= bits - 1) *output++ = word * 64 + __builtin_ctzll(bits);
+#endif
+    }
+}
+
+/* Neighboring indexes often share a word, so four distant ones are set at a time. */
+KERNEL void set_bits(u64 *output, u32 last, const u32 *indexes, size_t length, u32 origin) {
+    size_t stride = length / 4;
+#define SET_BIT(index)                                                                             \
+    do {                                                                                           \
+        u32 position = MIN(indexes[index] - origin, last);                                         \
+        output[position / 64] |= 1ull << position % 64;                                            \
+    } while (0)
+    for (size_t index = 0; index < stride; index++)
+        for (size_t part = 0; part < 4; part++) SET_BIT(index + part * stride);
+    for (size_t index = 4 * stride; index < length; index++) SET_BIT(index);
+}
+
+KERNEL void rank_bits(u32 *output, const u64 *bits, const u32 *ranks, u32 last, const u32 *indexes,
+                      size_t length) {
+    for (size_t index = 0; index < length; index++) {
+        u32 position = MIN(indexes[index], last);
+        output[index] = ranks[position / 64] + POPCOUNT(bits[position / 64] << (63 - position % 64)) - 1;
+    }
+}
+
+KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
+    const u8 *table = (const u8 *)set;
+    FOR_EACH_WORD(word) {
+        const u16 *values = codes + word * 64;
+        prefetch_16(codes, word + PREFETCH_DISTANCE);
+#ifdef AVX512
+        if (last < 4096) {
+            __m512i first = _mm512_min_epu16(LOAD(values), _mm512_set1_epi16(last));
+            __m512i second = _mm512_min_epu16(LOAD(values + 32), _mm512_set1_epi16(last));
+            __m512i even = _mm512_add_epi8(BYTE_INDEXES, BYTE_INDEXES);
+            __m512i low = _mm512_permutex2var_epi8(first, even, second);
+            __m512i high = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 4), even, _mm512_srli_epi16(second, 4));
+            /* The top bit of high chooses the half of the 512-byte table. */
+            __m512i index = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 3), even, _mm512_srli_epi16(second, 3));
+            __m512i bytes = _mm512_mask_blend_epi8(_mm512_movepi8_mask(high), lookup_bytes(table, index),
+                                                   lookup_bytes(table + 256, index));
+            __m512i bit = _mm512_permutexvar_epi8(low, _mm512_set1_epi64(0x8040201008040201));
+            output[word] = _mm512_test_epi8_mask(bytes, bit);
+            continue;
+        }
+#endif
+        u8 flags[64];
+        for (int index = 0; index < 64; index++) {
+            u32 code = MIN(values[index], last);
+            flags[index] = -(table[code / 8] >> code % 8 & 1);
+        }
+        output[word] = pack_flags(flags);
+    }
+}
+
+KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_t length,
+                          u32 *stamps, u32 last) {
+    u32 run = 0;
+    FOR_EACH_WORD(word) {
+        u8 flags[64];
+        u32 runs[64], previous[64];
+        unpack_flags(flags, starts[word]);
+        for (int index = 0; index < 64; index++) runs[index] = run += flags[index];
+        for (int index = 0; index < 64; index++) {
+            u32 *stamp = stamps + MIN(keys[word * 64 + index], last);
+            previous[index] = *stamp;
+            *stamp = runs[index];
+        }
+        for (int index = 0; index < 64; index++) flags[index] = -(previous[index] != runs[index]);
+        output[word] = pack_flags(flags);
+    }
+}
+
+KERNEL void set_bit_range(u64 *output, size_t first, size_t end) {
+    for (; first < end; first = (first | 63) + 1)
+        output[first / 64] |= ~0ull >> (64 - MIN(end - first, 64)) << first % 64;
+}
+
+/* A short run's bits are built in registers. What crosses into the next word, and every long run,
+ * goes to spill, so that neither array is read back in the common case. */
+KERNEL void mark_excess(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
+                        const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit) {
+    u64 current = 0, window = ~0ull >> (64 - MIN(limit, 64));
+    size_t previous_word = 0;
+    for (size_t first = 0; first < run_count; first += 64) {
+        u64 low_bits[64], high_bits[64];
+        for (size_t index = 0; index < 64; index++) {
+            u64 length = lengths[first + index] & 63, shift = offsets[first + index] & 63;
+            u64 start = seeds[first + index] * length >> 16;
+            u64 excess = ~(window << start | window >> (length - start) | ~0ull << length);
+            low_bits[index] = excess << shift;
+            high_bits[index] = excess >> 1 >> (63 - shift);
+        }
+        for (size_t index = 0; index < MIN(run_count - first, 64); index++) {
+            size_t offset = offsets[first + index], length = lengths[first + index];
+            if (offset + length > bit_count || length <= limit) continue;
+            if (length < 64) {
+                current = (current & -(u64)(offset / 64 == previous_word)) | low_bits[index];
+                previous_word = offset / 64;
+                output[previous_word] = current;
+                spill[previous_word + 1] = high_bits[index];
+            } else {
+                size_t start = seeds[first + index] * length >> 16, end = start + limit;
+                set_bit_range(spill, offset + (end > length ? end - length : 0), offset + start);
+                set_bit_range(spill, offset + end, offset + length);
+            }
+        }
+    }
+    for (size_t word = 0; word < WORD_COUNT((size_t)bit_count); word++) output[word] |= spill[word];
+}
+
+/* Returns the sum of values (1 each, if NULL) where cells equals cell, over whole words. */
+KERNEL u64 sum_matching(const u8 *cells, const u8 *values, size_t length, u8 cell) {
+    u64 total = 0;
+#ifdef AVX512
+    __m512i totals = _mm512_setzero_si512();
+    FOR_EACH_WORD(word) {
+        __mmask64 matches = _mm512_cmpeq_epi8_mask(LOAD(cells + word * 64), _mm512_set1_epi8(cell));
+        if (values)
+            totals = _mm512_add_epi64(totals, _mm512_sad_epu8(_mm512_maskz_mov_epi8(matches, LOAD(values + word * 64)),
+                                                              _mm512_setzero_si512()));
+        else
+            total += POPCOUNT(matches);
+    }
+    total += _mm512_reduce_add_epi64(totals);
+#else
+    /* Each of 64 lanes adds at most 255 per word, and a call covers at most 256 words. */
+    u16 totals[64] = {0};
+    FOR_EACH_WORD(word)
+    for (size_t index = 0; index < 64; index++)
+        totals[index] += (values ? values[word * 64 + index] : 1) & -(cells[word * 64 + index] == cell);
+    for (size_t index = 0; index < 64; index++) total += totals[index];
+#endif
+    return total;
+}
+
+/* Consecutive rows often share a cell, so they add to four tables that lie stride apart. */
+KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
+                       size_t length) {
+    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
+    size_t index = 0;
+    for (; index + 4 <= length; index += 4)
+        for (int table = 0; table < 4; table++)
+            tables[table][cells[index + table]] += values ? values[index + table] : 1;
+    for (; index < length; index++) totals[cells[index]] += values ? values[index] : 1;
+}
+
+const Kernels KERNELS = {
+    .name = NAME,
+    .max_pass_count = MAX_PASS_COUNT,
+    .typed = {&kernels_8, &kernels_16, &kernels_32, &kernels_64},
+    .count_bits = count_bits,
+    .combine_bits = combine_bits,
+    .shift_bits = shift_bits,
+    .compress_bits = compress_bits,
+    .expand_bits = expand_bits,
+    .scan_bits = scan_bits,
+    .find_bits = find_bits,
+    .set_bits = set_bits,
+    .rank_bits = rank_bits,
+    .match_set = match_set,
+    .mark_distinct = mark_distinct,
+    .mark_excess = mark_excess,
+    .sum_matching = sum_matching,
+    .accumulate = accumulate,
+};

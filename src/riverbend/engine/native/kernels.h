@@ -1,0 +1,94 @@
+/* The table of kernels that each instruction set provides.
+ *
+ * A kernel sees raw arrays; module.c checks lengths and allocates outputs. Every array is followed
+ * by PADDING bytes, so a kernel may read and write up to the next multiple of 64 elements. A
+ * bitmap's bits past its length are zero on input. No kernel trusts an index that it reads from an
+ * array. A "run" is the elements from one set bit of `starts` up to the next. */
+#ifndef RIVERBEND_KERNELS_H
+#define RIVERBEND_KERNELS_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#define PADDING 512
+#define WORD_COUNT(length) (((length) + 63) / 64)
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+
+#if defined(__x86_64__) && defined(__GNUC__)
+#define HAS_X86_KERNELS 1
+#endif
+
+typedef uint8_t u8;
+typedef uint16_t u16;
+typedef uint32_t u32;
+typedef uint64_t u64;
+
+enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
+
+/* (a * a_factor + b * b_factor + constant + index * step) >> shift */
+typedef struct {
+    u64 a_factor, b_factor, constant, step, shift;
+} LinearForm;
+
+/* Kernels over unsigned integers of one width. See _kernels.pyi for what each computes. */
+typedef struct {
+    /* From a bitmap, and from 8, 16, 32 and 64 bits. */
+    void (*convert[5])(void *output, const void *input, size_t length);
+    void (*combine)(void *output, const void *a, const void *b, size_t length, LinearForm form);
+    void (*multiply)(void *output, const void *a, const void *b, size_t length);
+    void (*clamp)(void *output, const void *input, size_t length, u64 low, u64 high, u64 addend);
+    void (*blend)(void *output, const u64 *mask, const void *a, const void *b, size_t length);
+    void (*match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
+                  u64 low, u64 high);
+    void (*compress)(void *output, const void *input, const u64 *mask, size_t length);
+    void (*expand)(void *output, const void *input, const u64 *mask, size_t length, u64 fill);
+    void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
+    void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator);
+    void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
+    /* planes[b] holds byte b of each of 256 entries. */
+    void (*translate)(void *output, const u8 (*planes)[256], const u8 *indexes, size_t length);
+    void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
+    void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
+                   const u32 *lows, const u32 *highs, size_t length);
+    /* scratch has as many elements as keys. */
+    void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
+    void (*extract_byte)(u8 *output, const void *input, size_t length, int shift);
+    u64 (*sum)(const void *input, size_t length);
+} TypedKernels;
+
+typedef struct {
+    const char *name;
+    /* The most passes of sum_matching that are faster than one of accumulate. */
+    size_t max_pass_count;
+    /* For 8, 16, 32 and 64 bits. */
+    const TypedKernels *typed[4];
+    size_t (*count_bits)(const u64 *input, size_t length);
+    void (*combine_bits)(u64 *output, const u64 *a, const u64 *b, size_t length, int truth_table);
+    void (*shift_bits)(u64 *output, const u64 *input, size_t length, int shift);
+    void (*compress_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
+    void (*expand_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
+    void (*scan_bits)(u64 *output, const u64 *input, const u64 *starts, size_t length,
+                      int only_first);
+    void (*find_bits)(u32 *output, const u64 *input, size_t length);
+    void (*set_bits)(u64 *output, u32 last, const u32 *indexes, size_t length, u32 origin);
+    void (*rank_bits)(u32 *output, const u64 *bits, const u32 *ranks, u32 last, const u32 *indexes,
+                      size_t length);
+    void (*match_set)(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length);
+    /* stamps has last + 1 elements, all zero. */
+    void (*mark_distinct)(u64 *output, const u32 *keys, const u64 *starts, size_t length,
+                          u32 *stamps, u32 last);
+    /* output and spill are all zero. */
+    void (*mark_excess)(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
+                        const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit);
+    u64 (*sum_matching)(const u8 *cells, const u8 *values, size_t length, u8 cell);
+    void (*accumulate)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
+                       size_t length);
+} Kernels;
+
+extern const Kernels portable_kernels;
+#ifdef HAS_X86_KERNELS
+extern const Kernels avx2_kernels, avx512_kernels;
+#endif
+
+#endif

@@ -1,0 +1,6 @@
+/* The kernels for any little-endian processor. */
+#define KERNEL static inline
+#define KERNELS portable_kernels
+#define NAME "portable"
+#define MAX_PASS_COUNT 2
+#include "bitmap_kernels.h"

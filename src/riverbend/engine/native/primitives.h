@@ -1,0 +1,129 @@
+/* Operations on one word or on 64 bytes, in each instruction set. */
+#include <string.h>
+
+#include "kernels.h"
+#ifdef AVX2
+#include <immintrin.h>
+#endif
+
+#define POPCOUNT(word) ((size_t)__builtin_popcountll(word))
+#define EACH_BYTE 0x0101010101010101ull
+/* Loops under a mask list its nonzero words in batches, to prefetch without branching. */
+#define BATCH_WORD_COUNT 1024
+#define PREFETCH_DISTANCE 24
+
+#ifdef AVX512
+#define LOAD(address) _mm512_loadu_si512((const void *)(address))
+#define STORE(address, value) _mm512_storeu_si512((void *)(address), value)
+#define BYTE_INDEXES                                                                               \
+    _mm512_set_epi64(0x3f3e3d3c3b3a3938, 0x3736353433323130, 0x2f2e2d2c2b2a2928,                   \
+                     0x2726252423222120, 0x1f1e1d1c1b1a1918, 0x1716151413121110,                   \
+                     0x0f0e0d0c0b0a0908, 0x0706050403020100)
+
+KERNEL __m512i lookup_bytes(const u8 *table, __m512i indexes) {
+    __m512i low = _mm512_permutex2var_epi8(LOAD(table), indexes, LOAD(table + 64));
+    __m512i high = _mm512_permutex2var_epi8(LOAD(table + 128), indexes, LOAD(table + 192));
+    return _mm512_mask_blend_epi8(_mm512_movepi8_mask(indexes), low, high);
+}
+
+/* Byte i of the result is the number of set bits among bits 0 to i. */
+KERNEL __m512i count_prefixes(u64 bits) {
+    __m512i lower_bytes = _mm512_set_epi64(0xffffffffffffff, 0xffffffffffff, 0xffffffffff,
+                                           0xffffffff, 0xffffff, 0xffff, 0xff, 0);
+    __m512i before = _mm512_popcnt_epi64(_mm512_and_si512(_mm512_set1_epi64(bits), lower_bytes));
+    __m512i counts = _mm512_add_epi64(before, _mm512_maskz_set1_epi8(bits, 1));
+    return _mm512_mullo_epi64(counts, _mm512_set1_epi64(EACH_BYTE));
+}
+#endif
+
+KERNEL u64 extract_bits(u64 bits, u64 mask) {
+#ifdef AVX2
+    return _pext_u64(bits, mask);
+#else
+    u64 result = 0;
+    for (int index = 0; mask; mask &= mask - 1, index++)
+        result |= (u64)((bits & mask & -mask) != 0) << index;
+    return result;
+#endif
+}
+
+KERNEL u64 deposit_bits(u64 bits, u64 mask) {
+#ifdef AVX2
+    return _pdep_u64(bits, mask);
+#else
+    u64 result = 0;
+    for (; mask; mask &= mask - 1, bits >>= 1) result |= mask & -mask & -(bits & 1);
+    return result;
+#endif
+}
+
+/* Returns one bit for each of 64 flags, which are 0 or 255. */
+KERNEL u64 pack_flags(const u8 *flags) {
+#if defined(AVX512)
+    return _mm512_movepi8_mask(LOAD(flags));
+#elif defined(AVX2)
+    u32 low = _mm256_movemask_epi8(_mm256_loadu_si256((const __m256i *)flags));
+    return low | (u64)_mm256_movemask_epi8(_mm256_loadu_si256((const __m256i *)flags + 1)) << 32;
+#else
+    u64 bits = 0, eight;
+    for (int index = 0; index < 64; index += 8) {
+        memcpy(&eight, flags + index, 8);
+        bits |= ((eight & EACH_BYTE) * 0x0102040810204080ull >> 56) << index;
+    }
+    return bits;
+#endif
+}
+
+/* Writes one flag, 0 or 1, for each of 64 bits. */
+KERNEL void unpack_flags(u8 *flags, u64 bits) {
+#if defined(AVX512)
+    STORE(flags, _mm512_maskz_set1_epi8(bits, 1));
+#elif defined(AVX2)
+    __m256i sources = _mm256_set_epi64x(3 * EACH_BYTE, 2 * EACH_BYTE, EACH_BYTE, 0);
+    for (int half = 0; half < 2; half++, bits >>= 32) {
+        __m256i bytes = _mm256_shuffle_epi8(_mm256_set1_epi32((int)bits), sources);
+        bytes = _mm256_and_si256(bytes, _mm256_set1_epi64x(0x8040201008040201));
+        _mm256_storeu_si256((__m256i *)flags + half, _mm256_min_epu8(bytes, _mm256_set1_epi8(1)));
+    }
+#else
+    for (int index = 0; index < 64; index += 8, bits >>= 8) {
+        u64 eight = ((bits & 255) * EACH_BYTE & 0x8040201008040201ull) + 0x7f * EACH_BYTE;
+        eight = eight >> 7 & EACH_BYTE;
+        memcpy(flags + index, &eight, 8);
+    }
+#endif
+}
+
+/* Lists the nonzero words of mask (all, if it is NULL) from first to end, and returns how many.
+ * PREFETCH_DISTANCE further entries name the words from end on. */
+KERNEL size_t list_words(u32 *words, const u64 *mask, size_t first, size_t end) {
+    size_t count = 0;
+#ifdef AVX512
+    for (size_t word = first; word < end; word += 8) {
+        __mmask8 nonzero = _bzhi_u32(255, MIN(end - word, 8));
+        if (mask) nonzero = _mm512_mask_test_epi64_mask(nonzero, LOAD(mask + word), LOAD(mask + word));
+        __m256i numbers = _mm256_add_epi32(_mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0),
+                                           _mm256_set1_epi32(word));
+        _mm256_storeu_si256((__m256i *)(words + count), _mm256_maskz_compress_epi32(nonzero, numbers));
+        count += POPCOUNT(nonzero);
+    }
+#else
+    for (size_t word = first; word < end; word++) {
+        words[count] = word;
+        count += !mask || mask[word];
+    }
+#endif
+    for (size_t index = 0; index < PREFETCH_DISTANCE; index++) words[count + index] = end + index;
+    return count;
+}
+
+/* Returns the first start after position, or length. */
+KERNEL size_t find_run_end(const u64 *starts, size_t position, size_t length) {
+    size_t word = position / 64;
+    u64 bits = starts[word] & (~1ull << position % 64);
+    while (!bits) {
+        if (++word >= WORD_COUNT(length)) return length;
+        bits = starts[word];
+    }
+    return word * 64 + __builtin_ctzll(bits);
+}

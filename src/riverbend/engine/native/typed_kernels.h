@@ -1,0 +1,376 @@
+/* Kernels over unsigned integers of BITS bits. This file is included once for each width. */
+#define PASTE_TOKENS(a, b) a##b
+#define PASTE(a, b) PASTE_TOKENS(a, b)
+#define T PASTE(u, BITS)
+#define TYPED(name) PASTE(name##_, BITS)
+#define LANE_COUNT (512 / BITS)
+#define SIMD(name) PASTE(_mm512_##name##_epi, BITS)
+#define SIMD_UNSIGNED(name) PASTE(_mm512_##name##_epu, BITS)
+#define SIMD_COMPARE(name) PASTE(PASTE(_mm512_##name##_epu, BITS), _mask)
+#define ALL_LANES (~0ull >> (64 - LANE_COUNT))
+#define FOR_EACH_ELEMENT(index) for (size_t index = 0; index < WORD_COUNT(length) * 64; index++)
+#define FOR_EACH_REGISTER(lane) for (int lane = 0; lane < 64; lane += LANE_COUNT)
+
+#ifdef AVX512
+KERNEL __m512i TYPED(widen_bytes)(__m512i bytes) {
+#if BITS == 8
+    return bytes;
+#elif BITS == 16
+    return _mm512_cvtepu8_epi16(_mm512_castsi512_si256(bytes));
+#else
+    return SIMD(cvtepu8)(_mm512_castsi512_si128(bytes));
+#endif
+}
+#endif
+
+KERNEL void TYPED(prefetch)(const T *input, size_t word) {
+    for (int line = 0; line < BITS / 8; line++)
+        __builtin_prefetch((const void *)((uintptr_t)input + word * 8 * BITS + line * 64));
+}
+
+KERNEL void TYPED(from_bits)(void *output, const void *input, size_t length) {
+    for (size_t word = 0; word < WORD_COUNT(length); word++) {
+        u8 flags[64];
+        unpack_flags(flags, ((const u64 *)input)[word]);
+        for (int index = 0; index < 64; index++) ((T *)output)[word * 64 + index] = flags[index];
+    }
+}
+
+#define DEFINE_CONVERSION(source)                                                                  \
+    KERNEL void TYPED(from_##source)(void *restrict output, const void *input, size_t length) {    \
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = (T)((const source *)input)[index];          \
+    }
+DEFINE_CONVERSION(u8)
+DEFINE_CONVERSION(u16)
+DEFINE_CONVERSION(u32)
+DEFINE_CONVERSION(u64)
+
+KERNEL void TYPED(combine)(void *restrict output, const void *a, const void *b, size_t length,
+                           LinearForm form) {
+    const T a_factor = form.a_factor, b_factor = form.b_factor, step = form.step;
+    const int shift = form.shift;
+    T constant = form.constant;
+#define SUM (T)(1u * ((const T *)a)[index] * a_factor + 1u * ((const T *)b)[index] * b_factor + constant)
+    if (step || shift) {
+        FOR_EACH_ELEMENT(index) {
+            ((T *)output)[index] = SUM >> shift;
+            constant += step;
+        }
+    } else {
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM;
+    }
+#undef SUM
+}
+
+KERNEL void TYPED(multiply)(void *restrict output, const void *a, const void *b, size_t length) {
+    FOR_EACH_ELEMENT(index) ((T *)output)[index] = 1u * ((const T *)a)[index] * ((const T *)b)[index];
+}
+
+KERNEL void TYPED(clamp)(void *restrict output, const void *input, size_t length, u64 low, u64 high,
+                         u64 addend) {
+    const T lowest = low, highest = high;
+    FOR_EACH_ELEMENT(index) {
+        T value = MAX(((const T *)input)[index], lowest);
+        ((T *)output)[index] = MIN(value, highest) + (T)addend;
+    }
+}
+
+KERNEL void TYPED(blend)(void *restrict output, const u64 *mask, const void *a, const void *b,
+                         size_t length) {
+    for (size_t first = 0; first < length; first += 64) {
+        const T *chosen = (const T *)a + first, *other = (const T *)b + first;
+        T *result = (T *)output + first;
+#ifdef AVX512
+        FOR_EACH_REGISTER(lane)
+        STORE(result + lane, SIMD(mask_blend)(mask[first / 64] >> lane, LOAD(other + lane),
+                                              LOAD(chosen + lane)));
+#else
+        u8 flags[64];
+        unpack_flags(flags, mask[first / 64]);
+        for (int index = 0; index < 64; index++)
+            result[index] = other[index] ^ ((other[index] ^ chosen[index]) & -(T)flags[index]);
+#endif
+    }
+}
+
+KERNEL u64 TYPED(match_word)(const T *a, const T *b, T low, T span) {
+#ifdef AVX512
+    u64 bits = 0;
+    FOR_EACH_REGISTER(lane) {
+        __m512i values = SIMD(sub)(LOAD(a + lane), SIMD(set1)(low));
+        if (b) values = SIMD(sub)(values, LOAD(b + lane));
+        bits |= (u64)SIMD_COMPARE(cmple)(values, SIMD(set1)(span)) << lane;
+    }
+    return bits;
+#else
+    static const T zeros[64];
+    u8 flags[64];
+    b = b ? b : zeros;
+    for (int index = 0; index < 64; index++) flags[index] = -((T)(a[index] - b[index] - low) <= span);
+    return pack_flags(flags);
+#endif
+}
+
+KERNEL void TYPED(match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
+                         u64 low, u64 high) {
+    u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];
+    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
+        size_t end = MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length));
+        size_t count = list_words(words, mask, first, end);
+        if (count < end - first) memset(output + first, 0, (end - first) * 8);
+        for (size_t index = 0; index < count; index++) {
+            size_t word = words[index];
+            TYPED(prefetch)(a, words[index + PREFETCH_DISTANCE]);
+            u64 bits = TYPED(match_word)((const T *)a + word * 64,
+                                         b ? (const T *)b + word * 64 : NULL, low, high - low);
+            output[word] = mask ? bits & mask[word] : bits;
+        }
+    }
+}
+
+KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, size_t length) {
+    u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];
+    T *next = output;
+    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
+        size_t count = list_words(words, mask, first, MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length)));
+        for (size_t index = 0; index < count; index++) {
+            const T *values = (const T *)input + (size_t)words[index] * 64;
+            u64 bits = mask[words[index]];
+            TYPED(prefetch)(input, words[index + PREFETCH_DISTANCE]);
+#ifdef AVX512
+            FOR_EACH_REGISTER(lane) {
+                /* The merging form avoids a false dependency of the zeroing form on Zen. */
+                __m512i all = LOAD(values + lane);
+                STORE(next, SIMD(mask_compress)(all, bits >> lane, all));
+                next += POPCOUNT(bits >> lane & ALL_LANES);
+            }
+#else
+            for (; bits; bits &= bits - 1) *next++ = values[__builtin_ctzll(bits)];
+#endif
+        }
+    }
+}
+
+KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size_t length, u64 fill) {
+    const T *next = input;
+    for (size_t first = 0; first < length; first += 64) {
+        T *result = (T *)output + first;
+        u64 bits = mask[first / 64];
+#ifdef AVX512
+        FOR_EACH_REGISTER(lane) {
+            STORE(result + lane, SIMD(mask_expand)(SIMD(set1)(fill), bits >> lane, LOAD(next)));
+            next += POPCOUNT(bits >> lane & ALL_LANES);
+        }
+#else
+        for (int index = 0; index < 64; index++) result[index] = fill;
+        for (; bits; bits &= bits - 1) result[__builtin_ctzll(bits)] = *next++;
+#endif
+    }
+}
+
+/* Bit 0 of starts is set. */
+KERNEL void TYPED(broadcast)(void *output, const void *input, const u64 *starts, size_t length) {
+    ptrdiff_t run = -1;
+    for (size_t first = 0; first < length; first += 64) {
+        T *result = (T *)output + first;
+        u64 bits = starts[first / 64];
+#ifdef AVX512
+        FOR_EACH_REGISTER(lane) {
+            u64 part = bits >> lane & ALL_LANES;
+            __m512i values = LOAD((const T *)input + run + (part & 1));
+            STORE(result + lane, SIMD(permutexvar)(TYPED(widen_bytes)(count_prefixes(part & ~1ull)), values));
+            run += POPCOUNT(part);
+        }
+#else
+        for (int index = 0; index < 64; index++, bits >>= 1) {
+            run += bits & 1;
+            result[index] = ((const T *)input)[run];
+        }
+#endif
+    }
+}
+
+#ifdef AVX512
+KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operator) {
+    if (operator == SCAN_SUM) return SIMD(mask_add)(a, mask, a, b);
+    if (operator == SCAN_MIN) return SIMD_UNSIGNED(mask_min)(a, mask, a, b);
+    if (operator == SCAN_MAX) return SIMD_UNSIGNED(mask_max)(a, mask, a, b);
+    return _mm512_or_si512(a, SIMD(maskz_mov)(mask, b));
+}
+#endif
+
+KERNEL __attribute__((always_inline)) void
+TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, int operator) {
+#ifdef AVX512
+    const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
+    const u64 first_lanes = ~0ull / ALL_LANES;
+    __m512i carry = _mm512_setzero_si512();
+    for (size_t first = 0; first < length; first += 64) {
+        /* Bit i of masks[step] says that element i - 2**step is in the same run and register. */
+        u64 masks[6], continues = ~starts[first / 64];
+        masks[0] = continues & ~first_lanes;
+        for (int step = 1; 1 << step < LANE_COUNT; step++)
+            masks[step] = masks[step - 1] & masks[step - 1] << (1 << (step - 1));
+        FOR_EACH_REGISTER(lane) {
+            __m512i values = LOAD(input + first + lane);
+            for (int step = 0; 1 << step < LANE_COUNT; step++) {
+                __m512i earlier = SIMD(permutexvar)(SIMD(sub)(lanes, SIMD(set1)(1 << step)), values);
+                values = TYPED(apply)(values, masks[step] >> lane, earlier, operator);
+            }
+            u64 rest = continues >> lane;
+            values = TYPED(apply)(values, rest & ~(rest + 1), carry, operator);
+            carry = SIMD(permutexvar)(SIMD(set1)(LANE_COUNT - 1), values);
+            STORE(output + first + lane, values);
+        }
+    }
+#else
+    T total = 0;
+    for (size_t first = 0; first < length; first += 64) {
+        u64 bits = starts[first / 64];
+        for (size_t index = first; index < first + 64; index++, bits >>= 1) {
+            T value = input[index], reset = -(T)(bits & 1);
+            total = operator == SCAN_MIN ? total | reset : total & ~reset;
+            if (operator == SCAN_SUM) total += value;
+            if (operator == SCAN_MIN) total = MIN(total, value);
+            if (operator == SCAN_MAX) total = MAX(total, value);
+            if (operator == SCAN_OR) total |= value;
+            output[index] = total;
+        }
+    }
+#endif
+}
+
+KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size_t length,
+                        int operator) {
+    if (operator == SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM);
+    if (operator == SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN);
+    if (operator == SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX);
+    if (operator == SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR);
+}
+
+KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, const u32 *indexes,
+                          size_t length) {
+    for (size_t index = 0; index < length; index++)
+        ((T *)output)[index] = ((const T *)table)[MIN(indexes[index], last)];
+}
+
+KERNEL void TYPED(translate)(void *restrict output, const u8 (*planes)[256], const u8 *indexes,
+                             size_t length) {
+#ifdef AVX512
+    for (size_t first = 0; first < length; first += 64) {
+        u8 bytes[BITS / 8][64];
+        for (int byte = 0; byte < BITS / 8; byte++)
+            STORE(bytes[byte], lookup_bytes(planes[byte], LOAD(indexes + first)));
+        for (int index = 0; index < 64; index++) {
+            T value = 0;
+            for (int byte = 0; byte < BITS / 8; byte++) value |= (T)bytes[byte][index] << 8 * byte;
+            ((T *)output)[first + index] = value;
+        }
+    }
+#else
+    T table[256] = {0};
+    for (int byte = 0; byte < BITS / 8; byte++)
+        for (int index = 0; index < 256; index++) table[index] |= (T)planes[byte][index] << 8 * byte;
+    for (size_t index = 0; index < length; index++) ((T *)output)[index] = table[indexes[index]];
+#endif
+}
+
+KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 *indexes,
+                           size_t length) {
+    for (size_t index = 0; index < length; index++)
+        ((T *)output)[MIN(indexes[index], last)] = ((const T *)input)[index];
+}
+
+KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, const void *targets,
+                          const u32 *lows, const u32 *highs, size_t length) {
+    const T *keys = key_array;
+    for (size_t index = 0; index < length; index++) {
+        u32 high = MIN(highs[index], key_count), low = MIN(lows[index], high), count = high - low;
+        T target = ((const T *)targets)[index];
+#ifdef AVX512
+        for (; count > LANE_COUNT; count -= count / 2)
+            low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
+        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + low), SIMD(set1)(target));
+        output[index] = low + POPCOUNT(_bzhi_u64(less, count));
+#else
+        for (; count > 1; count -= count / 2) low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
+        output[index] = low + (count & (keys[low] < target));
+#endif
+    }
+}
+
+/* Sorts at most 64 keys by counting, for each, the keys that precede it. */
+KERNEL void TYPED(sort_short)(u32 *output, const T *keys, size_t first, size_t end) {
+    for (size_t index = first; index < end; index++) {
+        size_t rank = first;
+#ifdef AVX512
+        u64 less = 0, equal = 0;
+        for (size_t lane = 0; lane < end - first; lane += LANE_COUNT) {
+            __m512i others = LOAD(keys + first + lane);
+            less |= (u64)SIMD_COMPARE(cmplt)(others, SIMD(set1)(keys[index])) << lane;
+            equal |= (u64)SIMD_COMPARE(cmpeq)(others, SIMD(set1)(keys[index])) << lane;
+        }
+        rank += POPCOUNT(_bzhi_u64(less, end - first) | _bzhi_u64(equal, index - first));
+#else
+        for (size_t other = first; other < end; other++)
+            rank += (keys[other] < keys[index]) | ((keys[other] == keys[index]) & (other < index));
+#endif
+        output[rank] = index;
+    }
+}
+
+KERNEL void TYPED(sort)(u32 *output, u32 *scratch, const void *key_array, const u64 *starts,
+                        size_t length) {
+    const T *keys = key_array;
+    for (size_t first = 0, end; first < length; first = end) {
+        end = find_run_end(starts, first, length);
+        for (size_t low = first; low < end; low += 64)
+            TYPED(sort_short)(output, keys, low, MIN(low + 64, end));
+        for (size_t width = 64; width < end - first; width *= 2) {
+            memcpy(scratch + first, output + first, (end - first) * sizeof(u32));
+            for (size_t low = first; low + width < end; low += 2 * width) {
+                size_t middle = low + width, high = MIN(middle + width, end);
+                size_t left = low, right = middle, next = low;
+                while (left < middle && right < high) {
+                    int is_right = keys[scratch[right]] < keys[scratch[left]];
+                    output[next++] = scratch[is_right ? right : left];
+                    right += is_right;
+                    left += !is_right;
+                }
+                memcpy(output + next, scratch + left, (middle - left) * sizeof(u32));
+            }
+        }
+    }
+}
+
+KERNEL void TYPED(extract_byte)(u8 *restrict output, const void *input, size_t length, int shift) {
+    FOR_EACH_ELEMENT(index) output[index] = (T)(((const T *)input)[index] >> (shift & (BITS - 1)));
+}
+
+KERNEL u64 TYPED(sum)(const void *input, size_t length) {
+    u64 total = 0;
+    for (size_t index = 0; index < length; index++) total += ((const T *)input)[index];
+    return total;
+}
+
+static const TypedKernels TYPED(kernels) = {
+    .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32), TYPED(from_u64)},
+    .combine = TYPED(combine),
+    .multiply = TYPED(multiply),
+    .clamp = TYPED(clamp),
+    .blend = TYPED(blend),
+    .match = TYPED(match),
+    .compress = TYPED(compress),
+    .expand = TYPED(expand),
+    .broadcast = TYPED(broadcast),
+    .scan = TYPED(scan),
+    .gather = TYPED(gather),
+    .translate = TYPED(translate),
+    .scatter = TYPED(scatter),
+    .search = TYPED(search),
+    .sort = TYPED(sort),
+    .extract_byte = TYPED(extract_byte),
+    .sum = TYPED(sum),
+};
+
+#undef BITS

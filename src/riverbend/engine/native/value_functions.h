@@ -1,0 +1,199 @@
+/* The functions of module.c that compute, select, move and add up elements. */
+
+FUNCTION(combine_values) {
+    PARSE("wVnXnnnn");
+    int width = arguments[7].number ? 64 : arguments[0].number;
+    LinearForm form = {arguments[2].number, arguments[4].number, arguments[5].number, arguments[6].number, arguments[7].number};
+    REQUIRE(form.shift < 64);
+    Tile a, b, output;
+    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
+        get_typed(width)->combine(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &a),
+                                  read_tile(arguments[3], first, size, width, &b), size, form);
+        write_tile(result, first, size, width, &output);
+        form.constant += TILE_LENGTH * form.step;
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(multiply_values) {
+    PARSE("wVV");
+    int width = arguments[0].number;
+    Tile a, b;
+    COMPUTE(length, width, FOR_EACH_TILE get_typed(width)->multiply(
+        get_address(result->data, first, width), read_tile(arguments[1], first, size, width, &a),
+        read_tile(arguments[2], first, size, width, &b), size));
+    return (PyObject *)result;
+}
+
+FUNCTION(clamp_values) {
+    PARSE("wVnnn");
+    u64 low = arguments[2].number, high = arguments[3].number;
+    int width = MAX(MAX(arguments[1].bit_width, (int)arguments[0].number), get_number_width(low | high));
+    Tile input, output;
+    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
+        get_typed(width)->clamp(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &input),
+                                size, low, high, arguments[4].number);
+        write_tile(result, first, size, width, &output);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(blend_values) {
+    PARSE("wBXX");
+    int width = arguments[0].number;
+    Tile a, b;
+    COMPUTE(length, width, FOR_EACH_TILE get_typed(width)->blend(
+        get_address(result->data, first, width), get_address(arguments[1].data, first, 1),
+        read_tile(arguments[2], first, size, width, &a), read_tile(arguments[3], first, size, width, &b), size));
+    return (PyObject *)result;
+}
+
+FUNCTION(match_range) {
+    PARSE("wVXnnX");
+    int width = arguments[0].number;
+    Argument a = arguments[1], b = arguments[2], mask = arguments[5];
+    u64 low = arguments[3].number + b.number, high = arguments[4].number + b.number;
+    REQUIRE(!mask.vector || mask.bit_width == 1);
+    Tile a_tile, b_tile;
+    COMPUTE(length, 1, {
+        if (a.bit_width == width && (!b.vector || b.bit_width == width))
+            get_typed(width)->match(result->data, a.data, b.data, mask.data, length, low, high);
+        else
+            FOR_EACH_TILE get_typed(width)->match(
+                get_address(result->data, first, 1), read_tile(a, first, size, width, &a_tile),
+                b.vector ? read_tile(b, first, size, width, &b_tile) : NULL,
+                mask.vector ? get_address(mask.data, first, 1) : NULL, size, low, high);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(match_set) {
+    PARSE("Vb");
+    Argument set = arguments[1];
+    REQUIRE(set.length > 0 && arguments[0].bit_width <= 16);
+    Tile codes;
+    COMPUTE(length, 1, FOR_EACH_TILE kernels->match_set(
+        get_address(result->data, first, 1), read_tile(arguments[0], first, size, 16, &codes), set.data, set.length - 1, size));
+    return (PyObject *)result;
+}
+
+FUNCTION(compress_vector) {
+    PARSE("VB");
+    Argument input = arguments[0], mask = arguments[1];
+    if (count_set_bits(mask.vector) == length) return Py_NewRef(input.vector);
+    COMPUTE(count_set_bits(mask.vector), input.bit_width, {
+        if (input.bit_width == 1) kernels->compress_bits(result->data, input.data, mask.data, length);
+        else get_typed(input.bit_width)->compress(result->data, input.data, mask.data, length);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(expand_vector) {
+    PARSE("vBn");
+    Argument input = arguments[0], mask = arguments[1];
+    u64 fill = arguments[2].number;
+    REQUIRE(count_set_bits(mask.vector) == input.length);
+    if (input.length == length) return Py_NewRef(input.vector);
+    REQUIRE(input.bit_width == 1 ? fill == 0 : get_number_width(fill) <= input.bit_width);
+    COMPUTE(length, input.bit_width, {
+        if (input.bit_width == 1) kernels->expand_bits(result->data, input.data, mask.data, length);
+        else get_typed(input.bit_width)->expand(result->data, input.data, mask.data, length, fill);
+    });
+    return (PyObject *)result;
+}
+
+static void translate_bytes(Vector *result, Argument table, Argument indexes) {
+    u8 planes[8][256];
+    size_t byte_count = table.bit_width / 8;
+    for (size_t byte = 0; byte < byte_count; byte++)
+        for (size_t index = 0; index < 256; index++)
+            planes[byte][index] = ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
+    get_typed(table.bit_width)->translate(result->data, planes, indexes.data, indexes.length);
+}
+
+FUNCTION(gather_values) {
+    PARSE("vV");
+    Argument table = arguments[0], indexes = arguments[1];
+    REQUIRE(table.bit_width > 1 && indexes.bit_width <= 32 && (table.length > 0 || length == 0));
+    Tile tile;
+    COMPUTE(length, table.bit_width, {
+        if (indexes.bit_width == 8 && length >= 256) translate_bytes(result, table, indexes);
+        else FOR_EACH_TILE get_typed(table.bit_width)->gather(
+            get_address(result->data, first, table.bit_width), table.data, table.length - 1,
+            read_tile(indexes, first, size, 32, &tile), size);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(scatter_values) {
+    PARSE("VI");
+    Argument input = arguments[0];
+    REQUIRE(input.bit_width > 1);
+    COMPUTE(length, input.bit_width, {
+        memset(result->data, 0, get_byte_count(length, input.bit_width));
+        get_typed(input.bit_width)->scatter(result->data, length - 1, input.data, arguments[1].data, length);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(sum_values) {
+    PARSE("V");
+    Argument input = arguments[0];
+    if (input.bit_width == 1) return PyLong_FromSize_t(count_set_bits(input.vector));
+    u64 total;
+    Py_BEGIN_ALLOW_THREADS total = get_typed(input.bit_width)->sum(input.data, length);
+    Py_END_ALLOW_THREADS return PyLong_FromUnsignedLongLong(total);
+}
+
+/* Makes one SIMD pass per cell and byte of the values, over whole words. Returns their length. */
+static size_t accumulate_in_passes(u64 *totals, size_t cell_count, Argument cells, Argument values) {
+    enum { PASS_LENGTH = sizeof(Tile) };
+    size_t length = cells.length / 64 * 64;
+    Tile cell_tile, byte_tile;
+    for (size_t first = 0; first < length; first += PASS_LENGTH) {
+        size_t size = MIN(length - first, PASS_LENGTH);
+        const u8 *cell_bytes = read_tile(cells, first, size, 8, &cell_tile);
+        for (int shift = 0; shift < MAX(values.bit_width, 1); shift += 8) {
+            const u8 *bytes = values.vector ? (u8 *)&byte_tile : NULL;
+            if (values.bit_width > 8)
+                get_typed(values.bit_width)->extract_byte((u8 *)&byte_tile, get_address(values.data, first, values.bit_width), size, shift);
+            else if (values.vector)
+                bytes = read_tile(values, first, size, 8, &byte_tile);
+            for (size_t cell = 0; cell < cell_count; cell++)
+                totals[cell] += kernels->sum_matching(cell_bytes, bytes, size, cell) << shift;
+        }
+    }
+    return length;
+}
+
+static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values) {
+    u64 replicas[4 * MAX_REPLICATED_CELL_COUNT];
+    size_t length = cells.length, start = 0, pass_count = cell_count * (1 + values.bit_width / 8);
+    if (pass_count <= kernels->max_pass_count) start = accumulate_in_passes(totals, cell_count, cells, values);
+    size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count ? cell_count : 0;
+    memset(replicas, 0, 4 * stride * sizeof(u64));
+    Tile cell_tile, clamped, value_tile;
+    for (size_t first = start; first < length; first += TILE_LENGTH) {
+        size_t size = MIN(length - first, TILE_LENGTH);
+        get_typed(32)->clamp(&clamped, read_tile(cells, first, size, 32, &cell_tile), size, 0, cell_count - 1, 0);
+        kernels->accumulate(stride ? replicas : totals, stride, (u32 *)&clamped,
+                            values.vector ? read_tile(values, first, size, 64, &value_tile) : NULL, size);
+    }
+    for (size_t replica = 0; replica < 4; replica++)
+        for (size_t cell = 0; cell < stride; cell++) totals[cell] += replicas[replica * stride + cell];
+}
+
+FUNCTION(accumulate_cells) {
+    REQUIRE(count == 3);
+    PyObject *target = *objects++;
+    count--;
+    PARSE("VX");
+    REQUIRE(arguments[1].vector || arguments[1].number == 1);
+    Py_buffer totals;
+    if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;
+    int fits = totals.len >= 8 && totals.len <= MAX_LENGTH && (uintptr_t)totals.buf % 8 == 0;
+    Py_BEGIN_ALLOW_THREADS if (fits) accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1]);
+    Py_END_ALLOW_THREADS PyBuffer_Release(&totals);
+    REQUIRE(fits);
+    Py_RETURN_NONE;
+}

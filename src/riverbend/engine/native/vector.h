@@ -1,0 +1,36 @@
+/* Vector: an immutable array of bits or unsigned integers, followed by PADDING bytes. */
+#ifndef RIVERBEND_VECTOR_H
+#define RIVERBEND_VECTOR_H
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "kernels.h"
+
+#define MAX_LENGTH 0x7fffffff
+
+typedef struct {
+    PyObject_HEAD
+    void *data;
+    size_t length;
+    int bit_width;
+    /* The number of set bits, or -1 until it is first needed. */
+    Py_ssize_t set_count;
+    /* The object that owns data, or NULL if data is a pooled buffer of 2**size_class bytes. */
+    PyObject *owner;
+    int size_class;
+} Vector;
+
+extern PyTypeObject VectorType;
+/* The bytes of all live pooled vectors, and their maximum since it was last reset. */
+extern size_t live_byte_count, peak_byte_count;
+
+static inline size_t get_byte_count(size_t length, int bit_width) {
+    return bit_width == 1 ? WORD_COUNT(length) * 8 : length * (bit_width / 8);
+}
+
+/* Returns a vector with undefined content. */
+Vector *allocate_vector(size_t length, int bit_width);
+Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width);
+
+#endif

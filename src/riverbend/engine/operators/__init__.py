@@ -1,0 +1,1 @@
+"""The relational operators, which process one block of patients at a time."""

@@ -1,0 +1,78 @@
+"""The base class of the operators, which are bound for one run, and the filter."""
+
+import copy
+from collections.abc import Sequence
+from typing import Self
+
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.rows import Rows, filter_rows
+from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, list_conjuncts
+
+MAX_ROW_COUNT = 2**31 - 1
+
+
+class Operator:
+    """Produces a relation's rows. Its attributes are what is known of them before execution."""
+
+    # The columns of the rows.
+    tokens: Tokens = NO_TOKENS
+    # The columns that are constant within a patient.
+    patient_tokens: Tokens = NO_TOKENS
+    # Operands whose codes never decrease over a patient's rows.
+    sorted_operands: frozenset[Operand] = frozenset()
+    # The most rows of one patient.
+    max_row_count = 1
+    # The estimated share of the snapshot that the most selective input reads.
+    selectivity = 1.0
+    # The estimated number of rows that all inputs read, relative to the snapshot.
+    cost = 1.0
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        """Return the rows of the patients in the bitmap `candidates`, or of all if it is None."""
+        raise NotImplementedError
+
+    def add_filter(self, predicates: Sequence[Predicate]) -> "Operator":
+        """Return an operator for the rows on which all predicates hold."""
+        conjuncts = list_conjuncts(predicates)
+        return self.apply_conjuncts(conjuncts) if conjuncts else self
+
+    def apply_conjuncts(self, conjuncts: list[Predicate]) -> "Operator":
+        """Implement add_filter. A subclass may pass the conjuncts to its input."""
+        return Filter(self, conjuncts)
+
+    def inherit_facts(self, source: "Operator") -> None:
+        """Copy all attributes of source."""
+        self.tokens, self.patient_tokens = source.tokens, source.patient_tokens
+        self.sorted_operands, self.max_row_count = source.sorted_operands, source.max_row_count
+        self.selectivity, self.cost = source.selectivity, source.cost
+
+    def clone(self) -> Self:
+        """Return a shallow copy."""
+        return copy.copy(self)
+
+    def is_patient_level(self, operand: Operand) -> bool:
+        """Return whether operand is constant within a patient."""
+        return self.max_row_count == 1 or operand.tokens <= self.patient_tokens
+
+    def is_sorted(self, operand: Operand) -> bool:
+        """Return whether the codes of operand never decrease over a patient's rows."""
+        source: Operand | None = operand
+        while source is not None and source not in self.sorted_operands:
+            source = source.order_source
+        return source is not None or self.is_patient_level(operand)
+
+
+class Filter(Operator):
+    """The rows of `source` on which all conjuncts hold."""
+
+    def __init__(self, source: Operator, conjuncts: list[Predicate]) -> None:
+        self.inherit_facts(source)
+        self._source = source
+        self._conjuncts = conjuncts
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        return filter_rows(self._source.execute(block, candidates), self._conjuncts)
+
+    def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
+        return self._source.add_filter([*self._conjuncts, *conjuncts])

@@ -1,0 +1,142 @@
+"""Maps a row's group keys to its cell.
+
+Cells are numbered in the order of the keys' codes, which often makes the mapping the identity.
+Only the totals are rearranged into the order of the release.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from riverbend.engine.scalars.arithmetic import clamp_operand
+from riverbend.engine.scalars.arrays import Array, Values, create_array
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.encodings import MAX_DOMAIN_SIZE, get_integer_encoding
+from riverbend.engine.scalars.operands import Operand, Predicate
+from riverbend.engine.scalars.tables import (
+    Table,
+    Term,
+    combine_codes,
+    map_codes,
+    match_table,
+    to_table,
+)
+from riverbend.engine.snapshot_format import get_bit_width
+from riverbend.engine.vectors import UNSIGNED_TYPES
+from riverbend.protocol.expressions import Expression
+from riverbend.protocol.release import CellTable, Key
+
+
+class Cells(NamedTuple):
+    """The cells of an aggregation."""
+
+    # Holds for the rows that have a cell.
+    conjuncts: list[Predicate]
+    # Its code is the row's cell number. None if there is only one.
+    operand: Operand | None
+    # The index in the release of each cell number.
+    indexes: Values
+
+
+class KeyIndex:
+    """Finds values among the public values of one key."""
+
+    def __init__(self, key: Key, stride: int) -> None:
+        pairs = sorted(
+            (value, index) for index, value in enumerate(key.values) if value is not None
+        )
+        self.values = create_array([value for value, _ in pairs], key.type).values
+        self.count = len(key.values)
+        self.stride = stride
+        self._indexes = np.array([index for _, index in pairs], np.int64)
+        self._null_index = key.values.index(None) if None in key.values else -1
+
+    def find_indexes(self, array: Array) -> Array:
+        """Return the index of each element among the key's values, or NULL."""
+        indexes = np.full(len(array.values), -1)
+        if len(self.values):
+            ranks = np.searchsorted(self.values, array.values).clip(0, len(self.values) - 1)
+            indexes = np.where(self.values[ranks] == array.values, self._indexes[ranks], -1)
+        indexes = np.where(array.nulls, self._null_index, indexes)
+        return Array(indexes, indexes < 0)
+
+
+def create_key_indexes(table: CellTable) -> list[KeyIndex]:
+    """Return an index for each key of table."""
+    indexes, stride = [], table.cell_count
+    for key in table.keys:
+        stride //= len(key.values)
+        indexes.append(KeyIndex(key, stride))
+    return indexes
+
+
+def bind_cells(
+    binder: Binder, keys: Sequence[Expression], key_indexes: Sequence[KeyIndex]
+) -> Cells:
+    """Return the cells of rows whose group keys are `keys`."""
+    keys_by_source: dict[Operand | None, dict[KeyIndex, Array]] = {}
+    for key, index in zip(keys, key_indexes, strict=True):
+        table = _tabulate_key(binder, binder.bind_term(key), index)
+        keys_by_source.setdefault(table.source, {})[index] = table.array
+    conjuncts, parts, indexes = [], [], np.zeros(1, np.int64)
+    for source, arrays in keys_by_source.items():
+        numbering = binder.memoize(
+            tuple(arrays), list(arrays.values()), partial(_number_cells, arrays)
+        )
+        has_cell, numbers, part_indexes = numbering
+        conjuncts.append(match_table(source, has_cell))
+        indexes = np.add.outer(indexes, part_indexes).ravel()
+        if len(part_indexes) > 1:
+            parts.append(
+                map_codes(source, numbers, get_integer_encoding(0, len(part_indexes) - 1, False))
+            )
+    operand = combine_codes(parts) if len(parts) > 1 else next(iter(parts), None)
+    return Cells(conjuncts, operand, indexes)
+
+
+def _tabulate_key(binder: Binder, term: Term, index: KeyIndex) -> Table:
+    """Return the index of term among the key's values, as a table."""
+    if (
+        isinstance(term, Operand)
+        and not term.encoding.is_small
+        and term.encoding.is_integer
+        and len(index.values)
+    ):
+        minimum, maximum = int(index.values[0]) - 1, int(index.values[-1]) + 1
+        if maximum - minimum < MAX_DOMAIN_SIZE:
+            term = clamp_operand(term, minimum, maximum)
+    if table := to_table(term):
+        return Table(
+            table.source,
+            binder.memoize(index, [table.array], partial(index.find_indexes, table.array)),
+        )
+    assert isinstance(term, Operand)
+    encoding, key = get_integer_encoding(0, index.count - 1, True), term
+    source = Operand(
+        encoding,
+        key.tokens,
+        lambda rows: encoding.encode_vector(index.find_indexes(key.get_array(rows)), rows.length),
+    )
+    return Table(source, encoding.get_domain())
+
+
+def _number_cells(arrays: dict[KeyIndex, Array]) -> tuple[Values, Values, Values]:
+    """Return, for each code of one source, whether it has a cell and that cell's number.
+
+    The third result is each number's share of the index in the release.
+    """
+    indexes = np.sum([array.values * index.stride for index, array in arrays.items()], axis=0)
+    has_cell = np.ones(len(indexes), np.bool_)
+    for array in arrays.values():
+        has_cell &= ~array.nulls
+    if not has_cell.any():
+        return has_cell, np.zeros(len(indexes), np.uint16), np.zeros(1, np.int64)
+    distinct, first_codes, inverse = np.unique(
+        indexes[has_cell], return_index=True, return_inverse=True
+    )
+    order = np.argsort(first_codes)
+    numbers = np.argsort(order).astype(UNSIGNED_TYPES[get_bit_width(len(order))])[inverse]
+    # A code without a cell takes the number of the code before, which keeps the table monotonic.
+    return has_cell, numbers[(np.cumsum(has_cell) - 1).clip(0)], distinct[order]

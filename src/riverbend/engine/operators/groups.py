@@ -1,0 +1,203 @@
+"""GROUP BY and DISTINCT. Each aggregate is computed when it is read, for the groups that remain."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.ordering import (
+    mark_key_changes,
+    pack_keys,
+    select_distinct,
+    sort_rows,
+)
+from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder, reduce_groups
+from riverbend.engine.operators.rows import (
+    ROW,
+    Permuted,
+    Regrouped,
+    Rows,
+    is_sparse,
+    restrict_rows,
+)
+from riverbend.engine.operators.scans import Scan
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
+from riverbend.engine.scalars.tables import Term, to_operand
+from riverbend.engine.vectors import create_ones
+from riverbend.protocol import relations
+
+_FIRST_ROW = Reduction("first", (), ROW.encoding, ROW)
+
+
+def bind_group(binder: Binder, group: relations.Group, source: Operator) -> Operator:
+    """Return the operator of group, and define its columns."""
+    terms = [binder.bind_term(key.expression) for key in group.keys]
+    keys = find_varying_keys([to_operand(term) for term in terms], source)
+    if keys and not group.aggregates:
+        for key, term in zip(group.keys, terms, strict=True):
+            binder.define_column(key.output, term)
+        return Distinct(source, keys)
+    aggregates = ReductionBinder(binder, source, may_be_empty=False)
+    outputs: list[Term] = [aggregates.bind_aggregate(item) for item in group.aggregates]
+    sorted_columns, patient_columns = [], []
+    for operand in map(to_operand, terms):
+        outputs.append(column := aggregates.bind_value("first", operand))
+        if source.is_sorted(operand):
+            sorted_columns.append(column)
+        if source.is_patient_level(operand):
+            patient_columns.append(column)
+    for item, term in zip([*group.aggregates, *group.keys], outputs, strict=True):
+        binder.define_column(item.output, term)  # type: ignore[attr-defined]
+    reductions = {**aggregates.reductions, ROW: _FIRST_ROW}
+    operator = KeyGroup(source, keys, reductions) if keys else PatientGroup(source, reductions)
+    operator.selectivity, operator.cost = source.selectivity, source.cost
+    operator.tokens = aggregates.tokens
+    operator.patient_tokens = merge_tokens(patient_columns) if keys else operator.tokens
+    operator.sorted_operands = frozenset(sorted_columns)
+    return operator
+
+
+def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand]:
+    """Return the keys that split a patient's rows further than the others do."""
+    varying = [key for key in dict.fromkeys(keys) if not source.is_patient_level(key)]
+    for key in list(varying):
+        if any(other is not key and key.tokens <= other.determined_tokens for other in varying):
+            varying.remove(key)
+    return varying
+
+
+class Distinct(Operator):
+    """The first row with each value of keys."""
+
+    def __init__(self, source: Operator, keys: Sequence[Operand]) -> None:
+        self.inherit_facts(source)
+        self._source = source
+        self._is_sorted = all(map(source.is_sorted, keys))
+        self._keys = keys if self._is_sorted else pack_keys(keys)
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        return select_distinct(self._source.execute(block, candidates), self._keys, self._is_sorted)
+
+
+class GroupRows(Rows):
+    """One row for each run of `members`, each of which is a group."""
+
+    def __init__(self, source: Rows, members: Rows, reductions: dict[Operand, Reduction]) -> None:
+        super().__init__()
+        self._source = source
+        self._members = members
+        self._reductions = reductions
+        self._reducers: dict[Vector | None, Reducer] = {}
+
+    @cached_property
+    def length(self) -> int:
+        return self._members.count_runs()
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.compress_vector(self._source.starts, self._members.starts)
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self._source.groups
+
+    def load_column(self, column: Operand) -> Vector:
+        return self._compute_column(column, None)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        if column in self.vectors or not is_sparse(mask):
+            return super().load_selected(column, mask)
+        return self._compute_column(column, mask)
+
+    def _compute_column(self, column: Operand, mask: Vector | None) -> Vector:
+        if mask not in self._reducers:
+            members = (
+                self._members if mask is None else Regrouped(restrict_rows(self._members, mask))
+            )
+            self._reducers[mask] = Reducer(members)
+        return self._reducers[mask].compute_result(self._reductions[column])
+
+
+class KeyGroup(Operator):
+    """One row for each value of keys within a patient."""
+
+    def __init__(
+        self, source: Operator, keys: Sequence[Operand], reductions: dict[Operand, Reduction]
+    ) -> None:
+        self.max_row_count = source.max_row_count
+        self._source = source
+        self._is_sorted = all(map(source.is_sorted, keys))
+        self._keys = keys if self._is_sorted else pack_keys(keys)
+        self._reductions = reductions
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        rows = self._source.execute(block, candidates)
+        ordered = None if self._is_sorted else sort_rows(rows, self._keys)
+        starts = mark_key_changes(ordered or rows, self._keys, rows.starts)
+        groups = GroupRows(rows, Regrouped(ordered or rows, starts), self._reductions)
+        if ordered is None:
+            return groups
+        first_rows = kernels.compress_vector(ordered.permutation, starts)
+        return Permuted(groups, kernels.sort_runs(first_rows, groups.starts))
+
+
+class PatientGroup(Operator):
+    """One row for each patient. An aggregate whose condition has a projection scans only that."""
+
+    def __init__(self, source: Operator, reductions: dict[Operand, Reduction]) -> None:
+        self._source = source
+        self._reductions = reductions
+        self._scans: dict[tuple[Predicate, ...], Operator] = {}
+        if isinstance(source, Scan):
+            for conjuncts in {item.conjuncts for item in reductions.values()}:
+                scan = source.add_filter(conjuncts)
+                if scan.cost < source.cost / 2:
+                    self._scans[conjuncts] = scan
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        return PatientRows(
+            self._source.execute(block, candidates), self._reductions, self._scans, block
+        )
+
+
+class PatientRows(GroupRows):
+    """The rows of a PatientGroup."""
+
+    def __init__(
+        self,
+        source: Rows,
+        reductions: dict[Operand, Reduction],
+        scans: dict[tuple[Predicate, ...], Operator],
+        block: Block,
+    ) -> None:
+        super().__init__(source, Regrouped(source), reductions)
+        self.finds_groups_directly = source.finds_groups_directly
+        self._scans = scans
+        self._block = block
+        self._scanned_rows: dict[tuple[Operator, Vector | None], Rows] = {}
+
+    @cached_property
+    def starts(self) -> Vector:
+        return create_ones(self.length)
+
+    def count_runs(self) -> int:
+        return self.length
+
+    def find_groups(self, mask: Vector) -> Vector:
+        return self._source.select_groups(mask)
+
+    def _compute_column(self, column: Operand, mask: Vector | None) -> Vector:
+        reduction = self._reductions[column]
+        scan = self._scans.get(reduction.conjuncts)
+        if scan is None:
+            return super()._compute_column(column, mask)
+        if (scan, mask) not in self._scanned_rows:
+            patients = self.groups if mask is None else kernels.expand_vector(mask, self.groups, 0)
+            rows = restrict_rows(scan.execute(self._block, None), patients)
+            self._scanned_rows[scan, mask] = Regrouped(
+                rows, None, kernels.compress_vector(rows.groups, patients)
+            )
+        return reduce_groups(reduction, self._scanned_rows[scan, mask])

@@ -1,0 +1,151 @@
+"""Sorting within runs, and the cheaper searches that often replace it."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.rows import Permuted, Rows, Subset, select_rows
+from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
+from riverbend.engine.scalars.operands import Operand, RowSource, get_validity, match_all
+from riverbend.engine.scalars.tables import combine_codes
+from riverbend.engine.vectors import (
+    SCAN_MIN,
+    SCAN_OR,
+    UNSIGNED_TYPES,
+    convert_vector,
+    from_numpy,
+    is_ascending,
+    mark_changes,
+    match_equal,
+    scatter_vector,
+    widen_vector,
+)
+
+# The most codes for which a table of stamps finds repeated keys.
+_MAX_STAMP_COUNT = 2**17
+# For each width, the vector whose element i is 1 << i.
+_SINGLE_BITS = {
+    width: from_numpy(np.array([1 << bit for bit in range(width)], dtype))
+    for width, dtype in UNSIGNED_TYPES.items()
+    if width <= 32
+}
+
+
+class OrderTerm(NamedTuple):
+    """One term of an ordering."""
+
+    operand: Operand
+    descending: bool = False
+    nulls_first: bool = False
+
+
+def create_sort_key(term: OrderTerm) -> Operand:
+    """Return an operand whose codes ascend in the order of term. Only its codes have a meaning."""
+    operand, encoding = term.operand, term.operand.encoding
+    nulls_first = term.nulls_first and encoding.nullable
+    if not term.descending and not nulls_first:
+        return operand
+    width, count = encoding.bit_width, encoding.count
+    factor, constant = (-1, count - 1 + nulls_first) if term.descending else (1, 1)
+    is_valid = match_all(get_validity(operand))
+
+    def compute(rows: RowSource) -> Vector:
+        codes = kernels.combine_values(
+            width, rows.get_vector(operand), factor, 0, 0, constant, 0, 0
+        )
+        if not encoding.nullable:
+            return codes
+        return kernels.blend_values(
+            width, rows.get_vector(is_valid), codes, 0 if nulls_first else count
+        )
+
+    return Operand(encoding, operand.tokens, compute)
+
+
+def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
+    """Return as few operands as possible whose codes have the lexicographic order of keys."""
+    words: list[list[Operand]] = []
+    for key in keys:
+        if words and math.prod(item.encoding.size for item in [*words[-1], key]) <= MAX_CODE_COUNT:
+            words[-1].append(key)
+        else:
+            words.append([key])
+    return [word[0] if len(word) == 1 else combine_codes(word) for word in words]
+
+
+def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Operand]:
+    """Return the keys that a stable sort of the rows of source needs, which may be none."""
+    keys = [create_sort_key(term) for term in terms if not source.is_patient_level(term.operand)]
+    while keys and source.is_sorted(keys[-1]):
+        keys.pop()
+    return pack_keys(keys)
+
+
+def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
+    """Return rows with each run stably sorted by keys, or None if that changes nothing."""
+    permutation = None
+    for key in reversed(keys):
+        codes = widen_vector(rows.get_vector(key))
+        if permutation is not None:
+            codes = kernels.gather_values(codes, permutation)
+        if not is_ascending(codes, rows.starts):
+            step = kernels.sort_runs(codes, rows.starts)
+            permutation = step if permutation is None else kernels.gather_values(permutation, step)
+    return None if permutation is None else Permuted(rows, permutation)
+
+
+def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vector:
+    """Return starts, and each row that differs in a key from the row before."""
+    for key in keys:
+        for part in key.planes or [key]:
+            starts = mark_changes(rows.get_vector(part), starts)
+    return starts
+
+
+def reduce_runs(operator: int, values: Vector, rows: Rows) -> Vector:
+    """Return the sum, minimum or maximum of values over each run."""
+    return kernels.compress_vector(
+        kernels.scan_runs(operator, widen_vector(values), rows.starts), rows.ends
+    )
+
+
+def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
+    """Return the row of each run that a stable sort by keys would put first."""
+    for key in keys:
+        codes = widen_vector(rows.get_vector(key))
+        least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
+        rows = select_rows(rows, match_equal(codes, least))
+    return select_rows(rows, rows.starts)
+
+
+def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Rows:
+    """Return the first row of each run with each value of keys, which pack_keys has packed."""
+    changes = mark_key_changes(rows, keys, rows.starts)
+    if is_sorted or kernels.count_bits(changes) == rows.count_runs():
+        return select_rows(rows, changes)
+    if 2 * kernels.count_bits(changes) < rows.length:
+        starts = kernels.compress_vector(rows.starts, changes)
+        rows = Subset(rows, changes)
+        rows.starts = starts
+    return select_rows(rows, _mark_distinct(rows, keys))
+
+
+def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
+    size = math.prod(key.encoding.size for key in keys)
+    if len(keys) == 1 and size <= max(_SINGLE_BITS):
+        # A row is new if it adds a bit to the running OR of one bit per code.
+        table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
+        bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
+        return mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
+    if len(keys) == 1 and size <= _MAX_STAMP_COUNT:
+        return kernels.mark_distinct(
+            convert_vector(rows.get_vector(keys[0]), 32), rows.starts, size
+        )
+    ordered = sort_rows(rows, keys)
+    changes = mark_key_changes(ordered or rows, keys, rows.starts)
+    return scatter_vector(changes, ordered.permutation) if ordered else changes

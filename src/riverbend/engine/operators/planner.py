@@ -1,0 +1,52 @@
+"""Turns a plan's relations into operators for one run's parameters."""
+
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.constants import bind_constant_join
+from riverbend.engine.operators.groups import bind_group
+from riverbend.engine.operators.joins import bind_join
+from riverbend.engine.operators.scans import Scan
+from riverbend.engine.operators.storage import Storage
+from riverbend.engine.operators.unions import Union
+from riverbend.engine.operators.windows import Window
+from riverbend.engine.scalars.binder import Binder
+from riverbend.protocol import relations
+
+
+def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:
+    """Return the operator of relation, and define its columns in binder."""
+    match relation:
+        case relations.Scan():
+            return _bind_scan(binder, storage, relation)
+        case relations.Join():
+            left = bind_relation(binder, storage, relation.left)
+            if isinstance(relation.right, relations.Values):
+                return bind_constant_join(binder, relation, relation.right, left)
+            return bind_join(binder, relation, left, bind_relation(binder, storage, relation.right))
+        case relations.UnionAll():
+            return Union(
+                binder, relation, [bind_relation(binder, storage, item) for item in relation.inputs]
+            )
+        case relations.Values():
+            raise ValueError("a patient-local plan has Values only as the right input of a join")
+    source = bind_relation(binder, storage, relation.input)
+    match relation:
+        case relations.Filter():
+            return source.add_filter([binder.bind_condition(relation.condition)])
+        case relations.Group():
+            return bind_group(binder, relation, source)
+        case relations.Window():
+            return Window(binder, relation, source)
+    # A projection only names terms. Each is computed where it is read, after all filters.
+    for definition in relation.definitions:
+        binder.define_column(definition.output, binder.bind_term(definition.expression))
+    return source
+
+
+def _bind_scan(binder: Binder, storage: Storage, scan: relations.Scan) -> Operator:
+    operands = [storage.create_operand(name) for name in scan.sources]
+    operator = Scan(storage, operands)
+    for column, name, operand in zip(scan.columns, scan.sources, operands, strict=True):
+        binder.define_column(column, operand)
+        if storage.columns[name].is_unique or storage.columns[name].is_increasing:
+            operand.determined_tokens = operator.tokens
+    return operator

@@ -1,0 +1,282 @@
+"""Aggregate functions: their binding, and their values over runs of rows."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.ordering import (
+    OrderTerm,
+    create_sort_keys,
+    reduce_runs,
+    select_distinct,
+    select_least,
+    sort_rows,
+)
+from riverbend.engine.operators.rows import Rows, filter_rows, select_rows
+from riverbend.engine.scalars.arithmetic import add_constant
+from riverbend.engine.scalars.arrays import Array, Values
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.encodings import (
+    ANY_DOUBLE,
+    ANY_INTEGER,
+    BIT,
+    Encoding,
+    get_integer_encoding,
+)
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    Tokens,
+    create_column,
+    get_validity,
+    list_conjuncts,
+    merge_tokens,
+    to_predicate,
+)
+from riverbend.engine.scalars.tables import Table, Term, match_table, to_operand, to_table
+from riverbend.engine.vectors import (
+    SCAN_MAX,
+    SCAN_MIN,
+    SCAN_SUM,
+    UnsupportedError,
+    add_vectors,
+    convert_vector,
+    from_numpy,
+    to_numpy,
+    widen_vector,
+)
+from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
+
+
+@dataclass(eq=False)
+class Reduction:
+    """A bound aggregate. Its function is as in the plan, or `exists`, whose result is a bitmap."""
+
+    function: str
+    conjuncts: tuple[Predicate, ...]
+    encoding: Encoding
+    argument: Operand | None = None
+    # Whether the argument's codes never decrease over a run.
+    is_sorted: bool = False
+    sort_keys: Sequence[Operand] = field(default_factory=list)
+    fraction: float = 0.0
+
+    @property
+    def empty_code(self) -> int:
+        """The code of the result over no rows."""
+        return self.encoding.count if self.encoding.nullable else 0
+
+    @property
+    def tokens(self) -> Tokens:
+        """The columns that it reads."""
+        arguments = [self.argument] if self.argument else []
+        return merge_tokens([*self.conjuncts, *self.sort_keys, *arguments])
+
+    def expand_result(self, values: Vector, groups: Vector) -> Vector:
+        """Return the results of all groups, from those of the groups that have rows."""
+        if self.function != "exists":
+            values = convert_vector(values, self.encoding.bit_width)
+        return kernels.expand_vector(values, groups, self.empty_code)
+
+
+def bind_order(binder: Binder, order_by: Sequence[SortKey]) -> list[OrderTerm]:
+    """Return the bound terms of an ORDER BY."""
+    return [
+        OrderTerm(binder.bind_operand(key.expression), key.descending, key.nulls_first)
+        for key in order_by
+    ]
+
+
+class ReductionBinder:
+    """Binds the aggregates over the rows of `source`. Each becomes one or more columns."""
+
+    def __init__(self, binder: Binder, source: Operator, may_be_empty: bool) -> None:
+        self.reductions: dict[Operand, Reduction] = {}
+        self._binder = binder
+        self._source = source
+        self._may_be_empty = may_be_empty
+        self._presence: dict[tuple[Predicate, ...], Predicate] = {}
+
+    @property
+    def tokens(self) -> Tokens:
+        """The tokens of the columns."""
+        return merge_tokens(self.reductions)
+
+    def bind_aggregate(self, aggregate: Aggregate | WindowFunction) -> Term:
+        """Return the result of an aggregate."""
+        function = aggregate.function
+        conjuncts = [self._binder.bind_condition(aggregate.condition)]
+        if aggregate.argument is None:
+            return self._bind_count("count", conjuncts)
+        term = self._binder.bind_term(aggregate.argument)
+        argument = to_operand(term)
+        if function in ("first", "last"):
+            order_by = aggregate.order_by if isinstance(aggregate, Aggregate) else ()
+            sort_keys = create_sort_keys(bind_order(self._binder, order_by), self._source)
+            return self.bind_value(function, argument, conjuncts, sort_keys)
+        conjuncts = list_conjuncts([*conjuncts, *get_validity(argument)])
+        argument = argument.when_valid or argument
+        if function == "count_distinct":
+            return self._bind_count(function, conjuncts, argument)
+        if not conjuncts and not self._may_be_empty and (result := self._bind_flag(function, term)):
+            return result
+        column = self.bind_value(function, argument, conjuncts)
+        self.reductions[column].fraction = (
+            aggregate.fraction if isinstance(aggregate, Aggregate) else 0.0
+        )
+        return column
+
+    def bind_value(
+        self,
+        function: str,
+        argument: Operand,
+        predicates: Sequence[Predicate] = (),
+        sort_keys: Sequence[Operand] = (),
+    ) -> Operand:
+        """Return the column of an aggregate that is NULL over no rows."""
+        conjuncts = tuple(list_conjuncts(predicates))
+        keeps_nulls = function in ("first", "last") and argument.encoding.nullable
+        encoding = argument.encoding
+        if function == "sum":
+            encoding = _get_sum_encoding(encoding, self._source.max_row_count)
+        elif function == "quantile_cont":
+            encoding = ANY_DOUBLE
+        is_optional = bool(conjuncts) or self._may_be_empty
+        encoding = encoding.with_nullable(is_optional or keeps_nulls or encoding is ANY_INTEGER)
+        column = self._add_column(
+            Reduction(
+                function, conjuncts, encoding, argument, self._source.is_sorted(argument), sort_keys
+            )
+        )
+        if is_optional and not keeps_nulls:
+            column.validity = [self._bind_presence(conjuncts)]
+        return column
+
+    def _add_column(self, reduction: Reduction) -> Operand:
+        column = create_column(reduction.encoding, is_bitmap=reduction.function == "exists")
+        self.reductions[column] = reduction
+        return column
+
+    def _bind_presence(self, conjuncts: tuple[Predicate, ...]) -> Predicate:
+        if conjuncts not in self._presence:
+            self._presence[conjuncts] = to_predicate(
+                self._add_column(Reduction("exists", conjuncts, BIT))
+            )
+        return self._presence[conjuncts]
+
+    def _bind_count(
+        self, function: str, predicates: Sequence[Predicate], argument: Operand | None = None
+    ) -> Operand:
+        conjuncts = tuple(list_conjuncts(predicates))
+        maximum = self._source.max_row_count
+        if argument:
+            maximum = max(min(maximum, argument.encoding.count), 1)
+        encoding = get_integer_encoding(0, maximum, False)
+        is_sorted = argument is not None and self._source.is_sorted(argument)
+        column = self._add_column(Reduction(function, conjuncts, encoding, argument, is_sorted))
+        if encoding.is_small and (conjuncts or self._may_be_empty):
+            presence = self._bind_presence(conjuncts)
+            column.coarse_forms = [(lambda: presence, np.arange(encoding.count).clip(0, 1))]
+        return column
+
+    def _bind_flag(self, function: str, term: Term) -> Term | None:
+        """Bind an aggregate of an argument with two values as a test or a count of one of them."""
+        encoding, table = to_operand(term).encoding, to_table(term)
+        if encoding.size != 2 or not encoding.is_integer or table is None:
+            return None
+        if function not in ("min", "max") and (function != "sum" or encoding.base):
+            return None
+        values = (
+            [encoding.maximum, encoding.base]
+            if function == "min"
+            else [encoding.base, encoding.maximum]
+        )
+        conjuncts = list_conjuncts([match_table(table.source, table.array.values == values[1])])
+        if function == "sum":
+            return self._bind_count("count", conjuncts)
+        return Table(self._bind_presence(tuple(conjuncts)), Array(np.array(values)))
+
+
+def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding:
+    minimum = min(argument.base, argument.base * max_row_count)
+    maximum = max(argument.maximum, argument.maximum * max_row_count)
+    if minimum < ANY_INTEGER.base or maximum > ANY_INTEGER.maximum:
+        return ANY_INTEGER
+    return get_integer_encoding(minimum, maximum, False)
+
+
+def read_addends(reduction: Reduction, rows: Rows) -> Vector:
+    """Return the arguments of a sum, modulo the width of its result."""
+    assert reduction.argument is not None
+    codes, encoding = rows.get_vector(reduction.argument), reduction.argument.encoding
+    if reduction.encoding is ANY_INTEGER:
+        magnitudes = np.abs(encoding.decode_vector(codes).values, dtype=np.float64)
+        if magnitudes.sum() >= 2.0**62:
+            raise UnsupportedError("a sum may not fit 64 bits")
+    return add_constant(codes, encoding.base, reduction.encoding.bit_width)
+
+
+def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
+    """Return the result for each run of rows, all of which satisfy the reduction's conjuncts."""
+    function, argument = reduction.function, reduction.argument
+    if argument is None:
+        return rows.run_lengths
+    if function == "count_distinct":
+        return select_distinct(rows, [argument], reduction.is_sorted).run_lengths
+    if function == "first" or (function == "min" and reduction.is_sorted):
+        return select_least(rows, reduction.sort_keys).get_vector(argument)
+    if function == "last" or (function == "max" and reduction.is_sorted):
+        return select_rows(rows, rows.ends).get_vector(argument)
+    if function == "sum":
+        totals = reduce_runs(SCAN_SUM, read_addends(reduction, rows), rows)
+        return add_constant(totals, -reduction.encoding.base, totals.bit_width)
+    if function in ("min", "max"):
+        return reduce_runs(
+            SCAN_MIN if function == "min" else SCAN_MAX, rows.get_vector(argument), rows
+        )
+    return _compute_quantiles(reduction, argument, rows)
+
+
+def _compute_quantiles(reduction: Reduction, argument: Operand, rows: Rows) -> Vector:
+    ordered = widen_vector((sort_rows(rows, [argument]) or rows).get_vector(argument))
+    counts = to_numpy(rows.run_lengths).astype(np.float64)
+
+    def gather_at(ranks: Values) -> Vector:
+        indexes = add_vectors(rows.offsets, from_numpy(ranks.astype(np.uint32)))
+        return kernels.gather_values(ordered, indexes)
+
+    if reduction.function == "quantile_disc":
+        return gather_at(np.maximum(counts - np.floor(counts - counts * reduction.fraction), 1) - 1)
+    ranks = (counts - 1) * reduction.fraction
+    weights = ranks - np.floor(ranks)
+    low, high = (
+        argument.encoding.decode_vector(gather_at(item)).values
+        for item in (np.floor(ranks), np.ceil(ranks))
+    )
+    values = np.where(weights == 0, low, low * (1 - weights) + high * weights)
+    return reduction.encoding.encode_vector(Array(values), len(values))
+
+
+class Reducer:
+    """Computes reductions for each group of `members`, filtering once per distinct condition."""
+
+    def __init__(self, members: Rows) -> None:
+        self._members = members
+        self._subsets: dict[tuple[Predicate, ...], Rows] = {}
+
+    def compute_result(self, reduction: Reduction) -> Vector:
+        """Return the result for each bit of the members' groups."""
+        if reduction.conjuncts not in self._subsets:
+            self._subsets[reduction.conjuncts] = filter_rows(self._members, reduction.conjuncts)
+        return reduce_groups(reduction, self._subsets[reduction.conjuncts])
+
+
+def reduce_groups(reduction: Reduction, rows: Rows) -> Vector:
+    """Return the result for each bit of the groups of rows, which satisfy its conjuncts."""
+    if reduction.function == "exists":
+        return rows.groups
+    return reduction.expand_result(reduce_rows(reduction, rows), rows.groups)

@@ -1,0 +1,351 @@
+"""The rows of a relation within one block of patients. Everything is computed when first read.
+
+Rows are in row order, so each patient's rows are one run. `starts` marks each run's first row, and
+`groups` has a bit for each of the block's patients that is set if the patient has a run. For an
+aggregate, the runs and groups are those of its GROUP BY instead.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.storage import ROW_NAME
+from riverbend.engine.scalars.encodings import get_integer_encoding
+from riverbend.engine.scalars.operands import Operand, Predicate, Tokens, create_column
+from riverbend.engine.vectors import (
+    AND,
+    add_vectors,
+    broadcast_vector,
+    create_ones,
+    find_ends,
+    find_run_limits,
+    gather_vector,
+    is_full,
+)
+
+# The first element of a row's order key, as a row number in the segment.
+ROW = create_column(get_integer_encoding(0, 2**31, False))
+ROW.stored_name = ROW_NAME
+# Selected rows are copied out, before more is computed on them, if they are at most this share.
+MAX_SPARSE_SHARE = 0.25
+
+
+class Rows:
+    """The base class. A subclass defines length, starts, groups and load_column."""
+
+    # Whether find_groups costs less than `groups`, which is so for the rows of a projection.
+    finds_groups_directly = False
+
+    def __init__(self) -> None:
+        self.vectors: dict[Operand, Vector] = {}
+
+    @cached_property
+    def length(self) -> int:
+        """The number of rows."""
+        return self.starts.length
+
+    @cached_property
+    def starts(self) -> Vector:
+        """The first row of each run."""
+        raise NotImplementedError
+
+    @cached_property
+    def groups(self) -> Vector:
+        """The groups that have a run."""
+        raise NotImplementedError
+
+    @cached_property
+    def ends(self) -> Vector:
+        """The last row of each run."""
+        return find_ends(self.starts)
+
+    @cached_property
+    def offsets(self) -> Vector:
+        """The index of each run's first row."""
+        return kernels.find_bits(self.starts)
+
+    @cached_property
+    def limits(self) -> Vector:
+        """The index past each run's last row."""
+        return find_run_limits(self.offsets, self.length)
+
+    @cached_property
+    def run_lengths(self) -> Vector:
+        """The number of rows in each run."""
+        return add_vectors(find_run_limits(self.offsets, self.length), self.offsets, -1)
+
+    def count_runs(self) -> int:
+        """Return the number of runs."""
+        return kernels.count_bits(self.starts)
+
+    def get_vector(self, operand: Operand) -> Vector:
+        """Return the codes of operand."""
+        vector = self.vectors.get(operand)
+        if vector is None:
+            vector = self.vectors[operand] = self.compute_vector(operand)
+        return vector
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        """Return the codes of an operand that is read for the first time."""
+        return operand.compute(self) if operand.compute else self.load_column(operand)
+
+    def load_column(self, column: Operand) -> Vector:
+        """Return the codes of a column that is read for the first time."""
+        raise NotImplementedError
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        """Return the codes of a column for the rows in mask."""
+        return kernels.compress_vector(self.get_vector(column), mask)
+
+    def is_stored(self, operand: Operand | None) -> bool:
+        """Return whether operand can be read in the snapshot without being copied."""
+        return False
+
+    def find_groups(self, mask: Vector) -> Vector:
+        """Return the groups that have a row in mask."""
+        has_row = kernels.compress_vector(kernels.scan_bits(mask, self.starts, False), self.ends)
+        return kernels.expand_vector(has_row, self.groups, 0)
+
+    def select_groups(self, runs: Vector) -> Vector:
+        """Return the groups of the runs that are set in the bitmap `runs`."""
+        if self.finds_groups_directly and "groups" not in self.__dict__:
+            return self.find_groups(kernels.expand_vector(runs, self.starts, 0))
+        return kernels.expand_vector(runs, self.groups, 0)
+
+
+class Subset(Rows):
+    """The rows of parent that are in mask."""
+
+    def __init__(self, parent: Rows, mask: Vector | None) -> None:
+        super().__init__()
+        self.parent = parent
+        self.finds_groups_directly = parent.finds_groups_directly
+        self._lifted_masks: dict[Vector, Vector] = {}
+        if mask is not None:
+            self.mask = mask
+
+    @cached_property
+    def mask(self) -> Vector:
+        """The rows of parent that are selected."""
+        raise NotImplementedError
+
+    @cached_property
+    def length(self) -> int:
+        return kernels.count_bits(self.mask)
+
+    @cached_property
+    def starts(self) -> Vector:
+        first_rows = kernels.scan_bits(self.mask, self.parent.starts, True)
+        return kernels.compress_vector(first_rows, self.mask)
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self.parent.find_groups(self.mask)
+
+    def count_runs(self) -> int:
+        for name in ("starts", "groups"):
+            if name in self.__dict__:
+                return kernels.count_bits(self.__dict__[name])
+        return kernels.count_bits(kernels.scan_bits(self.mask, self.parent.starts, True))
+
+    def lift_mask(self, mask: Vector) -> Vector:
+        """Return a mask of these rows as a mask of the parent's."""
+        lifted = self._lifted_masks.get(mask)
+        if lifted is None:
+            lifted = self._lifted_masks[mask] = kernels.expand_vector(mask, self.mask, 0)
+        return lifted
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        if operand in self.parent.vectors:
+            return kernels.compress_vector(self.parent.vectors[operand], self.mask)
+        return (
+            operand.compute(self)
+            if operand.compute
+            else self.parent.load_selected(operand, self.mask)
+        )
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        if column in self.vectors:
+            return kernels.compress_vector(self.vectors[column], mask)
+        return self.parent.load_selected(column, self.lift_mask(mask))
+
+    def find_groups(self, mask: Vector) -> Vector:
+        if self.finds_groups_directly and "groups" not in self.__dict__:
+            return self.parent.find_groups(self.lift_mask(mask))
+        return super().find_groups(mask)
+
+
+class GroupSubset(Subset):
+    """The rows of parent whose group is in the bitmap `selected`."""
+
+    def __init__(self, parent: Rows, selected: Vector) -> None:
+        super().__init__(parent, None)
+        self.groups = kernels.combine_bits(AND, parent.groups, selected)
+
+    @cached_property
+    def mask(self) -> Vector:
+        runs = kernels.compress_vector(self.groups, self.parent.groups)
+        return broadcast_vector(runs, self.parent.starts)
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.compress_vector(self.parent.starts, self.mask)
+
+
+class Wrapper(Rows):
+    """The rows of `inner`, with some aspect changed by a subclass."""
+
+    def __init__(self, inner: Rows) -> None:
+        super().__init__()
+        self.inner = inner
+
+    @cached_property
+    def length(self) -> int:
+        return self.inner.length
+
+    @cached_property
+    def starts(self) -> Vector:
+        return self.inner.starts
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self.inner.groups
+
+    def count_runs(self) -> int:
+        return self.inner.count_runs()
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return self.inner.get_vector(operand)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        return self.inner.load_selected(column, mask)
+
+
+class Regrouped(Wrapper):
+    """The rows of inner in other runs. By default the runs are unchanged, and each is a group."""
+
+    def __init__(
+        self, inner: Rows, starts: Vector | None = None, groups: Vector | None = None
+    ) -> None:
+        super().__init__(inner)
+        self._has_own_runs = starts is not None
+        if starts is not None:
+            self.starts = starts
+        if groups is not None:
+            self.groups = groups
+
+    @cached_property
+    def groups(self) -> Vector:
+        return create_ones(self.count_runs())
+
+    def count_runs(self) -> int:
+        return kernels.count_bits(self.starts) if self._has_own_runs else self.inner.count_runs()
+
+
+class Extended(Wrapper):
+    """The rows of inner with more columns, whose codes `load` returns.
+
+    If loads_expressions, it also receives any operand that reads only those columns.
+    """
+
+    def __init__(
+        self,
+        inner: Rows,
+        tokens: Tokens,
+        load: Callable[[Operand], Vector],
+        loads_expressions: bool = False,
+    ) -> None:
+        super().__init__(inner)
+        self._tokens = tokens
+        self._load = load
+        self._loads_expressions = loads_expressions
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        if self._tokens.isdisjoint(operand.tokens):
+            return self.inner.get_vector(operand)
+        if operand.compute and not (self._loads_expressions and operand.tokens <= self._tokens):
+            return operand.compute(self)
+        return self._load(operand)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        if self._tokens.isdisjoint(column.tokens):
+            return self.inner.load_selected(column, mask)
+        return kernels.compress_vector(self.get_vector(column), mask)
+
+
+class Permuted(Wrapper):
+    """The rows of inner, reordered within each run."""
+
+    def __init__(self, inner: Rows, permutation: Vector) -> None:
+        super().__init__(inner)
+        self.permutation = permutation
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return gather_vector(self.inner.get_vector(operand), self.permutation)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        if column in self.vectors:
+            return kernels.compress_vector(self.vectors[column], mask)
+        indexes = kernels.compress_vector(self.permutation, mask)
+        return gather_vector(self.inner.get_vector(column), indexes)
+
+
+class Repeated(Rows):
+    """Row i of source, repeated over run i of `repeats`, in the runs of source."""
+
+    def __init__(self, source: Rows, repeats: Vector) -> None:
+        super().__init__()
+        self.length = repeats.length
+        self._source = source
+        self._repeats = repeats
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.expand_vector(self._source.starts, self._repeats, 0)
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self._source.groups
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return broadcast_vector(self._source.get_vector(operand), self._repeats)
+
+
+def select_rows(rows: Rows, mask: Vector) -> Rows:
+    """Return the rows in mask."""
+    return rows if is_full(mask) else Subset(rows, mask)
+
+
+def restrict_rows(rows: Rows, groups: Vector | None) -> Rows:
+    """Return the rows whose group is in the bitmap `groups`, or all rows if it is None."""
+    if groups is None or is_full(groups):
+        return rows
+    subset = GroupSubset(rows, groups)
+    return rows if kernels.count_bits(subset.groups) == kernels.count_bits(rows.groups) else subset
+
+
+def is_sparse(mask: Vector) -> bool:
+    """Return whether the rows in mask are worth copying out."""
+    return kernels.count_bits(mask) <= MAX_SPARSE_SHARE * mask.length
+
+
+def filter_rows(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None = None) -> Rows:
+    """Return the rows for which all predicates hold, among those in mask if there is one."""
+    for predicate in predicates:
+        if mask is not None and not rows.is_stored(predicate.source) and is_sparse(mask):
+            rows, mask = Subset(rows, mask), None
+        mask = rows.get_vector(predicate) if mask is None else predicate.narrow(rows, mask)
+    return rows if mask is None else select_rows(rows, mask)
+
+
+def find_mask(subset: Rows, ancestor: Rows) -> Vector:
+    """Return which rows of ancestor are in subset, which derives from it by selections."""
+    if subset is ancestor:
+        return create_ones(ancestor.length)
+    assert isinstance(subset, Subset)
+    mask, rows = subset.mask, subset.parent
+    while rows is not ancestor:
+        assert isinstance(rows, Subset)
+        mask, rows = rows.lift_mask(mask), rows.parent
+    return mask

@@ -1,0 +1,153 @@
+"""Reads the stored rows that satisfy a filter, through the projection that holds fewest."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.blocks import Block, ProjectionRows, read_partition
+from riverbend.engine.operators.rows import ROW, Rows, filter_rows, restrict_rows
+from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors, Storage
+from riverbend.engine.scalars.operands import (
+    NEVER,
+    Operand,
+    Predicate,
+    list_conjuncts,
+    merge_tokens,
+)
+from riverbend.engine.scalars.tables import match_table
+from riverbend.engine.vectors import AND, broadcast_vector, concatenate_vectors, is_full
+
+# Above this share of all rows, a scan is faster than merging several partitions into a mask.
+MAX_MERGED_SHARE = 0.12
+MAX_MERGED_RANGE_COUNT = 24
+# The assumed selectivity of a predicate that no projection answers.
+_UNKNOWN_SELECTIVITY = 0.9
+
+
+class Access(NamedTuple):
+    """The partitions of one projection that hold all rows that satisfy `predicate`."""
+
+    share: float
+    prefix: str
+    # Half-open ranges of partitions.
+    ranges: list[tuple[int, int]]
+    predicate: Predicate
+    # Whether the partitions hold no other rows.
+    is_exact: bool
+
+
+class Scan(Operator):
+    """The stored rows on which all conjuncts hold."""
+
+    def __init__(
+        self, storage: Storage, columns: Sequence[Operand], conjuncts: Sequence[Predicate] = ()
+    ) -> None:
+        self.tokens = merge_tokens(columns)
+        self.max_row_count = storage.max_patient_row_count
+        sorted_names = (ROW_NAME, storage.order_column)
+        self.sorted_operands = frozenset(
+            item for item in columns if item.stored_name in sorted_names
+        )
+        self._storage = storage
+        self._columns = columns
+        self._conjuncts = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
+        accesses = filter(None, (_find_access(storage, item) for item in self._conjuncts))
+        self._access = access = min(accesses, key=lambda item: item.share, default=None)
+        self._residual = [
+            item
+            for item in self._conjuncts
+            if not (access and access.is_exact and item is access.predicate)
+        ]
+        self.cost = access.share if access else float(NEVER not in self._conjuncts)
+        self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
+        self._merged: tuple[SegmentVectors, Vector, list[Predicate]] | None = None
+
+    def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
+        return Scan(self._storage, self._columns, [*self._conjuncts, *conjuncts])
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        access, conjuncts, mask = self._access, self._residual, None
+        if access and len(access.ranges) == 1 and access.ranges[0][1] - access.ranges[0][0] == 1:
+            rows = read_partition(block, access.prefix, access.ranges[0][0])
+            return restrict_rows(filter_rows(rows, conjuncts), candidates)
+        if access:
+            if self._merged is None or self._merged[0] is not block.segment:
+                self._merged = block.segment, *self._merge_partitions(access, block.segment)
+            _, segment_mask, conjuncts = self._merged
+            mask = kernels.slice_vector(segment_mask, block.first_row, block.length, 0)
+        if not conjuncts:
+            return restrict_rows(filter_rows(block, (), mask), candidates)
+        if candidates is not None and not is_full(candidates):
+            candidate_rows = broadcast_vector(candidates, block.starts)
+            mask = (
+                candidate_rows if mask is None else kernels.combine_bits(AND, mask, candidate_rows)
+            )
+        return filter_rows(block, conjuncts, mask)
+
+    def _merge_partitions(
+        self, access: Access, segment: SegmentVectors
+    ) -> tuple[Vector, list[Predicate]]:
+        """Return the segment's rows that pass what the projection can test, and what it cannot."""
+        block = Block(segment, 0, segment.patient_count)
+        offsets = segment.integers[access.prefix + "offsets"]
+        parts = [
+            ProjectionRows(block, access.prefix, offsets[low], offsets[high])
+            for low, high in access.ranges
+        ]
+        stored = [item for item in self._residual if parts[0].is_stored(item.source)]
+        row_numbers = concatenate_vectors(
+            [filter_rows(part, stored).get_vector(ROW) for part in parts]
+        )
+        mask = kernels.set_bits(row_numbers, 0, segment.row_count)
+        return mask, [item for item in self._residual if item not in stored]
+
+
+def _merge_conjuncts(conjuncts: Sequence[Predicate]) -> list[Predicate]:
+    """Return conjuncts with one predicate for each stored column."""
+    merged: dict[Operand, Predicate] = {}
+    for conjunct in conjuncts:
+        source = conjunct.source
+        if source is None or conjunct.truth_table is None:
+            merged[conjunct] = conjunct
+        elif (earlier := merged.get(source)) is None:
+            merged[source] = conjunct
+        elif earlier.source is source and earlier.truth_table is not None:
+            merged[source] = match_table(source, earlier.truth_table & conjunct.truth_table)
+        else:
+            merged[conjunct] = conjunct
+    return list_conjuncts(merged.values())
+
+
+def _estimate_cost(predicate: Predicate) -> int:
+    source = predicate.source
+    if source is None or not source.stored_name:
+        return 128
+    return len(source.planes) or source.encoding.bit_width
+
+
+def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
+    index = storage.projections.get(predicate.source.stored_name) if predicate.source else None
+    if index is None or predicate.truth_table is None:
+        return None
+    partitions = sorted(set(index.partition_of_code[predicate.truth_table].tolist()))
+    if partitions[-1] == len(index.partitions):
+        return None
+    share = int(index.row_counts[partitions].sum()) / max(storage.row_count, 1)
+    ranges: list[tuple[int, int]] = []
+    for partition in partitions:
+        first = ranges.pop()[0] if ranges and ranges[-1][1] == partition else partition
+        ranges.append((first, partition + 1))
+    if len(partitions) > 1 and (share > MAX_MERGED_SHARE or len(ranges) > MAX_MERGED_RANGE_COUNT):
+        return None
+    code_count = sum(index.partitions[item][1] - index.partitions[item][0] for item in partitions)
+    return Access(
+        share,
+        index.prefix,
+        ranges,
+        predicate,
+        code_count == np.count_nonzero(predicate.truth_table),
+    )

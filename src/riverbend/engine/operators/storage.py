@@ -1,0 +1,165 @@
+"""A snapshot as the kernels see it: vectors, the encodings of its columns, and blocks."""
+
+import bisect
+import weakref
+from functools import cached_property
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arrays import Values, to_months
+from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
+from riverbend.engine.scalars.operands import Operand, RowSource, create_column
+from riverbend.engine.snapshot import MappedSegment, Snapshot
+from riverbend.engine.snapshot_format import MONTH_SUFFIX, Projection, SnapshotError, StoredColumn
+from riverbend.engine.vectors import to_numpy
+
+# The stored name of the row number, which only projections store.
+ROW_NAME = "rows"
+
+
+class SegmentVectors:
+    """The arrays of one segment."""
+
+    def __init__(self, segment: MappedSegment) -> None:
+        self.row_count = segment.description.row_count
+        self.patient_count = segment.description.patient_count
+        buffer = memoryview(segment.mapping)
+        self.vectors = {
+            name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
+            for name, array in segment.description.arrays.items()
+        }
+        # Offsets and row numbers, as sequences of integers.
+        self.integers = {
+            name: memoryview(vector).cast("I")
+            for name, vector in self.vectors.items()
+            if name.rpartition("/")[2] in ("offsets", ROW_NAME) and vector.bit_width == 32
+        }
+
+
+class ProjectionIndex:
+    """Which codes each partition of a projection holds, and in how many rows."""
+
+    def __init__(
+        self, projection: Projection, code_count: int, segments: list[SegmentVectors]
+    ) -> None:
+        self.prefix = f"{projection.column}/"
+        self.partitions = projection.partitions
+        # A code outside all partitions has the index len(partitions).
+        self.partition_of_code = np.full(code_count, len(projection.partitions))
+        for index, (low, high) in enumerate(projection.partitions):
+            self.partition_of_code[low:high] = index
+        self.row_counts = np.zeros(len(projection.partitions), np.int64)
+        for segment in segments:
+            self.row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
+
+
+class Storage:
+    """What all statistics share of one snapshot."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self.row_count = snapshot.row_count
+        self.max_patient_row_count = max(snapshot.manifest.max_patient_row_count, 1)
+        self.order_column = snapshot.schema.order_column
+        self.columns = snapshot.columns
+        text_names = {column.name for column in snapshot.schema.columns if column.type == "text"}
+        self.encodings = {
+            name: _create_encoding(column, name in text_names)
+            for name, column in self.columns.items()
+        }
+        try:
+            self.segments = [SegmentVectors(segment) for segment in snapshot.segments]
+            self.projections = {
+                item.column: ProjectionIndex(item, self.encodings[item.column].size, self.segments)
+                for item in snapshot.manifest.projections
+            }
+        except (KeyError, ValueError) as error:
+            raise SnapshotError(f"{snapshot.directory} is damaged: {error}") from None
+        longest = max((segment.row_count for segment in self.segments), default=0)
+        self.row_encoding = get_integer_encoding(0, max(longest, 2**16), False)
+
+    @cached_property
+    def _month_codes(self) -> Values:
+        """The code of the derived month column for each code of the order column."""
+        dates = self.encodings[self.order_column].get_domain()
+        months = self.encodings[self.order_column + MONTH_SUFFIX]
+        return np.where(dates.nulls, months.count, to_months(dates.values) - months.base)
+
+    def create_operand(self, name: str) -> Operand:
+        """Return a new operand for the stored column `name`."""
+        column = self.columns[name]
+        if column.is_increasing:
+            return _create_stored_column(ROW_NAME, self.row_encoding)
+        if column.plane_count:
+            return _create_plane_operand(column, self.encodings[name])
+        operand = _create_stored_column(name, self.encodings[name])
+        if name + MONTH_SUFFIX in self.columns:
+            month = self.create_operand(name + MONTH_SUFFIX)
+            month.tokens, month.order_source = operand.tokens, operand
+            operand.coarse_forms = [(lambda: month, self._month_codes)]
+        return operand
+
+    def find_boundary(self, part_index: int, part_count: int) -> int:
+        """Return the index of the first patient of a part. Parts have about equal row counts."""
+        row, patient = self.row_count * part_index // part_count, 0
+        for segment in self.segments:
+            if row < segment.row_count:
+                return patient + bisect.bisect_left(segment.integers["offsets"], row)
+            row -= segment.row_count
+            patient += segment.patient_count
+        return patient
+
+    def split_patients(self, first: int, end: int) -> list[tuple[SegmentVectors, int, int]]:
+        """Return a range of the snapshot's patients as ranges of the segments' patients."""
+        ranges = []
+        for segment in self.segments:
+            ranges.append((segment, max(first, 0), min(end, segment.patient_count)))
+            first -= segment.patient_count
+            end -= segment.patient_count
+        return ranges
+
+
+_storages: weakref.WeakKeyDictionary[Snapshot, Storage] = weakref.WeakKeyDictionary()
+
+
+def get_storage(snapshot: Snapshot) -> Storage:
+    """Return the storage of snapshot."""
+    if snapshot not in _storages:
+        _storages[snapshot] = Storage(snapshot)
+    return _storages[snapshot]
+
+
+def _create_encoding(column: StoredColumn, is_text: bool) -> Encoding:
+    if is_text:
+        encoding = Encoding(
+            0, column.value_count, column.has_nulls, np.array(column.dictionary or [""], object)
+        )
+        encoding.get_domain().is_static = True
+        return encoding
+    return get_integer_encoding(
+        column.minimum, column.minimum + column.value_count - 1, column.has_nulls
+    )
+
+
+def _create_stored_column(name: str, encoding: Encoding) -> Operand:
+    operand = create_column(encoding)
+    operand.stored_name = name
+    return operand
+
+
+def _create_plane_operand(column: StoredColumn, encoding: Encoding) -> Operand:
+    tokens = frozenset([object()])
+    planes = [Operand(BIT, tokens, None) for _ in range(column.plane_count)]
+    for bit, plane in enumerate(planes):
+        plane.stored_name, plane.is_bitmap = f"{column.name}#{bit}", True
+
+    def compute(rows: RowSource) -> Vector:
+        codes = rows.get_vector(planes[0])
+        for bit, plane in enumerate(planes[1:], 1):
+            codes = kernels.combine_values(8, codes, 1, rows.get_vector(plane), 1 << bit, 0, 0, 0)
+        return codes
+
+    operand = Operand(encoding, tokens, compute)
+    operand.stored_name, operand.planes = column.name, planes
+    return operand

@@ -1,0 +1,300 @@
+"""Window functions. Rows are sorted only if the stored order does not suffice."""
+
+from collections.abc import Callable
+from functools import cached_property, partial
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.groups import find_varying_keys
+from riverbend.engine.operators.ordering import (
+    OrderTerm,
+    create_sort_key,
+    create_sort_keys,
+    mark_key_changes,
+    pack_keys,
+    select_distinct,
+    select_least,
+    sort_rows,
+)
+from riverbend.engine.operators.ranges import Ranges
+from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder, bind_order
+from riverbend.engine.operators.rows import Extended, Permuted, Regrouped, Rows, find_mask
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.encodings import BIT, get_integer_encoding
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    Tokens,
+    create_column,
+    get_validity,
+    match_all,
+    merge_tokens,
+    to_predicate,
+)
+from riverbend.engine.scalars.tables import Term
+from riverbend.engine.snapshot_format import get_bit_width
+from riverbend.engine.vectors import (
+    AND_NOT,
+    SCAN_SUM,
+    UnsupportedError,
+    add_vectors,
+    broadcast_vector,
+    convert_vector,
+    invert_bits,
+    match_less,
+    scatter_vector,
+)
+from riverbend.protocol import relations
+
+_MAX_INDEX = 2**31 - 1
+# A frame's unit, and the offsets of its ends.
+Frame = tuple[str, int | None, int | None]
+
+
+class Ordering:
+    """The bound PARTITION BY and ORDER BY of a window."""
+
+    def __init__(self, binder: Binder, window: relations.Window, source: Operator) -> None:
+        self.partition_keys = find_varying_keys(
+            [binder.bind_operand(item) for item in window.partition_by], source
+        )
+        self.terms = bind_order(binder, window.order_by)
+        self.order_keys = create_sort_keys(self.terms, source)
+        self.sort_keys = create_sort_keys(
+            [*map(OrderTerm, self.partition_keys), *self.terms], source
+        )
+        self.packed_partition_keys = pack_keys(self.partition_keys)
+
+
+class Partitions:
+    """One block's rows in the order of a window. Methods return vectors in that order."""
+
+    def __init__(self, source: Rows, ordering: Ordering, tokens: Tokens) -> None:
+        self._source = source
+        self._ordering = ordering
+        self._tokens = tokens
+        self._frames: dict[Frame, Ranges] = {}
+
+    @cached_property
+    def _sorted(self) -> Permuted | None:
+        return sort_rows(self._source, self._ordering.sort_keys)
+
+    @cached_property
+    def rows(self) -> Rows:
+        """The sorted rows, with each partition as a run."""
+        rows = self._sorted or self._source
+        return Regrouped(rows, mark_key_changes(rows, self._ordering.partition_keys, rows.starts))
+
+    @cached_property
+    def _peers(self) -> Rows:
+        keys = [term.operand for term in self._ordering.terms]
+        return Regrouped(self.rows, mark_key_changes(self.rows, keys, self.rows.starts))
+
+    @cached_property
+    def _reducer(self) -> Reducer:
+        return Reducer(self.rows)
+
+    @cached_property
+    def _firsts(self) -> Vector:
+        return kernels.broadcast_runs(self.rows.offsets, self.rows.starts)
+
+    @cached_property
+    def _limits(self) -> Vector:
+        return kernels.broadcast_runs(self.rows.limits, self.rows.starts)
+
+    def restore_order(self, vector: Vector) -> Vector:
+        """Return a vector in the order of the input."""
+        return scatter_vector(vector, self._sorted.permutation) if self._sorted else vector
+
+    def mark_first_rows(self) -> Vector:
+        """Return each partition's first row, in the order of the input."""
+        ordering, source = self._ordering, self._source
+        if not ordering.partition_keys:
+            return find_mask(select_least(source, ordering.order_keys), source)
+        if ordering.sort_keys and not ordering.order_keys:
+            return find_mask(select_distinct(source, ordering.packed_partition_keys, False), source)
+        return self.restore_order(self.rows.starts)
+
+    def count_preceding(self) -> Vector:
+        """Return the number of rows before each row in its partition."""
+        return kernels.combine_values(32, self._firsts, -1, 0, 0, 0, 1, 0)
+
+    def _count_remaining(self) -> Vector:
+        return add_vectors(self._limits, 0, step=-1)
+
+    def compute_ranks(self) -> Vector:
+        """Return the number of rows before each row's peers."""
+        return add_vectors(
+            kernels.broadcast_runs(self._peers.offsets, self._peers.starts), self._firsts, -1
+        )
+
+    def compute_dense_ranks(self) -> Vector:
+        """Return the number of peer groups before each row's."""
+        later_peers = kernels.combine_bits(AND_NOT, self._peers.starts, self.rows.starts)
+        return kernels.scan_runs(SCAN_SUM, convert_vector(later_peers, 32), self.rows.starts)
+
+    def mark_shifted(self, offset: int) -> Vector:
+        """Return the rows whose partition has a row `offset` rows later."""
+        if abs(offset) == 1:
+            return invert_bits(self.rows.starts if offset < 0 else self.rows.ends)
+        if offset < 0:
+            return kernels.match_range(32, self.count_preceding(), 0, -offset, 2**32 - 1, 0)
+        return kernels.match_range(32, self._count_remaining(), 0, offset + 1, 2**32 - 1, 0)
+
+    def shift_values(self, argument: Operand, offset: int) -> Vector:
+        """Return the argument `offset` rows later, or NULL."""
+        codes, encoding = self.rows.get_vector(argument), argument.encoding
+        shifted = kernels.slice_vector(codes, offset, codes.length, 0)
+        return kernels.blend_values(
+            encoding.bit_width, self.mark_shifted(offset), shifted, encoding.count
+        )
+
+    def compute_aggregate(self, reduction: Reduction, frame: Frame) -> Vector:
+        """Return reduction over each row's frame."""
+        unit, start, end = frame
+        if start is None and end is None:
+            return broadcast_vector(self._reducer.compute_result(reduction), self.rows.starts)
+        if frame not in self._frames:
+            lows = self._firsts if start is None else self._find_frame_end(unit, start, False)
+            highs = self._limits if end is None else self._find_frame_end(unit, end, True)
+            if start is not None and end is not None and start > end:
+                highs = kernels.blend_values(32, match_less(highs, lows), lows, highs)
+            self._frames[frame] = Ranges(self.rows, self.rows, self._tokens, lows, highs)
+        return self._frames[frame].compute_result(reduction, is_cumulative=start is None)
+
+    def _find_frame_end(self, unit: str, offset: int, is_upper: bool) -> Vector:
+        """Return the index of each frame's first row or, if is_upper, the index past its last."""
+        if unit == "rows":
+            distance = min(abs(offset + is_upper), _MAX_INDEX)
+            if offset + is_upper <= 0:
+                steps = kernels.clamp_values(
+                    32, self.count_preceding(), distance, _MAX_INDEX, -distance
+                )
+                return add_vectors(self._firsts, steps)
+            steps = kernels.clamp_values(
+                32, self._count_remaining(), distance, _MAX_INDEX, -distance
+            )
+            return add_vectors(self._limits, steps, -1)
+        peers = self._peers
+        if not offset:
+            return kernels.broadcast_runs(peers.limits if is_upper else peers.offsets, peers.starts)
+        return self._search_frame_end(offset, is_upper)
+
+    def _search_frame_end(self, offset: int, is_upper: bool) -> Vector:
+        term = self._ordering.terms[0]
+        encoding = term.operand.encoding
+        if encoding.count >= 2**61:
+            raise UnsupportedError("a RANGE frame has a sort key whose range is unknown")
+        count, first_code = encoding.count, int(term.nulls_first and encoding.nullable)
+        # The codes are raised by count + 1, so that the lowest target is not negative.
+        width, origin = get_bit_width(4 * count + 4), count + 1
+        keys = kernels.combine_values(
+            width, self.rows.get_vector(create_sort_key(term)), 1, 0, 0, origin, 0, 0
+        )
+        distance = min(max(offset, -origin), origin) + is_upper
+        targets = kernels.combine_values(width, keys, 1, 0, 0, distance, 0, 0)
+        targets = kernels.clamp_values(
+            width, targets, origin + first_code, origin + first_code + count, 0
+        )
+        if encoding.nullable:
+            peers = kernels.combine_values(width, keys, 1, 0, 0, is_upper, 0, 0)
+            is_valid = self.rows.get_vector(match_all(get_validity(term.operand)))
+            targets = kernels.blend_values(width, is_valid, targets, peers)
+        return kernels.search_ranges(keys, targets, self._firsts, self._limits)
+
+
+class Window(Operator):
+    """The rows of source, and a column for each window function."""
+
+    def __init__(self, binder: Binder, window: relations.Window, source: Operator) -> None:
+        self.inherit_facts(source)
+        self._source = source
+        self._ordering = Ordering(binder, window, source)
+        # Bitmaps that hold for one row of each patient.
+        self._first_row_markers: list[Operand] = []
+        self._loaders: dict[Operand, Callable[[Partitions], Vector]] = {}
+        for function in window.functions:
+            binder.define_column(function.output, self._bind_function(binder, function))
+        self._own_tokens = merge_tokens(self._loaders)
+        self.tokens |= self._own_tokens
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        rows = self._source.execute(block, candidates)
+        partitions = Partitions(rows, self._ordering, self._source.tokens)
+        return Extended(rows, self._own_tokens, lambda column: self._loaders[column](partitions))
+
+    def _add_loader(self, column: Operand, compute: Callable[[Partitions], Vector]) -> Operand:
+        self._loaders[column] = lambda partitions: partitions.restore_order(compute(partitions))
+        return column
+
+    def _bind_function(self, binder: Binder, function: relations.WindowFunction) -> Term:
+        if function.function in _RANKINGS:
+            return self._bind_ranking(function.function)
+        if function.function == "shift":
+            assert function.argument is not None and function.offset is not None
+            offset = min(max(binder.evaluate_constant(function.offset), -_MAX_INDEX), _MAX_INDEX)
+            return self._bind_shift(binder.bind_operand(function.argument), offset)
+        start, end = (
+            item and binder.evaluate_constant(item)
+            for item in (function.frame.start, function.frame.end)
+        )
+        sorted_source = Operator()
+        sorted_source.inherit_facts(self._source)
+        if self._ordering.order_keys:
+            sorted_source.sorted_operands = frozenset()
+        aggregates = ReductionBinder(
+            binder, sorted_source, may_be_empty=(start or 0) > 0 or (end or 0) < 0
+        )
+        term = aggregates.bind_aggregate(function)
+        frame = function.frame.unit, start, end
+        for column, reduction in aggregates.reductions.items():
+            self._add_loader(
+                column, partial(Partitions.compute_aggregate, reduction=reduction, frame=frame)
+            )
+        return term
+
+    def _bind_ranking(self, name: str) -> Operand:
+        encoding = get_integer_encoding(1, self.max_row_count, False)
+        column = self._add_loader(create_column(encoding), _RANKINGS[name])
+        if name == "row_number" and encoding.is_small:
+            is_first = create_column(BIT, is_bitmap=True)
+            self._loaders[is_first] = Partitions.mark_first_rows
+            column.coarse_forms = [
+                (lambda: is_first, (np.arange(encoding.count) == 0).astype(np.intp))
+            ]
+            if not self._ordering.partition_keys:
+                self._first_row_markers.append(is_first)
+        return column
+
+    def _bind_shift(self, argument: Operand, offset: int) -> Operand:
+        column = create_column(argument.encoding.with_nullable(True))
+        if not argument.encoding.nullable:
+            has_row = self._add_loader(
+                create_column(BIT, is_bitmap=True), partial(Partitions.mark_shifted, offset=offset)
+            )
+            column.validity = [to_predicate(has_row)]
+        return self._add_loader(
+            column, partial(Partitions.shift_values, argument=argument, offset=offset)
+        )
+
+    def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
+        result = super().apply_conjuncts(conjuncts)
+        if any(
+            item.source in self._first_row_markers
+            and item.truth_table is not None
+            and item.truth_table[1]
+            for item in conjuncts
+        ):
+            result.max_row_count = 1
+        return result
+
+
+_RANKINGS: dict[str, Callable[[Partitions], Vector]] = {
+    "row_number": Partitions.count_preceding,
+    "rank": Partitions.compute_ranks,
+    "dense_rank": Partitions.compute_dense_ranks,
+}

@@ -1,0 +1,1 @@
+"""Binds scalar expressions to kernel calls over order-preserving codes."""

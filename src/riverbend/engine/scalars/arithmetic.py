@@ -1,0 +1,196 @@
+"""Integer arithmetic and comparisons, in the narrowest width that the operands' ranges allow.
+
+A function returns None if its result might not fit 64 bits.
+"""
+
+from collections.abc import Sequence
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.encodings import MAX_CODE_COUNT, get_integer_encoding
+from riverbend.engine.scalars.operands import (
+    NEVER,
+    NO_TOKENS,
+    Operand,
+    Predicate,
+    RowSource,
+    create_strict_operand,
+    create_view,
+    get_validity,
+    match_all,
+    match_codes,
+)
+from riverbend.engine.vectors import convert_vector
+
+Terms = Sequence[tuple[Operand, int]]
+
+
+def create_constant(value: int) -> Operand:
+    """Return the operand that is `value` on every row."""
+    encoding = get_integer_encoding(value, value, False)
+    operand = Operand(encoding, NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, 8, 0))
+    operand.linear_form = {}, value
+    return operand
+
+
+def get_linear_form(operand: Operand) -> tuple[dict[Operand, int], int]:
+    """Return the factor of each term of operand, and the constant."""
+    return operand.linear_form or ({operand: 1}, 0)
+
+
+def view_codes(operand: Operand) -> Operand:
+    """Return the integer operand whose values are the codes of operand."""
+    encoding = operand.encoding
+    if encoding.is_integer and not encoding.base:
+        return operand
+    return create_view(operand, get_integer_encoding(0, encoding.count - 1, encoding.nullable))
+
+
+def combine_terms(terms: Terms, constant: int = 0) -> Operand | None:
+    """Return constant plus the sum of each integer operand times its factor."""
+    factors: dict[Operand, int] = {}
+    for operand, factor in terms:
+        inner_factors, inner_constant = get_linear_form(operand)
+        constant += factor * inner_constant
+        for term, inner_factor in inner_factors.items():
+            factors[term] = factors.get(term, 0) + factor * inner_factor
+    if not factors:
+        return create_constant(constant)
+    limits = [
+        sorted((term.encoding.base * factor, term.encoding.maximum * factor))
+        for term, factor in factors.items()
+    ]
+    minimum, maximum = (constant + sum(ends) for ends in zip(*limits, strict=True))
+    if maximum - minimum >= MAX_CODE_COUNT:
+        return None
+    (first, first_factor), *others = factors.items()
+    if first_factor == 1 and not others:
+        result = create_view(first, get_integer_encoding(minimum, maximum, first.encoding.nullable))
+        result.validity = get_validity(first)
+    else:
+        result = _create_sum(factors, constant, minimum, maximum)
+    result.linear_form = factors, constant
+    return result
+
+
+def _create_sum(factors: dict[Operand, int], constant: int, minimum: int, maximum: int) -> Operand:
+    encoding = get_integer_encoding(minimum, maximum, False)
+    addend = (
+        constant - minimum + sum(term.encoding.base * factor for term, factor in factors.items())
+    )
+    (first, first_factor), *others = factors.items()
+    width = encoding.bit_width
+
+    def compute(rows: RowSource) -> Vector:
+        total, total_factor, remaining = rows.get_vector(first), first_factor, addend
+        if not others:
+            return kernels.combine_values(width, total, total_factor, 0, 0, remaining, 0, 0)
+        for term, factor in others:
+            codes = rows.get_vector(term)
+            total = kernels.combine_values(
+                width, total, total_factor, codes, factor, remaining, 0, 0
+            )
+            total_factor, remaining = 1, 0
+        return total
+
+    return create_strict_operand(encoding, list(factors), compute)
+
+
+def multiply_operands(a: Operand, b: Operand) -> Operand | None:
+    """Return a * b."""
+    for constant, other in ((a, b), (b, a)):
+        if constant.linear_form and not constant.linear_form[0]:
+            return combine_terms([(other, constant.encoding.base)])
+    corners = [
+        x * y
+        for x in (a.encoding.base, a.encoding.maximum)
+        for y in (b.encoding.base, b.encoding.maximum)
+    ]
+    if max(corners) - min(corners) >= MAX_CODE_COUNT:
+        return None
+    encoding = get_integer_encoding(min(corners), max(corners), False)
+    width = encoding.bit_width
+
+    def compute(rows: RowSource) -> Vector:
+        x, y = (add_constant(rows.get_vector(item), item.encoding.base, width) for item in (a, b))
+        return add_constant(kernels.multiply_values(width, x, y), -encoding.base, width)
+
+    return create_strict_operand(encoding, [a, b], compute)
+
+
+def add_constant(codes: Vector, constant: int, bit_width: int) -> Vector:
+    """Return codes + constant, modulo 2**bit_width."""
+    if not constant:
+        return convert_vector(codes, bit_width)
+    return kernels.combine_values(bit_width, codes, 1, 0, 0, constant, 0, 0)
+
+
+def divide_operand(operand: Operand, divisor: int, addend: int = 0) -> Operand | None:
+    """Return (operand + addend) // divisor, for a dividend from 0 to 2**31 - 1."""
+    lowest, highest = operand.encoding.base + addend, operand.encoding.maximum + addend
+    if operand.encoding.base < 0 or highest >= 2**31 or not 0 < divisor < 2**31:
+        return None
+    encoding = get_integer_encoding(lowest // divisor, highest // divisor, False)
+    # Division by an invariant integer using multiplication (Granlund and Montgomery, 1994).
+    shift = 31 + (divisor - 1).bit_length()
+    factor = -(-(1 << shift) // divisor)
+    constant = lowest * factor - (encoding.base << shift)
+    return create_strict_operand(
+        encoding,
+        [operand],
+        lambda rows: kernels.combine_values(
+            encoding.bit_width, rows.get_vector(operand), factor, 0, 0, constant, 0, shift
+        ),
+    )
+
+
+def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
+    """Return operand limited to the range from minimum to maximum. NULL stays NULL."""
+    source = operand.encoding
+    if minimum <= source.base and source.maximum <= maximum:
+        return operand
+    lowest, highest = (min(max(end, minimum), maximum) for end in (source.base, source.maximum))
+    encoding = get_integer_encoding(lowest, highest, False)
+    low = min(max(lowest - source.base, 0), source.count - 1)
+    high = low + highest - lowest
+    return create_strict_operand(
+        encoding,
+        [operand],
+        lambda rows: kernels.clamp_values(
+            encoding.bit_width, rows.get_vector(operand), low, high, -low
+        ),
+    )
+
+
+def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool = True) -> Predicate:
+    """Return where operand is in the inclusive range or, unless is_inside, outside it."""
+    encoding = operand.encoding
+    low, high = max(minimum - encoding.base, 0), min(maximum - encoding.base, encoding.count - 1)
+    if low > high or high - low + 1 == encoding.count:
+        return match_all(get_validity(operand)) if (low <= high) == is_inside else NEVER
+    if not is_inside:
+        low, high = high + 1, low - 1
+    factors, constant = get_linear_form(operand)
+    predicate = _match_difference(factors, encoding.base - constant, low, high, encoding.bit_width)
+    # Codes of a sum are arbitrary where a term is NULL, and a cyclic range includes NULL's code.
+    needs_validity = predicate is not None or low > high or bool(operand.linear_form)
+    predicate = predicate or match_codes(operand, low, high)
+    if is_inside:
+        predicate.value_range = operand, encoding.base + low, encoding.base + high
+    return match_all([*get_validity(operand), predicate]) if needs_validity else predicate
+
+
+def _match_difference(
+    factors: dict[Operand, int], base: int, low: int, high: int, bit_width: int
+) -> Predicate | None:
+    """Match the codes of a difference of two operands in one pass, without storing it."""
+    if sorted(factors.values()) != [-1, 1]:
+        return None
+    b, a = sorted(factors, key=factors.__getitem__)
+    origin = base - a.encoding.base + b.encoding.base
+    return Predicate(
+        a.tokens | b.tokens,
+        lambda rows, mask: kernels.match_range(
+            bit_width, rows.get_vector(a), rows.get_vector(b), origin + low, origin + high, mask
+        ),
+    )

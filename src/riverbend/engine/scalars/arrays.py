@@ -1,0 +1,283 @@
+"""Evaluates operations on NumPy arrays, exactly as protocol/expressions.py defines them.
+
+The arrays are mostly a column's whole domain, which yields a lookup table. They are a block's rows
+only for the operations that have no kernel, such as those on doubles.
+"""
+
+import bisect
+import math
+import re
+from collections.abc import Callable, Sequence
+from functools import partial, reduce
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.protocol.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
+
+Values = NDArray[Any]
+MIN_INTEGER = -(2**63)
+NO_NULLS = np.zeros(1, np.bool_)
+_DTYPES: dict[str, Any] = {"double": np.float64, "text": object, "boolean": np.bool_}
+
+
+class Array:
+    """Values and their NULL flags. Either may have length 1, which stands for any length.
+
+    An array is static if it depends on no parameter; what derives from it can then be kept.
+    """
+
+    __slots__ = ("derived", "is_sorted", "is_static", "nulls", "values")
+
+    def __init__(self, values: Values, nulls: Values = NO_NULLS) -> None:
+        self.values = values
+        self.nulls = nulls
+        self.is_static = False
+        # Whether the values ascend, with at most one NULL after them.
+        self.is_sorted = False
+        self.derived: dict[object, Any] = {}
+
+    def match_truth(self, expected: bool) -> Values:
+        """Return where this Boolean array is `expected`, and so not NULL."""
+        result: Values = (self.values.astype(np.bool_, copy=False) == expected) & ~self.nulls
+        return result
+
+    def take_rows(self, indexes: Values) -> "Array":
+        """Return the elements at indexes."""
+        values, nulls = np.broadcast_arrays(self.values, self.nulls)
+        return Array(values[indexes], nulls[indexes])
+
+    def to_list(self) -> list[Value]:
+        """Return the elements, with None for NULL."""
+        values, nulls = np.broadcast_arrays(self.values, self.nulls)
+        pairs = zip(values.tolist(), nulls.tolist(), strict=True)
+        return [None if is_null else value for value, is_null in pairs]
+
+
+def create_array(values: Sequence[Value], value_type: ValueType) -> Array:
+    """Return values, in which None is NULL, as an array."""
+    default = "" if value_type.kind == "text" else 0
+    filled = [default if value is None else value for value in values]
+    nulls = np.array([value is None for value in values]) if None in values else NO_NULLS
+    return Array(np.array(filled, _DTYPES.get(value_type.kind, np.int64)), nulls)
+
+
+def evaluate_operation(operation: Operation, arguments: Sequence[Array]) -> Array:
+    """Return the result of `operation` on `arguments`, which replace its own."""
+    with np.errstate(all="ignore"):
+        if function := _NULL_AWARE_FUNCTIONS.get(operation.operator):
+            return function(arguments)
+        if operation.operator == "cast":
+            result = _cast(arguments[0].values, operation.arguments[0].type, operation.type)
+        else:
+            is_double = operation.type.kind == "double"
+            functions = _DOUBLE_FUNCTIONS if is_double else _EXACT_FUNCTIONS
+            result = functions[operation.operator](*(item.values for item in arguments))
+        return finish_result(result, arguments, operation.type)
+
+
+def finish_result(result: Array | Values, arguments: Sequence[Array], type_: ValueType) -> Array:
+    """Return result with NULL wherever an argument is NULL or it is not a value of type_."""
+    values, nulls = (
+        (result.values, result.nulls) if isinstance(result, Array) else (result, NO_NULLS)
+    )
+    for argument in arguments:
+        if argument.nulls is not NO_NULLS:
+            nulls = argument.nulls if nulls is NO_NULLS else nulls | argument.nulls
+    if type_.kind == "double":
+        nulls = nulls | ~np.isfinite(values)
+    elif type_.kind == "date":
+        nulls = nulls | (values < MIN_DATE) | (values > MAX_DATE)
+    return Array(values, nulls)
+
+
+def _combine_logic(deciding_value: bool, arguments: Sequence[Array]) -> Array:
+    decided = reduce(np.logical_or, (item.match_truth(deciding_value) for item in arguments))
+    unknown = reduce(np.logical_or, (item.nulls for item in arguments))
+    return Array(decided == deciding_value, unknown & ~decided)
+
+
+def _choose(condition: Values, chosen: Array, other: Array) -> Array:
+    values = np.where(condition, chosen.values, other.values)
+    return Array(values, np.where(condition, chosen.nulls, other.nulls))
+
+
+def _evaluate_case(arguments: Sequence[Array]) -> Array:
+    result = arguments[-1]
+    for index in range(len(arguments) - 3, -1, -2):
+        result = _choose(arguments[index].match_truth(True), arguments[index + 1], result)
+    return result
+
+
+def _choose_extreme(is_better: Callable[..., Values], arguments: Sequence[Array]) -> Array:
+    return reduce(
+        lambda a, b: _choose(b.nulls | (~a.nulls & is_better(a.values, b.values)), a, b), arguments
+    )
+
+
+def _evaluate_in(arguments: Sequence[Array]) -> Array:
+    subject = arguments[0]
+    options = np.concatenate([item.values for item in arguments[1:]])
+    if subject.values.dtype != object:
+        return Array(np.isin(subject.values, options), subject.nulls)
+    members = map(set(options.tolist()).__contains__, subject.values.tolist())
+    return Array(np.fromiter(members, np.bool_, len(subject.values)), subject.nulls)
+
+
+def match_prefix(texts: Array, prefix: str) -> Values:
+    """Return which texts start with prefix."""
+    if not texts.is_sorted:
+        return np.array([text.startswith(prefix) for text in texts.values.tolist()], np.bool_)
+    matches = np.zeros(len(texts.values), np.bool_)
+    ordered = texts.values[: len(texts.values) - texts.nulls[-1]]
+    end = bisect.bisect_right(ordered, prefix, key=lambda text: text[: len(prefix)])
+    matches[bisect.bisect_left(ordered, prefix) : end] = True
+    return matches
+
+
+def _evaluate_like(arguments: Sequence[Array]) -> Array:
+    texts, pattern = arguments[0], arguments[1].values[0]
+    prefix = pattern.rstrip("%")
+    if prefix != pattern and "%" not in prefix and "_" not in prefix:
+        matches = match_prefix(texts, prefix)
+    else:
+        parts = [".".join(map(re.escape, part.split("_"))) for part in pattern.split("%")]
+        # Atomic groups prevent backtracking, which is exponential in the number of % signs.
+        middle = "".join(f"(?>.*?{part})" for part in parts[1:-1])
+        ending = f".*{parts[-1]}" if len(parts) > 1 else ""
+        match = re.compile(parts[0] + middle + ending, re.DOTALL).fullmatch
+        matches = np.array([match(text) is not None for text in texts.values.tolist()], np.bool_)
+    return Array(matches, texts.nulls | arguments[1].nulls)
+
+
+def _add(a: Values, b: Values) -> Array:
+    result = a + b
+    return Array(result, (a ^ result) & (b ^ result) < 0)
+
+
+def _subtract(a: Values, b: Values) -> Array:
+    result = a - b
+    return Array(result, (a ^ b) & (a ^ result) < 0)
+
+
+def _multiply(a: Values, b: Values) -> Array:
+    result = a * b
+    # A product that wraps is off by a multiple of 2**64, far more than any rounding error.
+    estimate = np.multiply(a, b, dtype=np.float64)
+    return Array(result, np.abs(estimate - result) > np.maximum(np.abs(estimate) / 1024, 2.0**62))
+
+
+def _find_remainder(a: Values, b: Values) -> Array:
+    invalid = (b == 0) | ((b == -1) & (a == MIN_INTEGER))
+    return Array(np.fmod(a, np.where(invalid, 1, b)), invalid)
+
+
+def _divide_integers(a: Values, b: Values) -> Array:
+    remainder = _find_remainder(a, b)
+    return Array((a - remainder.values) // np.where(remainder.nulls, 1, b), remainder.nulls)
+
+
+def _round_half_away(values: Values) -> Values:
+    whole = np.trunc(values)
+    result: Values = np.copysign(np.abs(whole) + (np.abs(values - whole) >= 0.5), values)
+    return result
+
+
+def _call_c_library(function: Callable[..., float], *arguments: Values) -> Values:
+    """Apply a function of `math`: NumPy's own versions can differ from DuckDB's in the last bit."""
+
+    def apply_total(*numbers: float) -> float:
+        try:
+            return function(*numbers)
+        except (ValueError, OverflowError):
+            return math.nan
+
+    if len(arguments) == 1 or len(arguments[1]) == 1:
+        distinct, inverse = np.unique(arguments[0], return_inverse=True)
+        others = [item[0] for item in arguments[1:]]
+        return np.array([apply_total(item, *others) for item in distinct.tolist()], float)[inverse]
+    columns = (item.tolist() for item in np.broadcast_arrays(*arguments))
+    return np.array(list(map(apply_total, *columns)), float)
+
+
+def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Values:
+    if target.kind == "double":
+        doubles: Values = values.astype(np.float64, copy=False)
+        return doubles / float(10**source.scale) if source.scale else doubles
+    if source.kind == "double":
+        is_decimal = target.kind == "decimal"
+        whole = (
+            _round_half_away(values * float(10**target.scale)) if is_decimal else np.rint(values)
+        )
+        return Array(whole.astype(np.int64), ~((whole >= -(2.0**63)) & (whole < 2.0**63)))
+    values = values.astype(np.int64, copy=False)
+    factor = 10 ** abs(target.scale - source.scale)
+    if target.scale >= source.scale:
+        return _multiply(values, np.array([factor])) if factor > 1 else values
+    remainder = np.fmod(values, factor)
+    carry = np.sign(remainder) * (2 * np.abs(remainder) >= factor)
+    return Array((values - remainder) // factor + carry)
+
+
+def to_months(days: Values) -> Values:
+    """Return the months since January 1970 of dates."""
+    return days.clip(MIN_DATE, MAX_DATE).astype("M8[D]").astype("M8[M]").astype(np.int64)
+
+
+def to_days(months: Values) -> Values:
+    """Return the first day of months since January 1970."""
+    return months.astype("M8[M]").astype("M8[D]").astype(np.int64)
+
+
+def _add_months(days: Values, month_counts: Values) -> Values:
+    months = to_months(days)
+    targets = months + month_counts.clip(-(10**6), 10**6)
+    result: Values = np.minimum(to_days(targets) + days - to_days(months), to_days(targets + 1) - 1)
+    return result
+
+
+_NULL_AWARE_FUNCTIONS: dict[str, Callable[[Sequence[Array]], Array]] = {
+    "and": partial(_combine_logic, False),
+    "or": partial(_combine_logic, True),
+    "is_null": lambda arguments: Array(arguments[0].nulls),
+    "in": _evaluate_in,
+    "like": _evaluate_like,
+    "case": _evaluate_case,
+    "coalesce": partial(reduce, lambda a, b: _choose(a.nulls, b, a)),
+    "least": partial(_choose_extreme, np.less_equal),
+    "greatest": partial(_choose_extreme, np.greater_equal),
+}
+_EXACT_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
+    "not": np.logical_not,
+    "equal": np.equal,
+    "not_equal": np.not_equal,
+    "less": np.less,
+    "less_equal": np.less_equal,
+    "greater": np.greater,
+    "greater_equal": np.greater_equal,
+    "add": _add,
+    "subtract": _subtract,
+    "multiply": _multiply,
+    "integer_divide": _divide_integers,
+    "modulo": _find_remainder,
+    "abs": lambda values: Array(np.abs(values), values == MIN_INTEGER),
+    "year": lambda days: to_months(days) // 12 + 1970,
+    "month": lambda days: to_months(days) % 12 + 1,
+    "day": lambda days: days - to_days(to_months(days)) + 1,
+    "add_months": _add_months,
+}
+_DOUBLE_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
+    "add": np.add,
+    "subtract": np.subtract,
+    "multiply": np.multiply,
+    "divide": np.divide,
+    "abs": np.abs,
+    "floor": np.floor,
+    "ceil": np.ceil,
+    "round": _round_half_away,
+    "sqrt": np.sqrt,
+    "ln": partial(_call_c_library, math.log),
+    "exp": partial(_call_c_library, math.exp),
+    "power": partial(_call_c_library, math.pow),
+}

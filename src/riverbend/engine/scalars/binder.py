@@ -1,0 +1,355 @@
+"""Binds expressions for one run: as a lookup table if possible, else to kernels, else to NumPy."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial, reduce
+from typing import Any, TypeVar
+
+import numpy as np
+
+from riverbend.engine.scalars import arithmetic
+from riverbend.engine.scalars.arrays import Array, create_array, evaluate_operation
+from riverbend.engine.scalars.calls import evaluate_call
+from riverbend.engine.scalars.choices import (
+    choose_term,
+    coalesce_terms,
+    create_boolean,
+    unify_terms,
+)
+from riverbend.engine.scalars.encodings import (
+    ANY_DOUBLE,
+    ANY_INTEGER,
+    Encoding,
+    get_integer_encoding,
+)
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    RowSource,
+    get_validity,
+    match_all,
+    match_any,
+    merge_tokens,
+    negate_predicate,
+)
+from riverbend.engine.scalars.tables import (
+    Table,
+    Term,
+    combine_codes,
+    to_condition,
+    to_operand,
+    to_table,
+)
+from riverbend.engine.vectors import UnsupportedError
+from riverbend.protocol.expressions import (
+    BOOLEAN,
+    MAX_DATE,
+    MIN_DATE,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    encode_value,
+)
+
+Parameters = Mapping[str, Any]
+Function = Operation | Call
+# The static arrays of one statistic: its constants, and its functions over columns' domains.
+StaticCache = dict[object, Any]
+
+Result = TypeVar("Result")
+
+MAX_JOINT_SIZE = 2**20
+_MAX_CACHE_SIZE = 2048
+_INFINITY = 2**65
+# The range of a - b for which each comparison holds, and whether to take its inside.
+_COMPARISONS = {
+    "equal": (0, 0, True),
+    "not_equal": (0, 0, False),
+    "less": (-_INFINITY, -1, True),
+    "less_equal": (-_INFINITY, 0, True),
+    "greater": (1, _INFINITY, True),
+    "greater_equal": (0, _INFINITY, True),
+}
+_LOGIC = {name: Operation(name, (), BOOLEAN) for name in ("and", "or")}
+
+
+class Binder:
+    """Holds one run's parameters and the terms of the columns that are defined so far."""
+
+    def __init__(self, parameters: Parameters, static_cache: StaticCache) -> None:
+        self.parameters = parameters
+        self.columns: dict[str, Term] = {}
+        self._static_cache = static_cache
+        self._terms: dict[Function, Term] = {}
+        if len(static_cache) > _MAX_CACHE_SIZE:
+            static_cache.clear()
+
+    def define_column(self, column: Column, term: Term) -> None:
+        """Make `column` stand for `term` from now on."""
+        if column.name in self.columns:
+            self._terms.clear()
+        self.columns[column.name] = term
+
+    def bind_term(self, expression: Expression) -> Term:
+        """Return `expression` as a table or an operand."""
+        if isinstance(expression, Column):
+            return self.columns[expression.name]
+        if isinstance(expression, Constant):
+            if expression not in self._static_cache:
+                array = self._static_cache[expression] = create_array(
+                    [expression.value], expression.type
+                )
+                array.is_static = True
+            return Table(None, self._static_cache[expression])
+        if isinstance(expression, Parameter):
+            value = self.parameters[expression.name]
+            items = value if isinstance(value, tuple) else (value,)
+            return Table(
+                None,
+                create_array(
+                    [encode_value(item, expression.type) for item in items], expression.type
+                ),
+            )
+        term = self._terms.get(expression)
+        if term is None:
+            arguments = [self.bind_term(argument) for argument in expression.arguments]
+            term = self._terms[expression] = self.apply_function(expression, arguments)
+        return term
+
+    def bind_operand(self, expression: Expression) -> Operand:
+        """Return `expression` as an operand."""
+        return to_operand(self.bind_term(expression))
+
+    def bind_condition(self, expression: Expression | None) -> Predicate:
+        """Return where `expression` is absent or TRUE."""
+        return match_all([]) if expression is None else to_condition(self.bind_term(expression))
+
+    def evaluate_constant(self, expression: Expression) -> Any:
+        """Return the value of an expression that reads no column."""
+        term = self.bind_term(expression)
+        assert isinstance(term, Table) and term.source is None
+        return term.array.to_list()[0]
+
+    def apply_function(self, function: Function, arguments: Sequence[Term]) -> Term:
+        """Return `function` of `arguments`, which replace its own."""
+        operator = function.operator if isinstance(function, Operation) else ""
+        if operator in _LOGIC:
+            return self.combine_logic(operator, arguments)
+        # Sums stay linear, so that a join can recognize a range condition.
+        is_linear = operator in ("add", "subtract") and all(
+            isinstance(item, Operand) or item.source is None for item in arguments
+        )
+        is_linear &= any(isinstance(item, Operand) for item in arguments)
+        result = None if is_linear else self._tabulate(function, arguments)
+        if result is None and isinstance(function, Operation):
+            result = _bind_to_kernels(function, arguments)
+        if result is None and is_linear:
+            result = self._tabulate(function, arguments)
+        if result is None and any(
+            item.type.kind == "text" for item in (function, *function.arguments)
+        ):
+            result = self._tabulate_jointly(function, arguments)
+        if result is None and function.type.kind == "text":
+            raise UnsupportedError(
+                f"a text function has more than {MAX_JOINT_SIZE} possible inputs"
+            )
+        return result or _bind_to_numpy(function, arguments)
+
+    def combine_logic(self, operator: str, arguments: Sequence[Term]) -> Term:
+        """Return the `and` or the `or` of Boolean terms, with one table for each source."""
+        tables_by_source: dict[Operand | None, list[Table]] = {}
+        for table in filter(None, map(to_table, arguments)):
+            tables_by_source.setdefault(table.source, []).append(table)
+        parts = [
+            tables[0]
+            if len(tables) == 1
+            else Table(source, self._evaluate(_LOGIC[operator], [item.array for item in tables]))
+            for source, tables in tables_by_source.items()
+        ]
+        if len(parts) == 1:
+            return parts[0]
+
+        def match_value(value: bool) -> Predicate:
+            combine = match_all if value == (operator == "and") else match_any
+            return combine([to_condition(part, value) for part in parts])
+
+        return create_boolean(match_value, any(part.array.nulls.any() for part in parts))
+
+    def memoize(
+        self, name: object, arrays: Sequence[Array], compute: Callable[[], Result]
+    ) -> Result:
+        """Return compute(), which depends only on name and arrays. Keep it if they are static."""
+        if not all(array.is_static for array in arrays):
+            return compute()
+        key = (name, *arrays)
+        result: Result | None = self._static_cache.get(key)
+        if result is None:
+            result = self._static_cache[key] = compute()
+            if isinstance(result, Array):
+                result.is_static = True
+        return result
+
+    def _evaluate(self, function: Function, arrays: Sequence[Array]) -> Array:
+        return self.memoize(function, arrays, partial(_evaluate_function, function, arrays))
+
+    def _tabulate(self, function: Function, arguments: Sequence[Term]) -> Table | None:
+        source, arrays = None, []
+        for table in map(to_table, arguments):
+            if table is None or (source and table.source and table.source is not source):
+                return None
+            source = source or table.source
+            arrays.append(table.array)
+        return _create_table(source, self._evaluate(function, arrays))
+
+    def _tabulate_jointly(self, function: Function, arguments: Sequence[Term]) -> Table | None:
+        """Tabulate a function of text over all combinations of its sources' codes."""
+        tables = [table for table in map(to_table, arguments) if table]
+        sources = list(dict.fromkeys(item.source for item in tables if item.source))
+        sizes = [source.encoding.size for source in sources]
+        if len(tables) < len(arguments) or math.prod(sizes) > MAX_JOINT_SIZE:
+            return None
+
+        def evaluate() -> Array:
+            codes = dict(
+                zip(sources, np.unravel_index(np.arange(math.prod(sizes)), sizes), strict=True)
+            )
+            arrays = [
+                item.array.take_rows(codes[item.source]) if item.source else item.array
+                for item in tables
+            ]
+            return _evaluate_function(function, arrays)
+
+        name = function, *(item.source and sources.index(item.source) for item in tables)
+        return _create_table(
+            combine_codes(sources), self.memoize(name, [item.array for item in tables], evaluate)
+        )
+
+
+def _create_table(source: Operand | None, array: Array) -> Table:
+    is_constant = len(array.values) == len(array.nulls) == 1
+    return Table(None if is_constant else source, array)
+
+
+def _evaluate_function(function: Function, arrays: Sequence[Array]) -> Array:
+    if isinstance(function, Call):
+        return evaluate_call(function, arrays)
+    return evaluate_operation(function, arrays)
+
+
+def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | None:
+    operator = operation.operator
+    if operator == "is_null":
+        return negate_predicate(match_all(get_validity(to_operand(arguments[0]))))
+    if operator == "case":
+        conditions = [to_condition(item) for item in arguments[:-1:2]]
+        return choose_term(conditions, [*arguments[1::2], arguments[-1]])
+    if operator == "coalesce":
+        return coalesce_terms(arguments)
+    if operator in ("least", "greatest"):
+        return reduce(partial(_choose_extreme, operator == "least"), arguments)
+    if operator == "in" or "double" in (operation.type.kind, operation.arguments[0].type.kind):
+        return None
+    if operator in _COMPARISONS:
+        return _compare_terms(operator, *arguments)
+    result = _compute_integer(operation, [to_operand(item) for item in arguments])
+    lowest, highest = (
+        (MIN_DATE, MAX_DATE)
+        if operation.type.kind == "date"
+        else (ANY_INTEGER.base, ANY_INTEGER.maximum)
+    )
+    if result and lowest <= result.encoding.base and result.encoding.maximum <= highest:
+        return result
+    return None
+
+
+def _compute_integer(operation: Operation, operands: Sequence[Operand]) -> Operand | None:
+    first, last = operands[0], operands[-1]
+    match operation.operator:
+        case "add" | "subtract":
+            return arithmetic.combine_terms(
+                [(first, 1), (last, 1 if operation.operator == "add" else -1)]
+            )
+        case "multiply":
+            return arithmetic.multiply_operands(first, last)
+        case "integer_divide" if last.encoding.size == 1:
+            return arithmetic.divide_operand(first, last.encoding.base)
+        case "abs" if first.encoding.base >= 0:
+            return first
+        case "cast":
+            exponent = operation.type.scale - operation.arguments[0].type.scale
+            if exponent >= 0:
+                return arithmetic.combine_terms([(first, 10**exponent)])
+            return arithmetic.divide_operand(first, 10**-exponent, 10**-exponent // 2)
+    return None
+
+
+def _compare_terms(operator: str, a: Term, b: Term) -> Operand | None:
+    operands = [to_operand(a), to_operand(b)]
+    if not operands[0].encoding.is_integer:
+        operands = [arithmetic.view_codes(item) for item in unify_terms([a, b])]
+    difference = arithmetic.combine_terms([(operands[0], 1), (operands[1], -1)])
+    if difference is None:
+        return None
+    minimum, maximum, is_inside = _COMPARISONS[operator]
+    return create_boolean(
+        lambda value: arithmetic.match_values(difference, minimum, maximum, value == is_inside),
+        difference.encoding.nullable,
+    )
+
+
+def _choose_extreme(is_least: bool, a: Term, b: Term) -> Term:
+    for constant, other in ((to_operand(a), to_operand(b)), (to_operand(b), to_operand(a))):
+        if constant.encoding.is_integer and constant.encoding.size == 1:
+            limit = constant.encoding.base
+            clamped = arithmetic.clamp_operand(
+                other, *((-_INFINITY, limit) if is_least else (limit, _INFINITY))
+            )
+            return coalesce_terms([clamped, constant]) if clamped.encoding.nullable else clamped
+    operator = "less_equal" if is_least else "greater_equal"
+    operands = unify_terms([a, b])
+    is_better = None if operands[0].encoding.is_double else _compare_terms(operator, *operands)
+    is_better = is_better or _bind_to_numpy(Operation(operator, (), BOOLEAN), operands)  # type: ignore[arg-type]
+    is_other_null = negate_predicate(match_all(get_validity(operands[1])))
+    result = choose_term([match_any([to_condition(is_better), is_other_null])], operands)
+    result.encoding = result.encoding.with_nullable(
+        all(item.encoding.nullable for item in operands)
+    )
+    return result
+
+
+def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> Encoding:
+    match function.type.kind:
+        case "double":
+            return ANY_DOUBLE
+        case "boolean":
+            return get_integer_encoding(0, 1, True)
+        case "date":
+            return get_integer_encoding(MIN_DATE, MAX_DATE, True)
+    if isinstance(function, Operation) and function.operator in ("abs", "integer_divide", "modulo"):
+        limit = to_operand(arguments[-1 if function.operator == "modulo" else 0]).encoding
+        magnitude = min(max(-limit.base, limit.maximum), ANY_INTEGER.maximum)
+        return get_integer_encoding(-magnitude, magnitude, True)
+    return ANY_INTEGER
+
+
+def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
+    inputs = [
+        item.array if isinstance(item, Table) and not item.source else to_operand(item)
+        for item in arguments
+    ]
+    encoding = _choose_result_encoding(function, arguments)
+
+    def compute_array(rows: RowSource) -> Array:
+        arrays = [item if isinstance(item, Array) else item.get_array(rows) for item in inputs]
+        return _evaluate_function(function, arrays)
+
+    operand = Operand(
+        encoding,
+        merge_tokens(item for item in inputs if isinstance(item, Operand)),
+        lambda rows: encoding.encode_vector(compute_array(rows), rows.length),
+    )
+    operand.compute_array = compute_array
+    return operand

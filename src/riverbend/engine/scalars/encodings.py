@@ -1,0 +1,157 @@
+"""Maps the values of every type to unsigned codes of the same order.
+
+So one set of kernels compares, sorts and groups them all. NULL is the code after the last value.
+"""
+
+import functools
+
+import numpy as np
+
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arrays import MIN_INTEGER, NO_NULLS, Array, Values
+from riverbend.engine.snapshot_format import get_bit_width
+from riverbend.engine.vectors import UNSIGNED_TYPES, UnsupportedError, from_numpy, to_numpy
+
+# The most integer codes for which an expression is evaluated over the whole domain.
+MAX_DOMAIN_SIZE = 2**14
+MAX_CODE_COUNT = 2**64 - 1
+_SIGN_BIT = np.uint64(2**63)
+
+
+class Encoding:
+    """The codes 0 to count - 1, and NULL as the code `count` if nullable.
+
+    A code stands for dictionary[code] if there is a dictionary, for a double's bits if is_double,
+    and otherwise for base + code.
+    """
+
+    __slots__ = ("_domain", "base", "bit_width", "count", "dictionary", "is_double", "nullable")
+
+    def __init__(
+        self,
+        base: int,
+        count: int,
+        nullable: bool,
+        dictionary: Values | None = None,
+        is_double: bool = False,
+    ) -> None:
+        self.base = base
+        self.count = count
+        self.nullable = nullable
+        self.dictionary = dictionary
+        self.is_double = is_double
+        self.bit_width = get_bit_width(count)
+        self._domain: Array | None = None
+
+    @property
+    def is_integer(self) -> bool:
+        """Whether a code stands for base + code."""
+        return self.dictionary is None and not self.is_double
+
+    @property
+    def maximum(self) -> int:
+        """The largest integer value."""
+        return self.base + self.count - 1
+
+    @property
+    def size(self) -> int:
+        """The number of codes, with that of NULL."""
+        return self.count + self.nullable
+
+    @property
+    def is_small(self) -> bool:
+        """Whether expressions are evaluated over the whole domain."""
+        return self.count <= MAX_DOMAIN_SIZE or self.dictionary is not None
+
+    def with_nullable(self, nullable: bool) -> "Encoding":
+        """Return the same codes, with or without NULL."""
+        if nullable == self.nullable:
+            return self
+        if self.is_integer:
+            return get_integer_encoding(self.base, self.maximum, nullable)
+        encoding = Encoding(self.base, self.count, nullable, self.dictionary, self.is_double)
+        if self.dictionary is not None:
+            derived = self.get_domain().derived.setdefault("other nullability", encoding)
+            derived.get_domain().is_static = self.get_domain().is_static
+            return derived  # type: ignore[no-any-return]
+        return encoding
+
+    def get_domain(self) -> Array:
+        """Return the value of each code."""
+        if self._domain is None:
+            self._domain = self.decode_codes(np.arange(self.size, dtype=np.uint64))
+            self._domain.is_sorted = True
+            self._domain.is_static = self.dictionary is None
+        return self._domain
+
+    def decode_codes(self, codes: Values) -> Array:
+        """Return the values of codes."""
+        nulls = codes == self.count if self.nullable else NO_NULLS
+        if self.dictionary is not None:
+            return Array(self.dictionary.take(codes.astype(np.intp), mode="clip"), nulls)
+        if self.is_double:
+            codes = codes.astype(np.uint64, copy=False)
+            bits = np.where(codes >= _SIGN_BIT, codes ^ _SIGN_BIT, ~codes)
+            return Array(bits.view(np.float64), nulls)
+        values = codes.astype(np.int64)
+        if self.base:
+            values += self.base
+        return Array(values, nulls)
+
+    def decode_vector(self, vector: Vector) -> Array:
+        """Return the values of a vector of codes."""
+        return self.decode_codes(to_numpy(vector))
+
+    def encode_array(self, array: Array) -> Values:
+        """Return the codes of array, whose values this encoding covers."""
+        if self.dictionary is not None:
+            codes = np.searchsorted(self.dictionary, array.values)
+        elif self.is_double:
+            bits = (array.values + 0.0).view(np.uint64)
+            codes = np.where(bits >= _SIGN_BIT, ~bits, bits ^ _SIGN_BIT)
+        else:
+            if self.count == MAX_CODE_COUNT and ((array.values < self.base) & ~array.nulls).any():
+                raise UnsupportedError(f"the integer {MIN_INTEGER} has no code")
+            codes = array.values.astype(np.int64, copy=False) - self.base
+        unsigned_type = UNSIGNED_TYPES[self.bit_width]
+        codes = codes.astype(unsigned_type, copy=False)
+        if array.nulls is NO_NULLS:
+            return codes
+        return np.where(array.nulls, unsigned_type(self.count), codes)
+
+    def encode_vector(self, array: Array, length: int) -> Vector:
+        """Return the codes of array as a vector of the given length."""
+        return from_numpy(np.broadcast_to(self.encode_array(array), length))
+
+
+@functools.lru_cache(maxsize=128)
+def get_integer_encoding(minimum: int, maximum: int, nullable: bool) -> Encoding:
+    """Return the encoding of a range. It is shared, so that results over its domain can be kept."""
+    return Encoding(minimum, maximum - minimum + 1, nullable)
+
+
+def create_dictionary_encoding(values: Values, nullable: bool, is_static: bool) -> Encoding:
+    """Return an encoding of values, which are texts or doubles."""
+    placeholder = "" if values.dtype == object else 0.0
+    dictionary = np.array(sorted(set(values.tolist())) or [placeholder], values.dtype)
+    encoding = Encoding(0, len(dictionary), nullable, dictionary)
+    encoding.get_domain().is_static = is_static
+    return encoding
+
+
+def choose_encoding(array: Array) -> Encoding:
+    """Return the narrowest encoding of array."""
+    values, nulls = np.broadcast_arrays(array.values, array.nulls)
+    nullable = bool(nulls.any())
+    present = values[~nulls] if nullable else values
+    if values.dtype.kind in "Of":
+        return create_dictionary_encoding(present, nullable, array.is_static)
+    if not len(present):
+        return get_integer_encoding(0, 0, nullable)
+    minimum = max(int(present.min()), int(present.max()) - MAX_CODE_COUNT + 1)
+    return get_integer_encoding(minimum, int(present.max()), nullable)
+
+
+BIT = get_integer_encoding(0, 1, False)
+ANY_INTEGER = Encoding(MIN_INTEGER + 1, MAX_CODE_COUNT, True)
+ANY_DOUBLE = Encoding(0, MAX_CODE_COUNT, True, is_double=True)

@@ -1,0 +1,211 @@
+"""Operands and predicates: expressions that are bound to kernel calls for one run's parameters."""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import Protocol
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arrays import Array, Values
+from riverbend.engine.scalars.encodings import BIT, Encoding
+from riverbend.engine.snapshot_format import get_bit_width
+from riverbend.engine.vectors import AND, OR, invert_bits
+
+# Each column has a token, and an operand knows the tokens of the columns that it reads.
+Tokens = frozenset[object]
+NO_TOKENS: Tokens = frozenset()
+
+
+class RowSource(Protocol):
+    """The rows on which an operand is computed."""
+
+    @property
+    def length(self) -> int:
+        """The number of rows."""
+
+    def get_vector(self, operand: "Operand") -> Vector:
+        """Return the codes of operand."""
+
+
+class Operand:
+    """A value for each row, as codes of `encoding` in a vector of any sufficient width.
+
+    The optional attributes are facts that let a consumer choose a cheaper way to the same result.
+    """
+
+    # The vector is a bitmap.
+    is_bitmap = False
+    # The name of the snapshot's array or column that holds these codes.
+    stored_name = ""
+    # Bitmaps whose bits, least significant first, are the codes.
+    planes: Sequence["Operand"] = ()
+    # Cheaper operands that merge some codes: a function that makes one, and its code for each code.
+    coarse_forms: Sequence[tuple[Callable[[], "Operand"], Values]] = ()
+    # The value, where not NULL, is the sum of each operand times its factor, plus a constant.
+    linear_form: "tuple[dict[Operand, int], int] | None" = None
+    # Predicates that all hold exactly where the value is not NULL.
+    validity: "Sequence[Predicate] | None" = None
+    # An operand with the same value wherever this one is not NULL.
+    when_valid: "Operand | None" = None
+    # An operand of whose codes these codes are a non-decreasing function.
+    order_source: "Operand | None" = None
+    # Within a patient, rows that are equal in this operand are equal in these columns.
+    determined_tokens = NO_TOKENS
+    # Computes the values without encoding them.
+    compute_array: Callable[[RowSource], Array] | None = None
+
+    def __init__(
+        self, encoding: Encoding, tokens: Tokens, compute: Callable[[RowSource], Vector] | None
+    ) -> None:
+        self.encoding = encoding
+        self.tokens = tokens
+        # None for a column, which the rows load themselves.
+        self.compute = compute
+        # Equal derivations of this operand, so that each is computed once per block.
+        self.derived: dict[object, Operand] = {}
+
+    def get_array(self, rows: RowSource) -> Array:
+        """Return the values for rows."""
+        if self.compute_array:
+            return self.compute_array(rows)
+        return self.encoding.decode_vector(rows.get_vector(self))
+
+
+class Predicate(Operand):
+    """A bitmap operand. `narrow(rows, mask)` is mask AND the predicate; a mask of 0 is all rows."""
+
+    is_bitmap = True
+    # The predicates of which this one is the conjunction.
+    conjuncts: Sequence["Predicate"] = ()
+    # The only operand that is read and, if its domain is small, the result for each of its codes.
+    source: Operand | None = None
+    truth_table: Values | None = None
+    # The predicate holds exactly where this operand is in this inclusive range of values.
+    value_range: tuple[Operand, int, int] | None = None
+
+    def __init__(self, tokens: Tokens, narrow: Callable[[RowSource, Vector | int], Vector]) -> None:
+        super().__init__(BIT, tokens, lambda rows: narrow(rows, 0))
+        self.narrow = narrow
+
+
+def create_column(encoding: Encoding, is_bitmap: bool = False) -> Operand:
+    """Return a new column."""
+    column = Operand(encoding, frozenset([object()]), None)
+    column.is_bitmap = is_bitmap
+    return column
+
+
+def merge_tokens(operands: Iterable[Operand]) -> Tokens:
+    """Return the tokens of all columns that operands read."""
+    return NO_TOKENS.union(*(operand.tokens for operand in operands))
+
+
+def create_view(operand: Operand, encoding: Encoding) -> Operand:
+    """Return the codes of operand under another encoding with the same count."""
+    view = Operand(encoding, operand.tokens, lambda rows: rows.get_vector(operand))
+    view.order_source = operand
+    return view
+
+
+def create_predicate(tokens: Tokens, compute: Callable[[RowSource], Vector]) -> Predicate:
+    """Return the predicate whose bitmap `compute` returns."""
+
+    def narrow(rows: RowSource, mask: Vector | int) -> Vector:
+        bits = compute(rows)
+        return bits if isinstance(mask, int) else kernels.combine_bits(AND, bits, mask)
+
+    return Predicate(tokens, narrow)
+
+
+def to_predicate(bitmap: Operand) -> Predicate:
+    """Return a bitmap operand as a predicate."""
+    if isinstance(bitmap, Predicate):
+        return bitmap
+    return create_predicate(bitmap.tokens, lambda rows: rows.get_vector(bitmap))
+
+
+def negate_predicate(bitmap: Operand) -> Predicate:
+    """Return NOT bitmap."""
+    return create_predicate(bitmap.tokens, lambda rows: invert_bits(rows.get_vector(bitmap)))
+
+
+ALWAYS = create_predicate(NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, 1, 1))
+NEVER = create_predicate(NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, 1, 0))
+
+
+def list_conjuncts(predicates: Iterable[Predicate]) -> list[Predicate]:
+    """Return the distinct predicates of which `predicates` are the conjunction."""
+    parts = (part for predicate in predicates for part in predicate.conjuncts or [predicate])
+    conjuncts = [part for part in dict.fromkeys(parts) if part is not ALWAYS]
+    return [NEVER] if NEVER in conjuncts else conjuncts
+
+
+def match_all(predicates: Iterable[Predicate]) -> Predicate:
+    """Return the conjunction of predicates."""
+    conjuncts = list_conjuncts(predicates)
+    if len(conjuncts) <= 1:
+        return conjuncts[0] if conjuncts else ALWAYS
+
+    def narrow(rows: RowSource, mask: Vector | int) -> Vector:
+        bits = conjuncts[0].narrow(rows, mask)
+        for conjunct in conjuncts[1:]:
+            bits = conjunct.narrow(rows, bits)
+        return bits
+
+    predicate = Predicate(merge_tokens(conjuncts), narrow)
+    predicate.conjuncts = conjuncts
+    return predicate
+
+
+def match_any(predicates: Iterable[Predicate]) -> Predicate:
+    """Return the disjunction of predicates."""
+    options = [option for option in predicates if option is not NEVER]
+    if ALWAYS in options:
+        return ALWAYS
+    if len(options) <= 1:
+        return options[0] if options else NEVER
+
+    def narrow(rows: RowSource, mask: Vector | int) -> Vector:
+        bits = options[0].narrow(rows, mask)
+        for option in options[1:]:
+            bits = kernels.combine_bits(OR, bits, option.narrow(rows, mask))
+        return bits
+
+    return Predicate(merge_tokens(options), narrow)
+
+
+def match_codes(operand: Operand, low: int, high: int) -> Predicate:
+    """Return where the code of operand is in the cyclic range from low to high."""
+    bit_width = operand.encoding.bit_width
+    predicate = Predicate(
+        operand.tokens,
+        lambda rows, mask: kernels.match_range(
+            bit_width, rows.get_vector(operand), 0, low, high, mask
+        ),
+    )
+    predicate.source = operand
+    return predicate
+
+
+def get_validity(operand: Operand) -> Sequence[Predicate]:
+    """Return predicates that all hold exactly where operand is not NULL."""
+    if operand.validity is None:
+        nullable, count = operand.encoding.nullable, operand.encoding.count
+        operand.validity = [match_codes(operand, 0, count - 1)] if nullable else []
+    return operand.validity
+
+
+def create_strict_operand(
+    encoding: Encoding, inputs: Sequence[Operand], compute: Callable[[RowSource], Vector]
+) -> Operand:
+    """Return the operand that is NULL where one of inputs is, and elsewhere what compute gives."""
+    validity = list_conjuncts(predicate for item in inputs for predicate in get_validity(item))
+    encoding = encoding.with_nullable(bool(validity))
+    is_valid, bit_width = match_all(validity), get_bit_width(encoding.count)
+
+    def compute_with_nulls(rows: RowSource) -> Vector:
+        mask = rows.get_vector(is_valid)
+        return kernels.blend_values(bit_width, mask, compute(rows), encoding.count)
+
+    operand = Operand(encoding, merge_tokens(inputs), compute_with_nulls if validity else compute)
+    operand.validity = validity
+    return operand

@@ -1,0 +1,256 @@
+"""Lookup tables: any expression of one small-domain operand, evaluated once for each of its codes.
+
+A table becomes the cheapest kernel sequence with the same result: a range test, a Boolean function
+of bit planes, a clamp, or a lookup, and on a coarser operand where that suffices.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arithmetic import create_constant, match_values
+from riverbend.engine.scalars.arrays import Array, Values
+from riverbend.engine.scalars.encodings import Encoding, choose_encoding, get_integer_encoding
+from riverbend.engine.scalars.operands import (
+    ALWAYS,
+    NEVER,
+    NO_TOKENS,
+    Operand,
+    Predicate,
+    RowSource,
+    create_predicate,
+    get_validity,
+    match_all,
+    match_codes,
+    merge_tokens,
+    negate_predicate,
+    to_predicate,
+)
+from riverbend.engine.snapshot_format import get_bit_width
+from riverbend.engine.vectors import AND, AND_NOT, OR, from_numpy, match_equal
+
+# translate looks up a table of this many entries in registers.
+_REGISTER_TABLE_SIZE = 256
+
+
+class Table:
+    """array[code] for each code of source. Without a source it is a constant."""
+
+    __slots__ = ("array", "operand", "source")
+
+    def __init__(self, source: Operand | None, array: Array) -> None:
+        self.source = source
+        self.array = array
+        self.operand: Operand | None = None
+
+
+Term = Operand | Table
+
+
+def get_tokens(term: Term) -> frozenset[object]:
+    """Return the tokens of the columns that term reads."""
+    operand = term.source if isinstance(term, Table) else term
+    return operand.tokens if operand else NO_TOKENS
+
+
+def to_table(term: Term) -> Table | None:
+    """Return term as a table, or None if its domain is too large."""
+    if isinstance(term, Table):
+        return term
+    if not term.encoding.is_small:
+        return None
+    source = term
+    if term.linear_form and list(term.linear_form[0].values()) == [1]:
+        (source,) = term.linear_form[0]
+    table = Table(source, term.encoding.get_domain())
+    table.operand = term
+    return table
+
+
+def to_operand(term: Term) -> Operand:
+    """Return term as an operand."""
+    if isinstance(term, Operand):
+        return term
+    if term.operand is None:
+        derived = term.array.derived
+        if "codes" not in derived:
+            encoding = choose_encoding(term.array)
+            derived["codes"] = encoding, encoding.encode_array(term.array)
+        encoding, codes = derived["codes"]
+        if term.source is None and encoding.is_integer and not encoding.nullable:
+            term.operand = create_constant(encoding.base)
+        else:
+            term.operand = map_codes(term.source, codes, encoding)
+    return term.operand
+
+
+def to_condition(term: Term, expected: bool = True) -> Predicate:
+    """Return where the Boolean term is `expected`, and so not NULL."""
+    table = to_table(term)
+    assert table is not None
+    return match_table(table.source, table.array.match_truth(expected))
+
+
+def _coarsen_table(source: Operand, entries: Values) -> tuple[Operand, Values] | None:
+    """Return the same function as a table over a coarser form of source, if there is one."""
+    for create_operand, coarse_codes in source.coarse_forms:
+        coarse_entries = np.zeros(coarse_codes.max() + 1, entries.dtype)
+        coarse_entries[coarse_codes] = entries
+        if (coarse_entries[coarse_codes] == entries).all():
+            operand = create_operand()
+            return operand, np.resize(coarse_entries, operand.encoding.size)
+    return None
+
+
+def map_codes(source: Operand | None, codes: Values, encoding: Encoding) -> Operand:
+    """Return the operand of `encoding` whose code is codes[code of source]."""
+    width, first_code = encoding.bit_width, int(codes[0])
+    if source is None or (codes == first_code).all():
+        return Operand(
+            encoding, NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, width, first_code)
+        )
+    if coarse := _coarsen_table(source, codes):
+        operand = map_codes(*coarse, encoding)
+    elif source.is_bitmap:
+        second_code = int(codes[1])
+        operand = Operand(
+            encoding,
+            source.tokens,
+            lambda rows: kernels.blend_values(
+                width, rows.get_vector(source), second_code, first_code
+            ),
+        )
+    else:
+        operand = _create_lookup(source, codes, encoding)
+    if (codes[1:] >= codes[:-1]).all():
+        operand.order_source = source
+    if encoding.nullable:
+        operand.validity = [match_table(source, codes != encoding.count)]
+    return operand
+
+
+def _create_lookup(source: Operand, codes: Values, encoding: Encoding) -> Operand:
+    """Clamp the index to the part of the table that varies, which is often small or a slope."""
+    width, count = encoding.bit_width, source.encoding.count
+    changes = np.flatnonzero(codes[1:count] != codes[: count - 1])
+    low, high = (int(changes[0]), int(changes[-1]) + 1) if len(changes) else (0, 0)
+    window = codes[low : high + 1]
+    is_slope = bool((window[1:] - window[:-1] == 1).all())
+    is_identity = is_slope and len(window) == count and not codes[0]
+    needs_clamp = is_slope or len(window) <= _REGISTER_TABLE_SIZE < len(codes)
+    null_code = int(codes[-1])
+    is_identity &= not source.encoding.nullable or null_code == count
+    validity = match_all(get_validity(source)) if null_code != window[-1] else ALWAYS
+    table = from_numpy(window if needs_clamp else codes)
+    addend = int(window[0]) - low
+
+    def compute(rows: RowSource) -> Vector:
+        indexes = rows.get_vector(source)
+        if is_identity:
+            return indexes
+        if not needs_clamp:
+            return kernels.gather_values(table, indexes)
+        if is_slope:
+            result = kernels.clamp_values(width, indexes, low, high, addend)
+        else:
+            result = kernels.gather_values(table, kernels.clamp_values(8, indexes, low, high, -low))
+        if validity is ALWAYS:
+            return result
+        return kernels.blend_values(width, rows.get_vector(validity), result, null_code)
+
+    return Operand(encoding, source.tokens, compute)
+
+
+def match_table(source: Operand | None, truth_table: Values) -> Predicate:
+    """Return where truth_table[code of source] is true."""
+    true_count = np.count_nonzero(truth_table)
+    if source is None or true_count in (0, len(truth_table)):
+        return ALWAYS if true_count else NEVER
+    key = truth_table.tobytes()
+    predicate = source.derived.get(key)
+    if not isinstance(predicate, Predicate):
+        predicate = source.derived[key] = _create_match(source, truth_table)
+    return predicate
+
+
+def _create_match(source: Operand, truth_table: Values) -> Predicate:
+    if isinstance(source, Predicate) and truth_table[1]:
+        return source
+    encoding = source.encoding
+    # The codes at which the result differs from that of the code before.
+    edges = (np.flatnonzero(truth_table[1:] != truth_table[:-1]) + 1).tolist()
+    if source.is_bitmap:
+        predicate = to_predicate(source) if truth_table[1] else negate_predicate(source)
+    elif source.planes:
+        predicate = _match_planes(source, truth_table)
+    elif edges == [encoding.count] and truth_table[0]:
+        predicate = match_all(get_validity(source))
+        if predicate.source is not source:
+            return predicate
+    elif edges == [encoding.count] and not source.stored_name:
+        return negate_predicate(match_all(get_validity(source)))
+    elif coarse := _coarsen_table(source, truth_table):
+        return match_table(*coarse)
+    elif len(edges) <= 2:
+        bounds = [0, *edges] if truth_table[0] and len(edges) == 1 else [*edges, encoding.size]
+        low, high = bounds[0], bounds[1] - 1
+        is_inside = bool(truth_table[low])
+        if source.linear_form and not (encoding.nullable and truth_table[-1]):
+            return match_values(source, encoding.base + low, encoding.base + high, is_inside)
+        predicate = (
+            match_codes(source, low, high) if is_inside else match_codes(source, high + 1, low - 1)
+        )
+    else:
+        predicate = _match_members(source, truth_table)
+    predicate.source, predicate.truth_table = source, truth_table
+    return predicate
+
+
+def _match_members(source: Operand, truth_table: Values) -> Predicate:
+    if source.encoding.bit_width == 16:
+        members = from_numpy(truth_table)
+        return create_predicate(
+            source.tokens, lambda rows: kernels.match_set(rows.get_vector(source), members)
+        )
+    flags = from_numpy(truth_table.view(np.uint8))
+    return create_predicate(
+        source.tokens,
+        lambda rows: match_equal(kernels.gather_values(flags, rows.get_vector(source)), 1),
+    )
+
+
+def _match_planes(source: Operand, truth_table: Values) -> Predicate:
+    bits = sum(1 << code for code in np.flatnonzero(truth_table).tolist())
+    planes = source.planes
+
+    def compute(rows: RowSource) -> Vector:
+        first = rows.get_vector(planes[0])
+        if len(planes) == 1:
+            return kernels.combine_bits(bits & 1 | (bits & 2) << 2, first, first)
+        second = rows.get_vector(planes[1])
+        result = kernels.combine_bits(bits & 15, first, second)
+        if len(planes) == 2:
+            return result
+        third = rows.get_vector(planes[2])
+        upper = kernels.combine_bits(AND, kernels.combine_bits(bits >> 4, first, second), third)
+        return kernels.combine_bits(OR, upper, kernels.combine_bits(AND_NOT, result, third))
+
+    return create_predicate(source.tokens, compute)
+
+
+def combine_codes(operands: Sequence[Operand]) -> Operand:
+    """Return one code for all codes of operands, NULL included, in their lexicographic order."""
+    size = math.prod(operand.encoding.size for operand in operands)
+    width = get_bit_width(size)
+
+    def compute(rows: RowSource) -> Vector:
+        result = rows.get_vector(operands[0])
+        for operand in operands[1:]:
+            codes, radix = rows.get_vector(operand), operand.encoding.size
+            result = kernels.combine_values(width, result, radix, codes, 1, 0, 0, 0)
+        return result
+
+    return Operand(get_integer_encoding(0, size - 1, False), merge_tokens(operands), compute)

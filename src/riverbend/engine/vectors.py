@@ -1,0 +1,143 @@
+"""Operations composed from the kernels, on bitmaps and on runs (see _kernels.pyi)."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+
+# Truth tables for combine_bits.
+AND, OR, AND_NOT, OR_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b1011, 0b0101
+# Operators for scan_runs.
+SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
+UNSIGNED_TYPES = {8: np.uint8, 16: np.uint16, 32: np.uint32, 64: np.uint64}
+
+
+class UnsupportedError(Exception):
+    """The kernels cannot compute this statistic on these data, so DuckDB has to."""
+
+
+def from_numpy(array: NDArray[Any]) -> Vector:
+    """Return a copy of an array of Booleans or unsigned integers."""
+    if array.dtype == np.bool_:
+        return kernels.copy_vector(np.packbits(array, bitorder="little").data, len(array), 1)
+    return kernels.copy_vector(np.ascontiguousarray(array).data, len(array), 8 * array.itemsize)
+
+
+def to_numpy(vector: Vector) -> NDArray[Any]:
+    """Return a read-only array of unsigned integers."""
+    vector = widen_vector(vector)
+    return np.frombuffer(vector, UNSIGNED_TYPES[vector.bit_width])
+
+
+def concatenate_vectors(vectors: Sequence[Vector]) -> Vector:
+    """Return the elements of all vectors, in the width of the widest."""
+    return (
+        vectors[0]
+        if len(vectors) == 1 and vectors[0].bit_width > 1
+        else from_numpy(np.concatenate([to_numpy(item) for item in vectors]))
+    )
+
+
+def convert_vector(vector: Vector, bit_width: int) -> Vector:
+    """Return vector with elements of bit_width bits, which is at least 8."""
+    if vector.bit_width == bit_width:
+        return vector
+    return kernels.combine_values(bit_width, vector, 1, 0, 0, 0, 0, 0)
+
+
+def widen_vector(vector: Vector) -> Vector:
+    """Return a bitmap as bytes, and any other vector as it is."""
+    return convert_vector(vector, 8) if vector.bit_width == 1 else vector
+
+
+def add_vectors(a: Vector, b: Vector | int, b_factor: int = 1, step: int = 0) -> Vector:
+    """Return a + b * b_factor + index * step in 32 bits, the width of row indexes."""
+    return kernels.combine_values(32, a, 1, b, b_factor, 0, step, 0)
+
+
+def create_ones(length: int) -> Vector:
+    """Return a bitmap whose bits are all set."""
+    return kernels.fill_vector(length, 1, 1)
+
+
+def create_sequence(first: int, length: int) -> Vector:
+    """Return first, first + 1, and so on."""
+    return add_vectors(kernels.fill_vector(length, 32, first), 0, step=1)
+
+
+def invert_bits(bits: Vector) -> Vector:
+    """Return NOT bits."""
+    return kernels.combine_bits(NOT, bits, bits)
+
+
+def is_full(bits: Vector) -> bool:
+    """Return whether every bit is set."""
+    return kernels.count_bits(bits) == bits.length
+
+
+def match_equal(a: Vector, b: Vector | int) -> Vector:
+    """Return where a equals b, which is no wider."""
+    return kernels.match_range(max(a.bit_width, 8), a, b, 0, 0, 0)
+
+
+def match_less(a: Vector, b: Vector) -> Vector:
+    """Return where the row index a is less than the row index b."""
+    return kernels.match_range(32, b, a, 1, 2**31 - 1, 0)
+
+
+def gather_vector(table: Vector, indexes: Vector) -> Vector:
+    """Return table[indexes]. Unlike the kernel, it accepts a bitmap."""
+    if table.bit_width == 1:
+        return match_equal(kernels.gather_values(widen_vector(table), indexes), 1)
+    return kernels.gather_values(table, indexes)
+
+
+def scatter_vector(vector: Vector, permutation: Vector) -> Vector:
+    """Invert gather_vector(..., permutation)."""
+    if vector.bit_width == 1:
+        return match_equal(kernels.scatter_values(widen_vector(vector), permutation), 1)
+    return kernels.scatter_values(vector, permutation)
+
+
+def broadcast_vector(vector: Vector, starts: Vector) -> Vector:
+    """Repeat vector[i] over run i. Unlike the kernel, it accepts a bitmap."""
+    if vector.bit_width > 1:
+        return kernels.broadcast_runs(vector, starts)
+    if vector.length == starts.length:
+        return vector
+    return kernels.scan_bits(kernels.expand_vector(vector, starts, 0), starts, False)
+
+
+def find_ends(starts: Vector) -> Vector:
+    """Return the last element of each run."""
+    return kernels.slice_vector(starts, 1, starts.length, 1)
+
+
+def find_run_limits(offsets: Vector, length: int) -> Vector:
+    """Return the index past each run, from the index of each run's first element."""
+    return kernels.slice_vector(offsets, 1, offsets.length, length)
+
+
+def compute_offsets(lengths: Vector) -> Vector:
+    """Return the sum of all earlier elements for each element, and then the total."""
+    shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
+    only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
+    return kernels.scan_runs(SCAN_SUM, shifted, only_first)
+
+
+def mark_changes(values: Vector, starts: Vector) -> Vector:
+    """Return starts, and each element that differs from the one before."""
+    previous = kernels.slice_vector(values, -1, values.length, 0)
+    if values.bit_width == 1:
+        return kernels.combine_bits(OR, starts, kernels.combine_bits(0b0110, values, previous))
+    return kernels.combine_bits(OR_NOT, starts, match_equal(values, previous))
+
+
+def is_ascending(values: Vector, starts: Vector) -> bool:
+    """Return whether every run is sorted."""
+    values = widen_vector(values)
+    return is_full(match_equal(kernels.scan_runs(SCAN_MAX, values, starts), values))
