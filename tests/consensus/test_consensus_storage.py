@@ -93,6 +93,11 @@ def root(tmp_path):
     return tmp_path / "root"
 
 
+def get_used_size(path):
+    """Return the size of a file without the zeros at its end."""
+    return len(path.read_bytes().rstrip(b"\0"))
+
+
 def get_segment(root):
     return max((root / "consensus").glob("log-*"))
 
@@ -132,7 +137,7 @@ def test_old_disk_is_stale(root):
 @pytest.mark.parametrize(("pattern", "stride"), [("log-*", 3), ("manifest", 1), ("state-*", 199)])
 def test_flipped_bit_makes_the_disk_stale(root, pattern, stride):
     [path] = (root / "consensus").glob(pattern)
-    for offset in range(0, path.stat().st_size, stride):
+    for offset in range(0, get_used_size(path), stride):
         copy = shutil.copytree(root, root.with_name("copy"))
         flip_bit(copy / "consensus" / path.name, offset)
         assert get_standing(load_state(copy)) is Standing.STALE, offset
@@ -150,7 +155,7 @@ def test_missing_file_counts_as_an_empty_disk(root, pattern):
 
 def test_damage_before_the_last_record_is_not_a_torn_write(root):
     shutil.rmtree(root / "witness")
-    flip_bit(get_segment(root), get_segment(root).stat().st_size // 2)
+    flip_bit(get_segment(root), get_used_size(get_segment(root)) // 2)
     stored = load_state(root)
     assert (get_standing(stored), stored.log.last_index) == (Standing.STALE, 0)
     assert (root / "consensus" / "damaged" / "manifest").exists()
@@ -162,7 +167,7 @@ def test_torn_last_record_is_dropped(root, lost_range):
         # A command that contains a record of another log must not look like a later record.
         with open_storage(root.with_name("other")) as (other_storage, _):
             write_entries(other_storage, [1])
-        command = get_segment(root.with_name("other")).read_bytes() * 100
+        command = get_segment(root.with_name("other")).read_bytes().rstrip(b"\0") * 100
         batch = WriteBatch(HARD_STATE, None, [Entry(5, 1, command), Entry(6, 1, command)])
         offset = storage.log.write_batch(batch).offset
     start, end = lost_range

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 import signal
 import time
 
@@ -340,3 +341,18 @@ def test_peers_are_dialed_through_the_proxy(group):
     leader, second, _ = group.sort_by_role()
     asyncio.run(write_through_proxy(second))
     assert leader.config.get_own_member().peer_address in tunnel_targets
+
+
+def test_kills_during_checkpoints_leave_every_disk_current(group):
+    generator = random.Random(0)
+    group.call_all("shrink_limits")
+    for round_number in range(8):
+        writer, victim = generator.sample(group.replicas, 2)
+        writer.send_command("put_values", f"round-{round_number}", 100, 20_000, False)
+        time.sleep(generator.uniform(0, 0.15))
+        victim.stop()
+        victim.start()
+        assert victim.get_role() in ("candidate", "follower", "leader")
+        victim.call("shrink_limits")
+        writer.read_reply()
+    check_agreement(group, 800)

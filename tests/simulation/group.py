@@ -20,6 +20,7 @@ class SimulatedGroup:
         self.name = name
         self.create_state_machine = create_state_machine
         self.snapshot_interval = snapshot_interval
+        self.announces_commits = True
         self.checker = SafetyChecker(self)
         members = tuple(self._create_member(number + 1) for number in range(member_count))
         self.checker.members = members

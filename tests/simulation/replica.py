@@ -86,6 +86,7 @@ class SimulatedReplica:
             simulation.now,
             simulation.random.random,
         )
+        self.node.core.announces_commits = self._group.announces_commits
         standing = self.node.core.standing.name.lower()
         simulation.path_counts[f"start as {standing}"] += 1
         self._is_flush_scheduled = self._is_fetching = False

@@ -37,7 +37,7 @@ def test_write_survives_power_loss_right_after_its_reply(member_count):
     scenario.finish()
 
 
-def test_old_confirmations_do_not_release_a_deposed_leaders_read():
+def test_old_confirmations_release_no_stale_read():
     scenario = Scenario(3)
     leader, second, third = scenario.replicas
     scenario.hold_messages(messages.HeartbeatResponse, receiver=leader)
@@ -137,7 +137,7 @@ def test_rejection_hint_of_a_divergent_log_commits_nothing():
     scenario.finish()
 
 
-def test_new_leader_commits_in_its_term_before_changing_membership():
+def test_membership_change_waits_for_a_commit():
     scenario = Scenario(4)
     first, second, third, fourth = scenario.replicas
     scenario.split_network([second, third, fourth])
@@ -154,7 +154,7 @@ def test_new_leader_commits_in_its_term_before_changing_membership():
     assert third not in scenario.group.get_members()
 
 
-def test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries():
+def test_forgotten_vote_loses_no_entry():
     scenario = Scenario(5)
     leader, voter, bystander, late_voter, candidate = scenario.replicas
     scenario.split_network([leader, bystander, late_voter], [voter, candidate])
@@ -178,7 +178,7 @@ def test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries():
     scenario.finish()
 
 
-def test_voter_that_restarts_during_a_unanimous_election_does_not_count():
+def test_voter_that_restarts_mid_election_does_not_count():
     scenario = Scenario(3)
     first, second, candidate = scenario.replicas
     scenario.split_network()
@@ -339,39 +339,69 @@ def test_vouching_for_old_disks_stops_the_replica_with_newer_commits():
             scenario.run_for(5)
 
 
-@pytest.mark.parametrize(
-    ("bug", "run_scenario"),
-    [
-        (
-            "read without confirming leadership",
-            test_old_confirmations_do_not_release_a_deposed_leaders_read,
-        ),
-        ("read before the first commit", test_read_from_a_new_leader_waits_for_its_first_commit),
-        ("counting a rejection's hint", test_rejection_hint_of_a_divergent_log_commits_nothing),
-        (
-            "changing membership before the first commit",
-            test_new_leader_commits_in_its_term_before_changing_membership,
-        ),
-        (
-            "activating before the rejoin commits",
-            test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries,
-        ),
-        (
-            "recovering replicas committing",
-            test_vote_from_before_a_disk_loss_elects_no_leader_that_lacks_entries,
-        ),
-        (
-            "counting a voter that restarted",
-            test_voter_that_restarts_during_a_unanimous_election_does_not_count,
-        ),
-        ("voting before sync", test_vote_is_not_sent_before_it_is_durable),
-        (
-            "committing an earlier term by count",
-            test_entry_of_an_earlier_term_is_not_committed_by_count,
-        ),
-    ],
-)
-def test_scenario_catches_deliberate_bug(bug, run_scenario):
+def test_old_disk_and_a_lagging_replica_elect_nobody():
+    scenario = Scenario(3)
+    leader, holder, laggard = scenario.replicas
+    backup = holder.disk.copy()
+    laggard.crash()
+    scenario.commit_write(leader)
+    leader.crash()
+    holder.replace_disk(backup)
+    holder.lose_power()
+    holder.start()
+    laggard.start()
+    scenario.run_for(10)
+    assert scenario.group.find_leader() is None
+    scenario.finish()
+
+
+def test_two_candidates_of_one_term_share_no_vote():
+    scenario = Scenario(3)
+    voter, second, third = scenario.replicas
+    scenario.split_network([voter, second], [voter, third])
+    scenario.hold_messages(messages.Append)
+    scenario.start_election(second)
+    scenario.start_election(third)
+    scenario.run_for(0.05)
+    assert bool(second.node.core.leadership) != bool(third.node.core.leadership)
+    scenario.finish()
+
+
+@pytest.mark.parametrize("announces_commits", [True, False])
+def test_follower_requests_never_wait_for_a_heartbeat(announces_commits):
+    scenario = Scenario(3)
+    leader, second, third = scenario.replicas
+    core = leader.node.core
+    core.announces_commits = announces_commits
+    core.leadership.heartbeat_time = core.clock.now + 0.5
+    scenario.commit_write(leader)
+    outcomes = scenario.send_read(second)
+    scenario.run_for(0.05)
+    assert outcomes == [None]
+    key = scenario.send_write(second)
+    scenario.run_for(0.05)
+    assert scenario.is_acknowledged(key)
+    assert (third.node.applied_index == core.commit_index) == announces_commits
+
+
+SCENARIOS_BY_BUG = {
+    "read without confirming leadership": test_old_confirmations_release_no_stale_read,
+    "read before the first commit": test_read_from_a_new_leader_waits_for_its_first_commit,
+    "counting a rejection's hint": test_rejection_hint_of_a_divergent_log_commits_nothing,
+    "changing membership before the first commit": test_membership_change_waits_for_a_commit,
+    "activating before the rejoin commits": test_forgotten_vote_loses_no_entry,
+    "recovering replicas committing": test_forgotten_vote_loses_no_entry,
+    "counting a voter that restarted": test_voter_that_restarts_mid_election_does_not_count,
+    "voting before sync": test_vote_is_not_sent_before_it_is_durable,
+    "voting twice in a term": test_two_candidates_of_one_term_share_no_vote,
+    "committing an earlier term by count": test_entry_of_an_earlier_term_is_not_committed_by_count,
+    "trusting an old disk": test_old_disk_and_a_lagging_replica_elect_nobody,
+    "trusting a disk without a witness": test_old_disk_and_a_lagging_replica_elect_nobody,
+}
+
+
+@pytest.mark.parametrize("bug", SCENARIOS_BY_BUG)
+def test_scenario_catches_deliberate_bug(bug):
     with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError) as caught:
-        run_scenario()
+        SCENARIOS_BY_BUG[bug]()
     assert "no progress" not in str(caught.value)

@@ -6,14 +6,11 @@ import pytest
 
 from tests.simulation.consensus_campaign import RARE_PATHS, run_seed
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
+from tests.simulation.test_consensus_scenarios import SCENARIOS_BY_BUG
 
 SEEDS = range(400)
-# These need too exact a history for SEEDS, and have scripted scenarios.
-SCRIPTED_BUGS = {
-    "changing membership before the first commit",
-    "committing an earlier term by count",
-    "counting a voter that restarted",
-}
+# The other bugs need so exact a history that only their scripted scenarios catch them quickly.
+UNSCRIPTED_BUGS = sorted(CONSENSUS_BUGS.keys() - SCENARIOS_BY_BUG.keys())
 
 
 def test_seeds_violate_nothing_and_reach_every_rare_path():
@@ -25,7 +22,7 @@ def test_seed_determines_the_history():
     assert run_seed(3) == run_seed(3) != run_seed(4)
 
 
-@pytest.mark.parametrize("bug", sorted(CONSENSUS_BUGS.keys() - SCRIPTED_BUGS))
+@pytest.mark.parametrize("bug", UNSCRIPTED_BUGS)
 def test_seeds_catch_deliberate_bug(bug):
     with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError, match="seed: "):
         for seed in SEEDS:

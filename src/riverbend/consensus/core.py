@@ -95,6 +95,9 @@ class RaftCore:
         self.leader: str | None = None
         self.leadership: Leadership | None = None
         self.election: Election | None = None
+        # If False, a follower without a request of its own learns of a commit from the next
+        # append or heartbeat.
+        self.announces_commits = True
         self.is_removed = False
         self.members: tuple[Member, ...] = ()
         self.member_names: tuple[str, ...] = ()

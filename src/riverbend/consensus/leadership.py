@@ -32,6 +32,7 @@ class Progress:
     in_flight: deque[tuple[int, int]] = field(default_factory=deque)
     in_flight_byte_count: int = 0
     sent_commit_index: int = 0
+    awaited_index: int = 0
     # The remaining fields describe the incarnation with this nonce.
     nonce: int = 0
     is_active: bool = False
@@ -81,7 +82,8 @@ class Leadership:
         if self.learner:
             names.append(self.learner.name)
         self.followers = {
-            name: self.followers.get(name) or Progress(core.log.last_index + 1, core.clock.now)
+            name: self.followers.get(name)
+            or Progress(core.log.last_index + 1, core.clock.now, awaited_index=self.first_index)
             for name in names
         }
 
@@ -143,6 +145,7 @@ class Leadership:
             return
         for proposal_id, command in message.proposals:
             self._append_entry(command, proposal_id)
+        self._announce_commit(sender, self._core.log.last_index)
         self._core.send(sender, messages.ProposeResponse([item[0] for item in message.proposals]))
 
     def _observe_follower(self, name: str, progress: Progress, message: messages.Message) -> None:
@@ -207,11 +210,11 @@ class Leadership:
             self._send_heartbeats()
         if is_heartbeat_due:
             self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
+        if self._reads:
+            self._release_reads()
         for name, progress in self.followers.items():
             if self.is_reachable(progress):
                 self._replicate(name, progress, is_heartbeat_due)
-        if self._reads:
-            self._release_reads()
         if self._transfer_deadline is not None:
             self._advance_transfer(self._transfer_deadline)
 
@@ -252,8 +255,19 @@ class Leadership:
         elif is_heartbeat_due and progress.match_index < log.last_index:
             # If an append or its response was lost, this one is rejected or acknowledged.
             self._send_append(name, progress, [])
-        elif progress.sent_commit_index < min(core.commit_index, progress.next_index - 1):
+        elif self._is_commit_notice_due(progress):
             self._send_append(name, progress, [], expects_response=False)
+
+    def _is_commit_notice_due(self, progress: Progress) -> bool:
+        core = self._core
+        if progress.sent_commit_index >= min(core.commit_index, progress.next_index - 1):
+            return False
+        return core.announces_commits or progress.sent_commit_index < progress.awaited_index
+
+    def _announce_commit(self, name: str, index: int) -> None:
+        """Tell a follower at once when index is committed, because a request there waits for it."""
+        if progress := self.followers.get(name):
+            progress.awaited_index = max(progress.awaited_index, index)
 
     def has_unsent_entries(self) -> bool:
         """Return whether another flush would send entries. Each sends one append per follower."""
@@ -304,6 +318,7 @@ class Leadership:
         confirmed_round = self._find_confirmed_round()
         while self._reads and self._reads[0][0] <= confirmed_round:
             _, name, request_id = self._reads.popleft()
+            self._announce_commit(name, core.commit_index)
             core.send(name, messages.ReadResponse(request_id, core.commit_index))
 
     def start_transfer(self) -> None:

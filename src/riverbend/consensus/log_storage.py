@@ -23,6 +23,8 @@ from riverbend.consensus.records import Entry, WriteBatch
 SEGMENT_BYTES = 8 * 2**20
 # Bounds the time to load a log of small entries, and the memory for their locations.
 MAX_RETAINED_ENTRIES = 20_000
+# A segment grows by zeros in these steps. Most syncs then change no file metadata.
+_ALLOCATION_BYTES = 2**18
 _MAGIC = b"RBRAFTLG"
 _MARKER_BYTES = 8
 _DIGEST_BYTES = 16
@@ -86,6 +88,7 @@ class LogStorage:
         self._last_read: tuple[RecordLocation, list[Entry]] | None = None
         self._open_segment: _Segment | None = None
         self._descriptor: int | None = None
+        self._allocated_size = 0
         self._last_digest = b""
 
     def load_batches(self) -> Iterator[tuple[bytes, WriteBatch]]:
@@ -110,7 +113,8 @@ class LogStorage:
             batch = _BATCH_DECODER.decode(payload)
             self.register_batch(batch, self._extend_segment(segment, batch, len(payload), digest))
             yield digest, batch
-        if segment.size < len(data) and (not is_last or data.find(marker, segment.size + 1) >= 0):
+        has_remainder = bool(data[segment.size :].lstrip(b"\0"))
+        if has_remainder and (not is_last or data.find(marker, segment.size + 1) >= 0):
             raise DamagedStorageError(f"the record at offset {segment.size} of {path} is damaged")
 
     def _extend_segment(
@@ -133,7 +137,12 @@ class LogStorage:
         previous_digest = self._last_digest or bytes(_DIGEST_BYTES)
         digest = _compute_digest(previous_digest, payload)
         header = _RECORD_HEADER.pack(segment.marker, len(payload), previous_digest, digest)
-        files.write_fully(self._descriptor, header + payload, segment.size)
+        end_offset = segment.size + len(header) + len(payload)
+        padding = b""
+        if end_offset > self._allocated_size:
+            padding = bytes(-end_offset % _ALLOCATION_BYTES)
+            self._allocated_size = end_offset + len(padding)
+        files.write_fully(self._descriptor, b"".join((header, payload, padding)), segment.size)
         os.fdatasync(self._descriptor)
         return self._extend_segment(segment, batch, len(payload), digest)
 
@@ -143,6 +152,7 @@ class LogStorage:
         segment = self._open_segment = _Segment(number, path, os.urandom(_MARKER_BYTES))
         files.write_atomically(path, files.pack_header(_MAGIC, segment.marker))
         self._descriptor = os.open(path, os.O_WRONLY)
+        self._allocated_size = 0
         return segment
 
     def register_batch(self, batch: WriteBatch, location: RecordLocation) -> None:

@@ -7,16 +7,15 @@ import random
 import sqlite3
 import time
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
 from riverbend.consensus import messages
-from riverbend.consensus.log_storage import RecordLocation
+from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import PeerHandlers, PeerNetwork, SnapshotRequest
-from riverbend.consensus.records import Standing, WriteBatch
+from riverbend.consensus.records import Standing
 from riverbend.consensus.requests import Completion
 from riverbend.consensus.snapshots import SnapshotManager
 from riverbend.consensus.state_machine import StateMachine
@@ -24,7 +23,7 @@ from riverbend.consensus.status import build_status, get_role
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.config import Member, NodeConfig, split_address
-from riverbend.protocol.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.protocol.errors import RiverbendError, UnavailableError
 from riverbend.protocol.replica_status import ReplicaStatus
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
@@ -51,22 +50,26 @@ def _complete_future(
 class Replica:
     """One member of a replicated group. All methods and callbacks run on the event loop.
 
+    With announces_commits = False, followers apply other replicas' commands up to one heartbeat
+    late, while their own proposals and reads are as fast as before. That saves about a tenth of a
+    commit's CPU time, where no client of a follower waits for on_applied. See
+    journal/consensus-commit-cost.md.
+
     A storage failure or an exception from the state machine ends the process.
     """
 
     _loop: asyncio.AbstractEventLoop
     _node: ConsensusNode
     _snapshots: SnapshotManager
+    _log_writer: LogWriter
 
     def __init__(
-        self, config: NodeConfig, credentials: Credentials, state_machine: StateMachine
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        state_machine: StateMachine,
+        announces_commits: bool = True,
     ) -> None:
-        identity = credentials.identity
-        if (identity.name, identity.group) != (config.name, config.group):
-            raise InvalidRequestError(
-                f"the certificate is for {identity.name} of {identity.group}, but the "
-                f"configuration is for {config.name} of {config.group}"
-            )
         # Called after each batch of applied entries.
         self.on_applied: Callable[[], None] | None = None
         # Called when is_leader, is_active or the known leader has changed.
@@ -74,6 +77,7 @@ class Replica:
         # Called after a snapshot has replaced the applied state.
         self.on_restored: Callable[[], None] | None = None
         self._config = config
+        self._announces_commits = announces_commits
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
         self._storage = Storage(Path(config.data_directory) / "consensus", witness)
@@ -85,7 +89,6 @@ class Replica:
             self._start_task,
         )
         self._network = PeerNetwork(config, credentials, handlers)
-        self._log_writer = ThreadPoolExecutor(1, thread_name_prefix="consensus-log")
         self._tasks: set[asyncio.Task[None]] = set()
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._fetch_task: asyncio.Task[None] | None = None
@@ -110,6 +113,7 @@ class Replica:
                 time.monotonic(),
                 random.Random().random,
             )
+            self._node.core.announces_commits = self._announces_commits
             self._snapshots = SnapshotManager(
                 self._storage, self._node, self._state_machine, self._schedule_flush
             )
@@ -120,6 +124,8 @@ class Replica:
             self._discard_witness(error)
             self._storage.close()
             raise
+        on_synced = partial(self._handle_event, self._node.core.handle_synced)
+        self._log_writer = LogWriter(self._storage, on_synced, self._exit_process)
         self._is_running = True
         self._advance_clock()
         self._node.tick_time = self._node.clock.monotonic_time
@@ -139,7 +145,7 @@ class Replica:
             for task in self._tasks:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
-        await asyncio.to_thread(self._log_writer.shutdown)
+        await self._log_writer.stop()
         await self._run_guarded(self._snapshots.write_checkpoint())
         self._storage.close()
 
@@ -282,18 +288,6 @@ class Replica:
         self._timer = None
         self._handle_event(self._node.tick)
 
-    def _write_batch(self, batch: WriteBatch) -> None:
-        """Runs in the log writer's thread."""
-        try:
-            location = self._storage.write_batch(batch)
-        except Exception as error:
-            self._exit_process(error)
-        self._loop.call_soon_threadsafe(self._handle_event, self._finish_write, batch, location)
-
-    def _finish_write(self, batch: WriteBatch, location: RecordLocation) -> None:
-        self._storage.log.register_batch(batch, location)
-        self._node.core.handle_synced()
-
     # Effects
 
     def _schedule_flush(self) -> None:
@@ -307,7 +301,9 @@ class Replica:
             return
         try:
             self._advance_clock()
-            self._execute_effects()
+            if self._execute_effects():
+                # The acknowledgement must not wait for the entries that are applied next.
+                self._execute_effects()
             has_backlog = self._snapshots.has_backlog()
             if has_backlog:
                 self._snapshots.apply_entries()
@@ -319,11 +315,10 @@ class Replica:
         if has_backlog:
             self._notify(self.on_applied)
 
-    def _execute_effects(self) -> None:
+    def _execute_effects(self) -> bool:
+        """Return whether a batch was synced during the call."""
         node = self._node
         effects = node.flush()
-        if effects.write_batch:
-            self._log_writer.submit(self._write_batch, effects.write_batch)
         self._update_links()
         self._network.send_messages(effects.outgoing)
         if effects.snapshot_source and (not self._fetch_task or self._fetch_task.done()):
@@ -337,6 +332,10 @@ class Replica:
             # The event loop rounds timers to milliseconds, and may fire them that much early.
             delay_seconds = node.tick_time - time.monotonic() + 0.001
             self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
+        # A leader never waits for its disk, because it sends the heartbeats.
+        may_block = not node.core.leadership
+        batch = effects.write_batch
+        return batch is not None and self._log_writer.submit_batch(batch, may_block)
 
     def _update_links(self) -> None:
         core = self._node.core
