@@ -248,7 +248,9 @@ class HistoryWriter:
         self._file.close()
 
 
+decode_events = msgspec.json.Decoder(Event).decode_lines
+
+
 def load_events(paths):
     """Return the events of the history files."""
-    decoder = msgspec.json.Decoder(Event)
-    return [event for path in paths for event in decoder.decode_lines(Path(path).read_bytes())]
+    return [event for path in paths for event in decode_events(Path(path).read_bytes())]

@@ -194,11 +194,11 @@ class FaultInjector:
         self.cluster.disks[name].clear_undo_logs()
         shutil.rmtree(self.configs[name].data_directory)
 
-    def damage_files(self, name, subdirectory):
-        """Invert a byte in each file under a subdirectory of a stopped node's data_directory."""
+    def damage_files(self, name, subdirectory, pattern="*"):
+        """Invert a byte in each matching file in a subdirectory of a stopped node's data."""
         self.record_fault(f"damage {subdirectory}", [name])
         self.cluster.disks[name].clear_undo_logs()
-        for path in sorted(Path(self.configs[name].data_directory, subdirectory).rglob("*")):
+        for path in sorted(Path(self.configs[name].data_directory, subdirectory).rglob(pattern)):
             if path.is_file() and (content := bytearray(path.read_bytes())):
                 # Zeros at the end are preallocated space, in which damage changes nothing.
                 content[self.random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0xFF

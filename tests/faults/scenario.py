@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import random
 import subprocess
@@ -13,16 +14,16 @@ import msgspec
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.snapshot import open_snapshot
+from riverbend.protocol.config import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.report import Report
-from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster
+from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster, wait_until
 from tests.faults.proxy import build_proxy_url
 from tests.faults.recorder import MINIMUM_AGES, Recorder
-from tests.faults.workload import Workload
+from tests.faults.workload import Workload, retry_call
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 RUNS_PER_SECOND = 20 if CORE_COUNT >= 8 else 5
-EPSILON = "0.5"
 # Longer than any fault of a test, so that no healthy or recovering owner may be excluded.
 LONG_DEADLINE_SECONDS = 120
 _DEFAULT_SETTINGS = {"hospital_count": 2, "researcher_count": 3, "budget": 1_000_000}
@@ -32,7 +33,8 @@ _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 class Scenario:
     """report is set when the scenario ends."""
 
-    def __init__(self, cluster, workload, faults):
+    def __init__(self, cluster, workload, faults, tap_path):
+        self._tap_path = tap_path
         self.cluster, self.workload, self.faults = cluster, workload, faults
         self.recorder, self.datasets = workload.recorder, workload.datasets
         self.report = None
@@ -40,6 +42,47 @@ class Scenario:
     async def set_escrow_allowance(self, dataset, allowance):
         client = self.recorder.get_client(self.recorder.get_data_owner(dataset))
         await client.set_policy(dataset, escrow_allowance=allowance)
+
+    async def complete_runs(self, request_id, run_count=5, datasets=None):
+        """Execute new runs, and assert that every owner contributes to them."""
+        runs = [self.workload.plan_run(request_id, datasets) for _ in range(run_count)]
+        async with asyncio.timeout(LONG_DEADLINE_SECONDS + RECOVERY_TIMEOUT_SECONDS):
+            for operation in await asyncio.gather(*map(self.workload.execute_run, runs)):
+                assert operation.view and operation.view.state == "complete", operation
+        return runs
+
+    async def read_budget(self, dataset):
+        return (await retry_call(functools.partial(self.recorder.read_budget, dataset))).view
+
+    async def assert_is_unavailable(self, request_id, names):
+        """Assert that none of the named replicas answers a read."""
+
+        def read(name):
+            group, address = self.faults.configs[name].group, self.faults.get_address(name)
+            if group == HUB_GROUP:
+                return self.recorder.read_request(self.workload.author, request_id, address)
+            return self.recorder.read_budget(f"{group}/visits", address)
+
+        for operation in await asyncio.gather(*map(read, names)):
+            assert operation.error == "UnavailableError", operation
+
+    async def wait_for_claims(self, owner, claim_count=1):
+        """Return as soon as the tap has seen claim_count further claims of owner."""
+        with self._tap_path.open("rb") as file:
+            file.seek(self._tap_path.read_bytes().rindex(b"\n") + 1)
+            content = b""
+
+            def has_claims():
+                nonlocal content, claim_count
+                lines, _, content = (content + file.read()).rpartition(b"\n")
+                claim_count -= sum(
+                    isinstance(event, history.OwnerAnswer)
+                    and (event.owner, event.decline_reason) == (owner, "")
+                    for event in history.decode_events(lines)
+                )
+                return claim_count <= 0
+
+            await wait_until(has_claims, f"claims of {owner}")
 
     def assert_runs_are_complete(self):
         exclusions = {
@@ -80,8 +123,12 @@ def _start_proxy(cluster, address, history_path):
     command = [sys.executable, "-m", "tests.faults", "tap", "--read-cuts"]
     command += ["--cluster", cluster.directory, "--listen", address, "--history", history_path]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen(command, cwd=_REPOSITORY_DIRECTORY, **pipes) as process:
-        assert process.stdout.readline() == b"ready\n"
+    log_path = history_path.with_suffix(".log")
+    with (
+        log_path.open("wb") as log_file,
+        subprocess.Popen(command, cwd=_REPOSITORY_DIRECTORY, stderr=log_file, **pipes) as process,
+    ):
+        assert process.stdout.readline() == b"ready\n", log_path.read_text()
         yield process
 
 
@@ -90,6 +137,7 @@ async def run_scenario(
     directory,
     *,
     seed=0,
+    epsilon="0.5",
     deadline_seconds=LONG_DEADLINE_SECONDS,
     deadline_slack_seconds=None,
     can_cut_peers=True,
@@ -112,9 +160,9 @@ async def run_scenario(
             counts = _count_patients(cluster.get_snapshot_path(hospital))
             writer.append(history.ExactCounts(dataset=dataset, counts=counts))
         recorder = Recorder(cluster.directory / "profiles", writer)
-        workload = Workload(recorder, cluster.datasets, EPSILON, deadline_seconds, seed)
+        workload = Workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
         faults = FaultInjector(cluster, proxy, recorder, random.Random(seed))
-        scenario = Scenario(cluster, workload, faults)
+        scenario = Scenario(cluster, workload, faults, paths[1])
         try:
             yield scenario
             await faults.repair_all()

@@ -43,8 +43,15 @@ def check_charges(index):
                 yield Violation("ledgers_are_recorded", dataset, run.id)
             elif run.result and log.owner in run.result.partials:
                 yield from _check_contribution(run, log)
-            elif run.result and log.get_state(run.id) == "settled":
+            elif run.result and log.get_state(run.id) == "settled" and not _is_value_lost(run, log):
                 yield Violation("excluded_owners_are_not_charged", run.id, (dataset, run.result))
+
+
+def _is_value_lost(run, log):
+    """An accepted strict debit stays charged when a restore of every disk has erased its value."""
+    hold = log.holds[run.id]
+    is_restored = run.result.excluded.get(log.owner) == "restored"
+    return is_restored and hold.is_recovered and not hold.is_escrow
 
 
 def _check_contribution(run, log):

@@ -63,9 +63,9 @@ class Report:
                 counts["Debit strict"] += not hold.is_escrow
                 counts["Debit recovered"] += hold.is_recovered
         for answers in self.index.answers.values():
-            envelope_count = sum(bool(answer.commitment) for answer in answers)
-            counts["Envelope sent"] += envelope_count
-            counts["Envelope repeated"] += max(0, envelope_count - 1)
+            claims = [answer.commitment for answer in answers if not answer.decline_reason]
+            counts["Claim sent"] += len(claims)
+            counts["Claim repeated"] += len(claims) - len(set(claims))
         return counts
 
     def __str__(self):

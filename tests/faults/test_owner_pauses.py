@@ -1,0 +1,110 @@
+"""The third failure at scale: an owner pauses in the middle of a burst."""
+
+import asyncio
+import time
+
+from tests.faults.injector import wait_until
+from tests.faults.scenario import CORE_COUNT, RUNS_PER_SECOND, run_scenario
+
+RUN_COUNT = 500
+BURST_SECONDS = 2
+DEADLINE_SECONDS = 30
+PAUSED, LATE = "hospital-01", "hospital-02"
+
+
+async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_path, pytestconfig):
+    is_full = pytestconfig.getoption("full_faults", default=False)
+    pause_seconds = 180 if is_full else DEADLINE_SECONDS + 5
+    hospital_count, datasets_per_run = (40, 12) if is_full or CORE_COUNT >= 16 else (5, 3)
+    async with run_scenario(
+        tmp_path,
+        hospital_count=hospital_count,
+        deadline_seconds=DEADLINE_SECONDS,
+        deadline_slack_seconds=1,
+        can_cut_peers=False,
+    ) as scenario:
+        workload, faults, datasets = scenario.workload, scenario.faults, scenario.datasets
+        request_id = await workload.integrate_request()
+        await scenario.complete_runs(request_id)
+        runs = [
+            workload.plan_run(
+                request_id,
+                {datasets[0], *workload.random.sample(datasets[1:], datasets_per_run - 1)},
+            )
+            for _ in range(RUN_COUNT)
+        ]
+
+        async def submit_runs(batch):
+            for run in batch:
+                workload.start_task(workload.submit_run(run))
+                await asyncio.sleep(BURST_SECONDS / RUN_COUNT)
+
+        async with workload.generate_load(RUNS_PER_SECOND, datasets[2:5]):
+            await submit_runs(runs[: RUN_COUNT // 2])
+            faults.pause(*faults.list_nodes(PAUSED), *faults.list_nodes(LATE))
+            paused_at = time.monotonic()
+            await submit_runs(runs[RUN_COUNT // 2 :])
+            # At this time about half of the runs that wait for it have reached their deadline.
+            await asyncio.sleep((paused_at - time.monotonic()) / 2 + DEADLINE_SECONDS)
+            faults.resume(*faults.list_nodes(LATE))
+            await asyncio.sleep(paused_at + pause_seconds - time.monotonic())
+            faults.resume(*faults.list_nodes(PAUSED))
+            await scenario.complete_runs(request_id)
+
+    index = scenario.report.index
+    exclusions = {item for run in index.runs.values() for item in run.result.excluded.items()}
+    assert exclusions == {(PAUSED, "deadline"), (LATE, "deadline")}
+    for run in runs[RUN_COUNT // 2 :]:
+        assert PAUSED in index.runs[run.id].result.excluded
+        assert run.id not in index.ledgers[datasets[0]].holds
+
+
+async def test_a_claim_that_arrives_after_the_deadline_is_voided(tmp_path):
+    async with run_scenario(tmp_path, deadline_seconds=5, deadline_slack_seconds=1) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        await scenario.set_escrow_allowance(scenario.datasets[1], 0)
+        request_id = await workload.integrate_request()
+        for hospital, dataset in zip(scenario.cluster.hospitals, scenario.datasets, strict=True):
+            await scenario.complete_runs(request_id, 1, [dataset])
+            names = faults.list_nodes(hospital)
+            # The hold commits half a second after it is proposed, and the cut comes in between.
+            for name in names:
+                faults.set_disk_faults(name, sync_delay_seconds=0.5)
+            run = workload.plan_run(request_id, [dataset])
+            await workload.submit_run(run)
+            await asyncio.sleep(0.1)
+            links = faults.cut_links(names, faults.list_nodes("hub"), is_one_way=True)
+            assert (await workload.read_result(run)).view.result.excluded == {hospital: "deadline"}
+            assert (await scenario.read_budget(dataset)).held > 0
+            for name in names:
+                faults.set_disk_faults(name)
+            faults.heal_links(links)
+    assert scenario.report.counts["Debit voided"] == 2
+
+
+async def test_a_strict_run_names_an_accepted_owner_that_has_gone_silent(tmp_path):
+    async with run_scenario(tmp_path) as scenario:
+        workload, faults, recorder = scenario.workload, scenario.faults, scenario.recorder
+        names = faults.list_nodes(PAUSED)
+        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        request_id = await workload.integrate_request()
+        await scenario.complete_runs(request_id)
+        # Delays the settlement, which must be committed before the envelope leaves.
+        for name in names:
+            faults.set_disk_faults(name, sync_delay_seconds=1.0)
+        run = workload.plan_run(request_id)
+        workload.start_task(workload.submit_run(run))
+        await scenario.wait_for_claims(PAUSED)
+        faults.pause(*names)
+
+        async def read_closed_run():
+            view = (await recorder.read_run(run)).view
+            return view if view and view.state != "running" else None
+
+        view = await wait_until(read_closed_run, "closed run")
+        assert (view.state, view.owners[PAUSED]) == ("delivering", "accepted")
+        client = recorder.get_client(run.researcher)
+        provisional = await client.wait_for_result(run.id, provisional=True)
+        assert provisional.excluded == {PAUSED: "delivering"}
+        assert provisional.rows == [{"patient_count": provisional.partials[LATE][0]}]
+    scenario.assert_runs_are_complete()
