@@ -6,6 +6,12 @@ from riverbend.protocol.schema import load_default_schema
 from tests.query.harness import load_plain_database
 
 
+def pytest_addoption(parser):
+    parser.addoption(
+        "--query-seeds", type=int, default=150, help="generated statistics for each property"
+    )
+
+
 @pytest.fixture(scope="session")
 def snapshot(tmp_path_factory):
     directory = tmp_path_factory.mktemp("query_snapshot")

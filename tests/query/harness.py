@@ -18,7 +18,7 @@ from riverbend.query.compiler import compile_statistic
 NOISELESS_EPSILON = 10**18
 
 
-def make_statistic(sql, max_rows_per_patient=1000, **sections):
+def make_statistic(sql, max_rows_per_patient=50, **sections):
     """Return the statistic of a request with `sql` and the given parameters, bounds and keys."""
     request = {"title": "Test", "purpose": "Test", "datasets": ["hospital-01/visits"]}
     request |= {"epsilon": 1, "max_runs": 1, "sql": sql, **sections}
@@ -26,7 +26,7 @@ def make_statistic(sql, max_rows_per_patient=1000, **sections):
     return load_request_draft(request).statistic
 
 
-def compile_sql(sql, max_rows_per_patient=1000, **sections):
+def compile_sql(sql, max_rows_per_patient=50, **sections):
     statistic = make_statistic(sql, max_rows_per_patient, **sections)
     return compile_statistic(statistic, load_default_schema())
 

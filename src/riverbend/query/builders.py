@@ -204,15 +204,13 @@ def split_connective(operator: Operator, expression: Expression | None) -> list[
 
 def make_connective(operator: Operator, operands: Iterable[Expression | None]) -> Expression:
     """Return the `and` or the `or` of `operands`, flattened and without repeats."""
-    neutral, absorbing = (TRUE, FALSE) if operator == "and" else (FALSE, TRUE)
+    neutral = TRUE if operator == "and" else FALSE
     parts = dict.fromkeys(
         coerce_value(part, BOOLEAN)
         for operand in operands
         for part in split_connective(operator, operand)
     )
     parts.pop(neutral, None)
-    if absorbing in parts:
-        return absorbing
     return Operation(operator, tuple(parts), BOOLEAN) if len(parts) > 1 else [*parts, neutral][0]
 
 

@@ -8,7 +8,13 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
-from riverbend.protocol.expressions import Column, Expression, Operation, get_column_names
+from riverbend.protocol.expressions import (
+    Column,
+    Expression,
+    Operation,
+    ValueType,
+    get_column_names,
+)
 from riverbend.protocol.relations import (
     Filter,
     Group,
@@ -60,10 +66,11 @@ class Cardinality:
 class CardinalityAnalysis:
     """Computes cardinalities. The binder adds each scan of a cell table to `cell_scans`."""
 
-    def __init__(self, inference: DomainInference) -> None:
+    def __init__(self, inference: DomainInference, patient_type: ValueType) -> None:
         # By the name of any of the scan's columns: its number of cells and its key columns.
         self.cell_scans: dict[str, tuple[int, frozenset[str]]] = {}
         self._inference = inference
+        self._patient_type = patient_type
         self._cache: dict[int, tuple[Relation, Cardinality]] = {}
 
     def get_cardinality(self, relation: Relation) -> Cardinality:
@@ -72,10 +79,13 @@ class CardinalityAnalysis:
             self._cache[id(relation)] = (relation, self._derive_cardinality(relation))
         return self._cache[id(relation)][1]
 
+    def _list_varying_keys(self, keys: Iterable[Expression]) -> list[Expression]:
+        return [key for key in keys if key.type != self._patient_type]
+
     def count_groups(self, relation: Relation, keys: Iterable[Expression]) -> int:
         """Return a bound on the number of distinct values of `keys` among the relation's rows."""
         rows = self.get_cardinality(relation)
-        keys = list(keys)
+        keys = self._list_varying_keys(keys)
         bound = min(rows.row_count, math.prod(count for _, count in rows.get_origins(*keys)))
         if bound == 1:
             return 1
@@ -125,7 +135,8 @@ class CardinalityAnalysis:
                 return self._derive_window(relation)
             case Group():
                 row_count = self.count_groups(relation.input, (k.expression for k in relation.keys))
-                keys = frozenset(key.output.name for key in relation.keys)
+                outputs = self._list_varying_keys(key.output for key in relation.keys)
+                keys = frozenset(get_column_names(*outputs))
                 return Cardinality(row_count, {}, (keys,)).add_columns(get_columns(relation))
             case Project():
                 rows = self.get_cardinality(relation.input)
@@ -143,8 +154,9 @@ class CardinalityAnalysis:
             count = self.count_groups(window.input, window.partition_by)
             name = function.output.name
             rows = replace(rows, partition_counts={**rows.partition_counts, name: count})
-            if all(isinstance(key, Column) for key in window.partition_by):
-                key = frozenset({name, *get_column_names(*window.partition_by)})
+            varying_keys = self._list_varying_keys(window.partition_by)
+            if all(isinstance(key, Column) for key in varying_keys):
+                key = frozenset({name, *get_column_names(*varying_keys)})
                 rows = replace(rows, unique_keys=(*rows.unique_keys, key))
         return rows
 

@@ -218,10 +218,10 @@ class CellTableBuilder:
             )
         if low == high:
             low, high = min(low, Fraction(0)), max(high, Fraction(0)) + (low == 0)
-        largest = min(_MAX_MAGNITUDE, MAX_SENSITIVITY // (2 * self._max_rows))
+        largest = min(_MAX_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
         if max(-low, high) > 10**15:
             raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
-        while math.ceil(max(-low, high) * Fraction(10) ** scale) > largest:
+        while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
             scale -= 1
         unit = Fraction(10) ** -scale
         lower, upper = math.floor(low / unit), math.ceil(high / unit)

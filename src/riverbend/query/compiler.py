@@ -23,7 +23,6 @@ from riverbend.query.rewriting import list_expressions
 from riverbend.query.scopes import Binders, BoundQuery, Compilation, Environment, open_block
 from riverbend.query.sources import check_table_names
 from riverbend.query.subqueries import bind_subquery
-from riverbend.query.text_lengths import TextLengthCheck
 
 # Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
 _RECURSION_LIMIT = 10_000
@@ -48,7 +47,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
             "put this SELECT in a CTE and aggregate its rows",
             root,
         )
-    compilation.declarations.check_usage()
+    compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
     aggregations = []
     for select, aggregation in compilation.aggregations.values():
@@ -83,9 +82,6 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
 
 
 def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
-    text_lengths = TextLengthCheck(compilation.inference)
-    text_lengths.check_relation(aggregation.input)
-    text_lengths.check_part(aggregation)
     relation = aggregation.input
     # Turning a left join into an inner or anti join exposes more constants to a second pass.
     for _ in range(2):
@@ -101,7 +97,6 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
 def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:
     block = open_block(query, Environment(compilation))
     fields = block.project_fields(query.fields, keeps_constants=False)
-    TextLengthCheck(compilation.inference).check_relation(block.relation)
     relation = optimizer.push_filters(block.relation, [])
     names = get_column_names(
         *(item.expression for item in fields), *list_expressions(query.order_by)

@@ -153,7 +153,7 @@ def _make_table(
     if get_column_names(*values) or any(item.type.kind == "identifier" for item in values):
         raise RefusalError("its values must be constants or parameters; use UNION ALL for columns")
     for value in values:
-        compilation.count_use(value)
+        compilation.checks.count_use(value)
     if len(rows) == 1 and not conditions:
         return BoundQuery(SINGLE_ROW, "constant", tuple(map(Field, names, rows[0])))
     column_values = [build.unify_types(items) for items in zip(*rows, strict=True)]
@@ -182,7 +182,7 @@ def list_constant_rows(compilation: Compilation, relation: Relation) -> list[Con
 
     def evaluate(expression: Expression, row: ConstantRow) -> Expression:
         result = build.substitute_expressions(expression, row.values)
-        compilation.count_use(result)
+        compilation.checks.count_use(result)
         return result
 
     def filter_row(row: ConstantRow, condition: Expression | None) -> ConstantRow:

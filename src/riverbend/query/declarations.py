@@ -82,7 +82,6 @@ class Declarations:
         self.keys = Section("keys", statistic.keys)
         self.parameter_domains: dict[str, Domain] = {}
         self._parameters: dict[str, Parameter] = {}
-        self._used_names: set[str] = set()
         for name, domain in sorted(statistic.parameters.items()):
             value_type = _PARAMETER_TYPES.get(domain.type, ValueType("decimal", domain.scale))
             self._parameters[name.lower()] = Parameter(name, value_type, domain.is_list)
@@ -95,13 +94,13 @@ class Declarations:
             raise RefusalError(
                 f"write a parameter as $name and declare it under [parameters]; declared: {names}"
             )
-        self._used_names.add(name.lower())
         return self._parameters[name.lower()]
 
-    def check_usage(self) -> None:
-        """Refuse a declaration that the SQL does not use."""
+    def check_usage(self, root: exp.Expr) -> None:
+        """Refuse a declaration that the SQL `root` does not use."""
+        used_names = {node.name.lower() for node in root.find_all(exp.Placeholder)}
         for key, parameter in self._parameters.items():
-            if key not in self._used_names:
+            if key not in used_names:
                 raise InvalidRequestError(
                     f"the SQL does not use the parameter ${parameter.name}; remove its declaration"
                 )

@@ -53,8 +53,10 @@ class Domain:
         """Return the non-NULL values, or None if they are unknown or too many."""
         if self.values is not None:
             return self.values
+        if self.low > self.high:
+            return ()
         if not self.is_bounded or self.high - self.low >= MAX_ENUMERATED_VALUES:
-            return () if self.low > self.high else None
+            return None
         if value_type == DOUBLE and not self.is_integral:
             return None
         convert = {"boolean": bool, "double": float}.get(value_type.kind, int)

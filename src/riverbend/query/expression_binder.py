@@ -45,7 +45,7 @@ def bind_expression(block: Block, node: exp.Expr) -> Expression:
     """Return the expression for `node`. Binding may add joins and windows to `block`."""
     with locate_refusals(node):
         expression = _bind_node(block, node)
-        block.compilation.count_nodes(expression)
+        block.compilation.checks.check_expression(expression)
     return expression
 
 

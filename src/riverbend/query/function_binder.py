@@ -213,6 +213,11 @@ def bind_function(block: Block, node: exp.Anonymous) -> Expression:
         return date_binder.bind_arithmetic(block, node)
     if name in _LIST_TESTS and len(arguments) == 2 and is_list(block, arguments[0]):
         return build.make_in(block.bind(arguments[1]), bind_list(block, arguments[0]))
+    if name in ("coalesce", "ifnull") and all(isinstance(item, exp.Column) for item in arguments):
+        names = {(item.table.lower(), item.name.lower()) for item in arguments}
+        for item in block.fields:
+            if item.merged_names and item.merged_names == names:
+                return item.expression
     if name in _FUNCTIONS:
         least_count, greatest_count, make_expression = _FUNCTIONS[name]
         _check_argument_count(node, least_count, greatest_count)

@@ -56,8 +56,12 @@ def apply_grouping(block: Block, select: exp.Expr, items: Sequence[SelectItem]) 
         is_across = block.level == "patient" and not block.is_per_patient(
             k.expression for k in keys
         )
-        if block.level == "patient" and not is_across and not group:
+        if block.level == "patient" and not is_across and not keys:
             raise RefusalError("move this aggregate to the outermost SELECT of the subquery")
+        for key in keys:
+            if is_across and not get_column_names(key.expression):
+                # A constant key has one value in a run, whatever is declared for it.
+                block.compilation.declarations.keys.find_entry(key.column_names, key.node)
         keys = [key for key in keys if get_column_names(key.expression)]
         if is_across:
             _aggregate_patients(block, select, keys, calls, items)

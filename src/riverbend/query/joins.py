@@ -1,5 +1,6 @@
 """Binds FROM with its joins, and WHERE."""
 
+import itertools
 from dataclasses import replace
 from typing import Any
 
@@ -31,6 +32,7 @@ CELLS_WITH_ROWS = (
     "it combines patients' rows with a value aggregated across patients; obtain that value in one "
     "run and pass it to another as a parameter, or combine the two after aggregating both"
 )
+_MAX_MERGED_KEYS = 64
 _UNLINKED_JOIN = (
     "it pairs different patients' rows; join on {unit}, as in ON a.{unit} = b.{unit} AND ..., "
     "outside any OR"
@@ -228,6 +230,12 @@ def _bind_full_join(block: Block, copy: Block, join: exp.Join) -> Block:
             values = build.unify_types([shared.expression, unmatched_values[index]])
             matched_values.append(values[0])
             unmatched_values.append(values[1])
+    # COALESCE(a.patient_id, b.patient_id) is never NULL, which only the branches can show.
+    for first, second in _pair_patient_keys(block, left_count):
+        names = block.fields[first].get_source_names() | block.fields[second].get_source_names()
+        fields.append(Field("", matched_values[first], is_hidden=True, merged_names=names))
+        matched_values.append(matched_values[first])
+        unmatched_values.append(unmatched_values[second])
     columns: list[Column] = [
         block.compilation.create_column(item.name, value.type)
         for item, value in zip(fields, matched_values, strict=True)
@@ -239,6 +247,14 @@ def _bind_full_join(block: Block, copy: Block, join: exp.Join) -> Block:
     ]
     query = BoundQuery(union, block.level, tuple(fields), block.links.is_correlated)
     return open_block(query, block.environment)
+
+
+def _pair_patient_keys(block: Block, left_count: int) -> list[tuple[int, int]]:
+    """Return the indexes of each left and right field that hold the privacy unit."""
+    unit_type = block.compilation.patient_type
+    indexes = [i for i, item in enumerate(block.fields) if item.expression.type == unit_type]
+    pairs = itertools.product(indexes, indexes)
+    return [pair for pair in pairs if pair[0] < left_count <= pair[1]][:_MAX_MERGED_KEYS]
 
 
 def _bind_lateral_join(block: Block, join: exp.Join) -> None:

@@ -6,7 +6,7 @@ MAX_NESTING = 32
 # The depth of the syntax tree or of an expression; a chain of AND or of OR counts once.
 MAX_DEPTH = 128
 # The parser backtracks, so its work is limited apart from the length of its input.
-MAX_PARSER_STEPS = 300_000
+MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
 MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
@@ -17,7 +17,7 @@ MAX_COMPONENTS = 128
 MAX_PARTIAL_VALUES = 100_000
 MAX_HISTOGRAM_BINS = 512
 MAX_CONSTANT_ROWS = 2_000
-MAX_TEXT_LENGTH = 8_192
+MAX_TEXT_LENGTH = 4_096
 MAX_LIKE_WILDCARDS = 4
 # The most row pairs that one operator may examine for a patient with n rows is
 # MAX_WORK_FACTORS[d] * n**d, for one of d = 0, 1, 2.

@@ -122,6 +122,8 @@ def parse_sql(sql: str) -> exp.Expr:
     if len(statements) != 1:
         raise RefusalError(f"it has {len(statements)} statements; write exactly one SELECT")
     _check_depth(statements[0])
+    for select in list(statements[0].find_all(exp.Select)):
+        _hoist_joins(select)
     for node in statements[0].walk():
         _check_node(node)
     return statements[0]
@@ -163,6 +165,23 @@ def _check_depth(root: exp.Expr) -> None:
         for child in node.iter_expressions():
             is_chained = isinstance(node, exp.Connector) and type(child) is type(node)
             stack.append((child, depth + (not is_chained)))
+
+
+def _hoist_joins(select: exp.Select) -> None:
+    """Move to `select` the joins that sqlglot puts on its first table.
+
+    It does so when FROM comes before SELECT, and when the first join is in parentheses.
+    """
+    while source := select.args.get("from_"):
+        table = source.this
+        if table.args.get("joins"):
+            select.set("joins", [*table.args.pop("joins"), *(select.args.get("joins") or ())])
+        is_bare = isinstance(table, exp.Subquery) and not table.alias
+        inner = table.this if is_bare else None
+        has_joins = isinstance(inner, exp.Subquery) and inner.args.get("joins")
+        if not isinstance(inner, exp.Table) and not has_joins:
+            return
+        source.set("this", table.this)
 
 
 def _check_node(node: exp.Expr) -> None:

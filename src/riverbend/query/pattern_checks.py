@@ -5,7 +5,6 @@ from collections.abc import Iterable
 
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.expressions import (
-    INTEGER,
     TEXT,
     Call,
     Constant,
@@ -67,8 +66,6 @@ def _make_sample_call(call: Call, values: tuple[Value, ...]) -> Call:
     """Return `call` on `values`, with a valid sample in place of each None."""
     arguments = []
     for argument, value in zip(call.arguments, values, strict=True):
-        if argument.type == INTEGER and isinstance(value, int) and value > limits.MAX_TEXT_LENGTH:
-            raise RefusalError(f"a width must be at most {limits.MAX_TEXT_LENGTH}")
         sample: Value = "1" if argument.type == TEXT else 1
         arguments.append(Constant(sample if value is None else value, argument.type))
     return Call(call.function, tuple(arguments), call.type)

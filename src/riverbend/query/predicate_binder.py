@@ -115,7 +115,11 @@ def _bind_in(block: Block, node: exp.In) -> Expression:
     left = _bind_row(block, node.this)
     items = node.expressions
     source = node.args.get("query") or node.args.get("field") or node.args.get("unnest")
-    if source is None and len(items) == 1 and is_list(block, items[0]):
+    if (
+        source is None
+        and len(items) == 1
+        and (isinstance(items[0], exp.Values) or is_list(block, items[0]))
+    ):
         source = items[0]
     if source is not None:
         return _bind_any(block, "equal", left, source, subqueries.is_in_filter(node))
@@ -140,7 +144,7 @@ def _bind_any(
 ) -> Expression:
     """Return whether `left` compares by `operator` with any item of a list or row of a query."""
     source = _find_unnested_list(unwrap_parentheses(source))
-    if isinstance(source, exp.Query):
+    if isinstance(source, exp.Query | exp.Values):
         return subqueries.bind_any_subquery(
             block, source, lambda right: compare_rows(operator, left, right), is_in_filter
         )

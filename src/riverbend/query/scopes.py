@@ -9,11 +9,9 @@ from typing import TYPE_CHECKING, Literal
 from sqlglot import exp
 
 from riverbend.protocol.expressions import (
-    Call,
     Column,
     Constant,
     Expression,
-    Operation,
     ValueType,
     get_column_names,
 )
@@ -37,9 +35,9 @@ from riverbend.query.builders import (
 )
 from riverbend.query.cardinality import CardinalityAnalysis
 from riverbend.query.declarations import Declarations
+from riverbend.query.expression_checks import ExpressionChecks
 from riverbend.query.inference import DomainInference
 from riverbend.query.links import PatientLinks
-from riverbend.query.pattern_checks import PatternCheck
 from riverbend.query.plan import Aggregation
 from riverbend.query.refusals import RefusalError
 
@@ -59,6 +57,12 @@ class Field:
     expression: Expression
     qualifier: str = ""
     is_hidden: bool = False
+    # For the hidden COALESCE of a full join's patient keys: their qualifiers and names.
+    merged_names: frozenset[tuple[str, str]] = frozenset()
+
+    def get_source_names(self) -> frozenset[tuple[str, str]]:
+        """Return the qualifiers and names of the columns whose COALESCE this field is."""
+        return self.merged_names or frozenset({(self.qualifier, self.name.lower())})
 
 
 @dataclass(frozen=True)
@@ -102,28 +106,21 @@ class Compilation:
         self.declarations = declarations
         self.binders = binders
         self.inference = DomainInference(declarations.parameter_domains)
-        self.cardinalities = CardinalityAnalysis(self.inference)
         self.patient_type = ValueType("identifier", source=schema.privacy_unit)
+        self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type)
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}
         self.noised_names: set[str] = set()
-        self._patterns = PatternCheck(self.inference)
+        self.checks = ExpressionChecks(self.inference)
         self._name_counter = itertools.count(1)
         self._source_count = 0
-        self._node_count = 0
-        self._sizes: dict[int, tuple[Expression, int, int]] = {}
 
-    def create_column(self, name: str, value_type: ValueType) -> Column:
+    def create_column(self, name: str, value_type: ValueType, is_stored: bool = False) -> Column:
         """Return a column whose unique name resembles `name`."""
         stem = re.sub("[^a-z0-9]+", "_", name.lower())[:24].strip("_") or "column"
-        return Column(f"{stem}_{next(self._name_counter)}", value_type)
-
-    def is_patient_key(self, value_type: ValueType) -> bool:
-        """Return whether rows with equal values of `value_type` belong to one patient."""
-        if value_type.kind != "identifier":
-            return False
-        is_owned = self.schema.get_column(value_type.source).belongs_to_patient
-        return value_type == self.patient_type or is_owned
+        column = Column(f"{stem}_{next(self._name_counter)}", value_type)
+        self.checks.text_lengths.add_column(column, is_stored)
+        return column
 
     def count_source(self) -> None:
         """Count one more SELECT or table toward the limit."""
@@ -134,33 +131,12 @@ class Compilation:
                 f"{limits.MAX_SOURCES} tables and SELECTs; refer to each CTE fewer times"
             )
 
-    def count_nodes(self, expression: Expression) -> None:
-        """Check the new nodes of `expression`, and count them toward the limit."""
-        known_count = len(self._sizes)
-        size, depth = self._measure_expression(expression)
-        self._node_count += len(self._sizes) - known_count
-        if max(size, self._node_count) > limits.MAX_EXPRESSION_NODES or depth > limits.MAX_DEPTH:
-            raise RefusalError(
-                f"with aliases and CTEs expanded, its expressions have more than "
-                f"{limits.MAX_EXPRESSION_NODES} terms or {limits.MAX_DEPTH} levels; "
-                "compute repeated parts once, in a CTE"
-            )
-
-    def count_use(self, expression: Expression) -> None:
-        """Count one more copy of `expression` in the plan toward the limit."""
-        self._node_count += self._measure_expression(expression)[0]
-        self.count_nodes(expression)
-
-    def _measure_expression(self, expression: Expression) -> tuple[int, int]:
-        if id(expression) not in self._sizes:
-            arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
-            measures = [self._measure_expression(argument) for argument in arguments]
-            size = 1 + sum(size for size, _ in measures)
-            depth = 1 + max((depth for _, depth in measures), default=0)
-            self._sizes[id(expression)] = (expression, size, depth)
-            if size <= limits.MAX_EXPRESSION_NODES:
-                self._patterns.check_arguments(expression)
-        return self._sizes[id(expression)][1:]
+    def is_patient_key(self, value_type: ValueType) -> bool:
+        """Return whether rows with equal values of `value_type` belong to one patient."""
+        if value_type.kind != "identifier":
+            return False
+        is_owned = self.schema.get_column(value_type.source).belongs_to_patient
+        return value_type == self.patient_type or is_owned
 
 
 class Block:
@@ -208,7 +184,7 @@ class Block:
 
     def apply_keys(self, expression: Expression, node: exp.Expr | None = None) -> Expression:
         """Return `expression` over the columns of `relation`, which may be grouped."""
-        self.compilation.count_use(expression)
+        self.compilation.checks.count_use(expression)
         if self.key_outputs:
             expression = substitute_expressions(expression, self.key_outputs)
         if not self.ungrouped_names.isdisjoint(get_column_names(expression)):
@@ -294,7 +270,7 @@ class Block:
     def is_per_patient(self, keys: Iterable[Expression]) -> bool:
         """Return whether rows that agree on `keys` belong to one patient."""
         patient_keys = [key for key in keys if self.compilation.is_patient_key(key.type)]
-        if self.links.is_correlated or any(map(self._is_patient_known, patient_keys)):
+        if self.links.is_correlated or not all(map(self.is_nullable, patient_keys)):
             return True
         if patient_keys:
             name = patient_keys[0].type.source
@@ -303,11 +279,6 @@ class Block:
                 f"table's {name}, or add WHERE {name} IS NOT NULL"
             )
         return False
-
-    def _is_patient_known(self, key: Expression) -> bool:
-        # After a full join each side may be NULL, but never both.
-        is_merged = isinstance(key, Operation) and key.operator == "coalesce"
-        return is_merged or not self.is_nullable(key)
 
     def require_per_patient(self, keys: Iterable[Expression], advice: str) -> None:
         """Refuse an operation on patients' rows unless `keys` keep the patients apart."""

@@ -55,8 +55,9 @@ def _move_unnest_to_from(select: exp.Expr) -> exp.Expr:
         return select
     select = select.copy()
     call = select.expressions[has_call.index(True)].unalias()
-    call.replace(exp.column("unnest", table="unnest"))
-    select.set("from_", exp.From(this=exp.Table(this=call)))
+    name = exp.to_identifier("unnest")
+    call.replace(exp.column(name))
+    select.set("from_", exp.From(this=exp.Table(this=call, alias=exp.TableAlias(this=name))))
     return select
 
 

@@ -48,7 +48,9 @@ def _simplify_operation(operation: Operation, arguments: list[Expression]) -> Ex
     first = arguments[0]
     match operation.operator:
         case "and" | "or":
-            return build.make_connective(operation.operator, arguments)
+            absorbing = build.FALSE if operation.operator == "and" else build.TRUE
+            is_decided = absorbing in arguments
+            return absorbing if is_decided else build.make_connective(operation.operator, arguments)
         case "not":
             return build.make_not(first)
         case "is_null" if isinstance(first, Constant | Parameter):

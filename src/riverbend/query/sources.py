@@ -93,7 +93,7 @@ def _scan_dataset(compilation: Compilation) -> BoundQuery:
     for stored in compilation.schema.columns:
         source = stored.name if stored.type == "identifier" else ""
         column = compilation.create_column(
-            stored.name, ValueType(stored.type, stored.scale, source)
+            stored.name, ValueType(stored.type, stored.scale, source), is_stored=True
         )
         fields.append(Field(stored.name, column))
         if stored.name == compilation.schema.privacy_unit:

@@ -1,0 +1,116 @@
+"""Properties of generated statistics. --query-seeds N runs a longer campaign."""
+
+import collections
+import random
+
+import numpy as np
+import pytest
+
+from riverbend.engine.reference import prepare_statistic
+from riverbend.protocol.release import MAX_SENSITIVITY
+from tests.query.generator import generate_case, generate_rows, write_rows
+from tests.query.harness import assert_same_rows, load_plain_database, run_noiseless, run_plain
+
+SEEDS_PER_DATASET = 25
+
+
+def pytest_generate_tests(metafunc):
+    if "first_seed" in metafunc.fixturenames:
+        seed_count = metafunc.config.getoption("--query-seeds")
+        metafunc.parametrize("first_seed", range(0, seed_count, SEEDS_PER_DATASET))
+
+
+def measure_changes(release, first_values, second_values):
+    """Yield each component with the L1 distance between its values in the two partials."""
+    start = 0
+    for table in release.tables:
+        for component in table.components:
+            end = start + table.cell_count * component.bin_count
+            yield component, int(np.abs(first_values[start:end] - second_values[start:end]).sum())
+            start = end
+    assert start == len(first_values) == len(second_values)
+
+
+def write_neighbours(rows, directory, seed):
+    """Return snapshots that each lack one patient: the two with the most rows, and two others."""
+    patients = [
+        patient for patient, _ in collections.Counter(r["patient_id"] for r in rows).most_common()
+    ]
+    removed = [*patients[:2], *random.Random(seed).sample(patients[2:], 2)]
+    return [write_rows([r for r in rows if r["patient_id"] != item], directory) for item in removed]
+
+
+def test_removing_one_patient_stays_within_the_sensitivity(first_seed, tmp_path):
+    rows = generate_rows(first_seed)
+    snapshot, neighbours = write_rows(rows, tmp_path), write_neighbours(rows, tmp_path, first_seed)
+    tight_count = 0
+    for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
+        statistic, plan, parameters = generate_case(seed)
+        context = f"seed {seed}:\n{statistic.sql}"
+        # No execution may raise an error, and the cells are fixed before any data is opened.
+        values = prepare_statistic(plan, snapshot).execute(parameters)
+        for neighbour in neighbours:
+            other_values = prepare_statistic(plan, neighbour).execute(parameters)
+            for component, distance in measure_changes(plan.release, values, other_values):
+                sensitivity = component.max_contributions * component.max_magnitude
+                assert 0 < sensitivity <= MAX_SENSITIVITY, context
+                assert component.max_contributions <= statistic.max_rows_per_patient, context
+                assert distance <= sensitivity, context
+                tight_count += distance == sensitivity
+    assert tight_count > 0
+
+
+def test_the_sensitivity_check_fails_without_the_bound(tmp_path):
+    rows = generate_rows(0)
+    snapshots = [write_rows(rows, tmp_path), write_neighbours(rows, tmp_path, 0)[0]]
+    violation_count = 0
+    for seed in range(SEEDS_PER_DATASET):
+        _, plan, parameters = generate_case(seed)
+        values = [
+            prepare_statistic(plan, item, applies_bound=False).execute(parameters)
+            for item in snapshots
+        ]
+        for component, distance in measure_changes(plan.release, *values):
+            violation_count += distance > component.max_contributions * component.max_magnitude
+    assert violation_count > 0
+
+
+def test_components_are_sums_over_any_split_of_the_patients(first_seed, tmp_path):
+    """So no patient's contribution depends on another's rows, or on dictionaries and segments."""
+    rows = generate_rows(first_seed)
+    whole = write_rows(rows, tmp_path)
+    halves = [
+        write_rows([r for r in rows if r["patient_id"] % 2 == side], tmp_path, segment_row_count=99)
+        for side in (0, 1)
+    ]
+    for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
+        statistic, plan, parameters = generate_case(seed)
+        first, second = (prepare_statistic(plan, half) for half in halves)
+        total = first.execute(parameters) + sum(second.execute(parameters, i, 2) for i in (0, 1))
+        expected = prepare_statistic(plan, whole).execute(parameters)
+        assert total.tolist() == expected.tolist(), f"seed {seed}:\n{statistic.sql}"
+
+
+def test_generated_statistics_equal_plain_duckdb(first_seed, tmp_path):
+    snapshot = write_rows(generate_rows(first_seed), tmp_path)
+    with load_plain_database(snapshot) as database:
+        for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
+            statistic, plan, parameters = generate_case(seed, is_portable=True)
+            table = run_noiseless(plan, snapshot, parameters, applies_bound=False)
+            _, expected_rows = run_plain(database, statistic.sql, parameters)
+            # Each summed value is rounded to its component's scale.
+            components = plan.release.tables[0].components
+            units = [10.0**-item.scale for item in components if "sum" in item.kind]
+            is_exact = all(
+                item.value is None or not _is_rounded(item.value)
+                for item in plan.aggregations[0].contributions
+            )
+            tolerance = 1e-6 if is_exact else 1000 * max(units)
+            try:
+                assert_same_rows(plan, table, expected_rows, tolerance)
+            except AssertionError as error:
+                pytest.fail(f"seed {seed}: {error}\n{statistic.sql}\n{parameters}")
+
+
+def _is_rounded(value):
+    return getattr(value, "operator", None) == "cast"
