@@ -1,0 +1,99 @@
+"""Each benchmark command works at a small size. No test here depends on a measured time."""
+
+import asyncio
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.deployment import connect_data_owner, find_snapshots
+from benchmarks.values import check_values
+from riverbend.deploy.cluster import LocalCluster
+
+SIZES = "--rows 6000 --hospitals 2 --researchers 12"
+TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"
+
+
+def run_benchmark(command):
+    process = subprocess.run(
+        [sys.executable, "-m", *f"benchmarks.{command}".split()],
+        cwd=Path(__file__).parents[2],
+        capture_output=True,
+        text=True,
+    )
+    assert process.returncode == 0, process.stdout + process.stderr
+    return process.stdout
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """A cluster that was set up step by step, as on several machines."""
+    directory = tmp_path_factory.mktemp("steps")
+    run_benchmark(f"steps provision {directory} {SIZES}")
+    cluster = LocalCluster(directory)
+    names = cluster.get_node_names()
+    run_benchmark(f"steps generate {directory} {' '.join(names)}")
+    try:
+        for name in names:
+            cluster.start(name)
+        cluster.wait_until_ready()
+        run_benchmark(f"steps publish {directory} hospital-01-1 hospital-02-1")
+        run_benchmark(f"steps setup {directory} --statistics count_code_list")
+        assert "10 complete" in run_benchmark(f"steps load {directory} {TRAFFIC}")
+        yield directory
+    finally:
+        cluster.down(force=True)
+
+
+def test_steps_check_a_hospital_on_its_own(directory):
+    output = run_benchmark(f"steps check {directory} hospital-02-1 --last 10 --sample-size 1")
+    assert output.endswith("RESULT problems=0 debits=10\n")
+    assert "in 9 nodes" in run_benchmark(f"steps usage {directory}")
+
+
+def test_wrong_value_is_found(directory):
+    cluster = LocalCluster(directory)
+
+    async def get_last_debit():
+        async with connect_data_owner(cluster, "hospital-01") as owner:
+            return (await owner.list_debits("hospital-01/visits", limit=1))[0]
+
+    debit = asyncio.run(get_last_debit())
+    debit = replace(debit, partial=[debit.partial[0] + 10**9, *debit.partial[1:]])
+    paths = find_snapshots(cluster, ["hospital-01-1"])
+    assert "scales off" in check_values(cluster, paths, {"hospital-01": [debit]}, 1)[0]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("--sample-size 1", "checked 20 of 20 partials"),
+        ("--check none --fault kill-hub-leader", "10 complete"),
+        ("--check none --fault kill-owner-leader", "10 complete"),
+        ("--check none --fault power-loss", "10 complete"),
+        ("--check none --fault pause-hospital --fault-duration 7 --deadline 5", "runs excluded"),
+    ],
+)
+def test_burst_reuses_a_cluster(directory, options, expected):
+    output = run_benchmark(f"burst {SIZES} {TRAFFIC} --cluster-directory {directory} {options}")
+    assert expected in output
+    assert re.fullmatch(r"RESULT problems=0 .* median_p99_s=[0-9.]+", output.splitlines()[-1])
+
+
+def test_overhead():
+    output = run_benchmark(
+        "overhead --hospitals 2 --runs 10 --bursts 1 --single-runs 3 --rounds 1 --load-processes 1"
+    )
+    assert "checked 30 of 30 partials" in output
+    assert re.search(r"RESULT problems=0 single_ms=[0-9.]+ ", output)
+
+
+def test_resources():
+    output = run_benchmark(
+        f"resources {SIZES} {TRAFFIC} --history-runs 20 --idle-duration 0.5 --sample-size 1"
+    )
+    assert "after 20 runs" in output
+    assert re.search(r"RESULT problems=0 bytes_per_row=.* owner_restart_s=", output)
