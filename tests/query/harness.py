@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import duckdb
 import pyarrow
+from msgspec.structs import replace
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.engine.reference import prepare_statistic
@@ -62,9 +63,15 @@ def run_plain(database, sql, parameters):
     return [column[0] for column in result.description], result.fetchall()
 
 
-def run_noiseless(plan, snapshot, parameters, applies_bound=True):
+def remove_bound(plan):
+    """Return `plan` with the same release, but keeping all of each patient's rows."""
+    limits = {"max_rows": 2**40, "max_cells": 2**40}
+    return replace(plan, aggregations=tuple(replace(item, **limits) for item in plan.aggregations))
+
+
+def run_noiseless(plan, snapshot, parameters):
     """Return the combined table of the exact components."""
-    values = prepare_statistic(plan, snapshot, applies_bound=applies_bound).execute(parameters)
+    values = prepare_statistic(plan, snapshot).execute(parameters)
     return combine_partials(plan.release, [values.tolist()], NOISELESS_EPSILON, parameters)
 
 

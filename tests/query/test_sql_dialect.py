@@ -6,7 +6,13 @@ from decimal import Decimal
 
 import pytest
 
-from tests.query.harness import assert_same_rows, compile_sql, run_noiseless, run_plain
+from tests.query.harness import (
+    assert_same_rows,
+    compile_sql,
+    remove_bound,
+    run_noiseless,
+    run_plain,
+)
 
 PARAMETERS = {
     "codes": ({"type": "text[]", "values": ["E11.9", "I10", "J45.909"]}, ("E11.9", "I10")),
@@ -258,7 +264,7 @@ def check_query(snapshot, plain_database):
         parameters = {name: value for name, (_, value) in used.items()}
         domains = {name: domain for name, (domain, _) in used.items()}
         plan = compile_sql(sql, parameters=domains, **sections)
-        table = run_noiseless(plan, snapshot, parameters, applies_bound=False)
+        table = run_noiseless(remove_bound(plan), snapshot, parameters)
         _, expected_rows = run_plain(plain_database, sql, parameters)
         assert any(value for row in expected_rows for value in row), "the query selects nothing"
         assert_same_rows(plan, table, expected_rows, tolerance=1e-3)

@@ -12,7 +12,13 @@ from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
 from riverbend.query.compiler import compile_statistic
-from tests.query.harness import assert_same_rows, compile_sql, run_noiseless, run_plain
+from tests.query.harness import (
+    assert_same_rows,
+    compile_sql,
+    remove_bound,
+    run_noiseless,
+    run_plain,
+)
 
 PAGE = (Path(__file__).parents[2] / "docs" / "sql.md").read_text()
 
@@ -24,7 +30,7 @@ def list_blocks(language):
 @pytest.mark.parametrize("sql", list_blocks("sql"), ids=lambda sql: sql[:30])
 def test_sql_block_equals_plain_duckdb(sql, snapshot, plain_database):
     plan = compile_sql(sql)
-    table = run_noiseless(plan, snapshot, {}, applies_bound=False)
+    table = run_noiseless(remove_bound(plan), snapshot, {})
     _, expected_rows = run_plain(plain_database, sql, {})
     assert_same_rows(plan, table, expected_rows, allows_filled_cells="OVER" in sql)
 

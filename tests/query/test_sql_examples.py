@@ -11,7 +11,7 @@ from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.protocol.statistic import Bounds, decode_parameters
 from riverbend.query.compiler import compile_statistic
-from tests.query.harness import assert_same_rows, run_noiseless, run_plain
+from tests.query.harness import assert_same_rows, remove_bound, run_noiseless, run_plain
 
 EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
 each_example = pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
@@ -52,7 +52,7 @@ def test_example_equals_plain_duckdb(path, snapshot, plain_database):
     statistic = widen_bounds(load_request_draft(path).statistic)
     plan = compile_statistic(statistic, load_default_schema())
     parameters = choose_parameters(statistic.parameters)
-    table = run_noiseless(plan, snapshot, parameters, applies_bound=False)
+    table = run_noiseless(remove_bound(plan), snapshot, parameters)
     names, expected_rows = run_plain(plain_database, statistic.sql, parameters)
     assert table.columns == names
     assert expected_rows

@@ -76,7 +76,7 @@ def test_null_is_skipped_in_both_the_sum_and_the_count(write_visits):
     "value",
     [
         *("1 / (age - 50)", "1 // (age - 50)", "1 % (age - 50)", "0e0 / (age - 50)"),
-        *("ln(age - 50)", "sqrt(49 - age)", "exp((age - 49) * 1200)", "pow(age - 50, -1)"),
+        *("ln(50 - age)", "sqrt(49 - age)", "exp((age - 49) * 1200)", "pow(age - 50, -1)"),
         "(51 - abs(age - 50) * 51) * 9223372036854775807",
         "(CASE WHEN age = 50 THEN 'NaN' ELSE '1' END)::DOUBLE",
         "(CASE WHEN age = 50 THEN sex ELSE '1' END)::INTEGER",

@@ -9,7 +9,13 @@ import pytest
 from riverbend.engine.reference import prepare_statistic
 from riverbend.protocol.release import MAX_SENSITIVITY
 from tests.query.generator import generate_case, generate_rows, write_rows
-from tests.query.harness import assert_same_rows, load_plain_database, run_noiseless, run_plain
+from tests.query.harness import (
+    assert_same_rows,
+    load_plain_database,
+    remove_bound,
+    run_noiseless,
+    run_plain,
+)
 
 SEEDS_PER_DATASET = 25
 
@@ -67,8 +73,7 @@ def test_the_sensitivity_check_fails_without_the_bound(tmp_path):
     for seed in range(SEEDS_PER_DATASET):
         _, plan, parameters = generate_case(seed)
         values = [
-            prepare_statistic(plan, item, applies_bound=False).execute(parameters)
-            for item in snapshots
+            prepare_statistic(remove_bound(plan), item).execute(parameters) for item in snapshots
         ]
         for component, distance in measure_changes(plan.release, *values):
             violation_count += distance > component.max_contributions * component.max_magnitude
@@ -96,7 +101,7 @@ def test_generated_statistics_equal_plain_duckdb(first_seed, tmp_path):
     with load_plain_database(snapshot) as database:
         for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
             statistic, plan, parameters = generate_case(seed, is_portable=True)
-            table = run_noiseless(plan, snapshot, parameters, applies_bound=False)
+            table = run_noiseless(remove_bound(plan), snapshot, parameters)
             _, expected_rows = run_plain(database, statistic.sql, parameters)
             # Each summed value is rounded to its component's scale.
             components = plan.release.tables[0].components

@@ -30,16 +30,18 @@ if TYPE_CHECKING:
 
 CACHE_SUFFIX = ".v1.duckdb"
 # A rough mean over the examples.
-_SECONDS_PER_SCANNED_ROW = 2e-8
+_SECONDS_PER_SCANNED_ROW = 4e-8
+# Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
+_CACHE_MEMORY_LIMIT = "450MB"
+_ROWS_PER_STATEMENT = 2_000_000
 
 
 class ReferenceStatistic:
     """A plan, ready to be executed on one snapshot."""
 
-    def __init__(self, plan: Plan, snapshot: Snapshot, applies_bound: bool) -> None:
+    def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
         self._plan = plan
         self._snapshot = snapshot
-        self._applies_bound = applies_bound
 
     def estimate_cost(self, parameters: Parameters) -> float:
         """Return a rough number of CPU seconds for one whole execution."""
@@ -55,53 +57,64 @@ class ReferenceStatistic:
             self._snapshot.patient_count * index // part_count
             for index in (part_index, part_index + 1)
         )
-        in_part = f"_patient >= {first << SEED_BITS} AND _patient < {end << SEED_BITS}"
-        table_sql = "stored_rows" if part_count == 1 else f"(FROM stored_rows WHERE {in_part})"
-        statements = [
-            render_aggregation(aggregation, table_sql, parameters, self._applies_bound)
-            for aggregation in self._plan.aggregations
-        ]
+        return self.execute_patients(parameters, first, end)
+
+    def execute_patients(self, parameters: Parameters, first: int, end: int) -> NDArray[np.int64]:
+        """Return the exact components over the patients whose index is in range(first, end)."""
+        snapshot = self._snapshot
+        step = max(1, _ROWS_PER_STATEMENT * snapshot.patient_count // max(1, snapshot.row_count))
         totals = np.zeros(self._plan.release.value_count, np.int64)
-        for cursor in self._open_cursors(first, end):
-            totals += np.concatenate(
-                [
-                    collect_values(table, cursor.execute(sql).fetchall())
-                    for table, sql in zip(self._plan.release.tables, statements, strict=True)
-                ]
-            )
+        for cursor, patients in self._open_cursors(range(first, end)):
+            for start in patients[::step]:
+                chunk = range(start, min(start + step, patients.stop))
+                totals += self._execute_chunk(cursor, parameters, chunk)
         return totals
 
-    def _open_cursors(self, first: int, end: int) -> Iterator["duckdb.DuckDBPyConnection"]:
-        """Yield cursors whose tables `stored_rows` together hold the patients `first` to `end`."""
+    def _execute_chunk(
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+    ) -> NDArray[np.int64]:
+        import duckdb
+
+        low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
+        table_sql = f"(FROM stored_rows WHERE _patient >= {low} AND _patient < {high})"
+        values = []
+        try:
+            for aggregation in self._plan.aggregations:
+                sql = render_aggregation(aggregation, table_sql, parameters)
+                values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
+        except duckdb.OutOfMemoryException:
+            if len(patients) == 1:
+                raise
+            halves = (patients[: len(patients) // 2], patients[len(patients) // 2 :])
+            first, second = (self._execute_chunk(cursor, parameters, half) for half in halves)
+            return first + second
+        return np.concatenate(values)
+
+    def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
+        """Yield cursors, each with the part of `patients` that its table `stored_rows` holds."""
         cache_path = get_cache_path(self._snapshot)
         if cache_path.exists():
             with _open_cache_file(cache_path, os.getpid()).cursor() as cursor:
-                yield cursor
+                yield cursor, patients
             return
         schema = self._snapshot.schema
+        rows_sql = _render_stored_rows(schema, self._plan.columns_read)
         with get_memory_database(os.getpid()).cursor() as cursor:
             for batch in self._snapshot.read_batches():
-                patients = batch[schema.privacy_unit]
-                if patients[0].as_py() >= end:
-                    return
-                if patients[-1].as_py() >= first:
+                indexes = batch[schema.privacy_unit]
+                first = max(patients.start, indexes[0].as_py())
+                end = min(patients.stop, indexes[-1].as_py() + 1)
+                if first < end:
                     cursor.register("batch", batch)
-                    rows_sql = _render_stored_rows(schema, self._plan.columns_read)
                     cursor.execute(f"CREATE OR REPLACE TEMP TABLE stored_rows AS {rows_sql}")
-                    yield cursor
+                    yield cursor, range(first, end)
 
 
-def prepare_statistic(
-    plan: Plan, snapshot: Snapshot, *, applies_bound: bool = True
-) -> ReferenceStatistic:
-    """Return `plan` bound to `snapshot`.
-
-    Without `applies_bound` the values have no bounded sensitivity and must never be released; a
-    dry run on synthetic data uses them to show what the bound cuts off.
-    """
+def prepare_statistic(plan: Plan, snapshot: Snapshot) -> ReferenceStatistic:
+    """Return `plan` bound to `snapshot`."""
     if snapshot.patient_count > MAX_PATIENT_COUNT:
         raise SnapshotError(f"a snapshot may have at most {MAX_PATIENT_COUNT} patients")
-    return ReferenceStatistic(plan, snapshot, applies_bound)
+    return ReferenceStatistic(plan, snapshot)
 
 
 def get_cache_path(snapshot: Snapshot) -> Path:
@@ -140,7 +153,7 @@ def create_cache_file(snapshot: Snapshot) -> Path:
 
 @functools.lru_cache(maxsize=4)
 def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection":
-    return connect_duckdb(str(path))
+    return connect_duckdb(str(path)).execute(f"SET memory_limit = '{_CACHE_MEMORY_LIMIT}'")
 
 
 def _render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:

@@ -21,9 +21,7 @@ from riverbend.query.plan import Aggregation
 SEED_BITS = 16
 
 
-def render_aggregation(
-    aggregation: Aggregation, table_sql: str, parameters: Parameters, applies_bound: bool
-) -> str:
+def render_aggregation(aggregation: Aggregation, table_sql: str, parameters: Parameters) -> str:
     """Return SQL whose rows hold a cell's keys, then one value or NULL for each component.
 
     The low SEED_BITS bits of the table's `_patient` column are the patient's seed.
@@ -42,7 +40,7 @@ def render_aggregation(
         items.append(f"{sql} AS value_{index}")
     has_cell = " AND ".join(["TRUE", *map(_render_key_test, keys, table.keys)])
     rows = f"SELECT * FROM (SELECT {', '.join(items)} FROM ({source.sql})) WHERE {has_cell}"
-    is_bounded = applies_bound and not _has_one_row_per_patient(aggregation.input)
+    is_bounded = not _has_one_row_per_patient(aggregation.input)
     is_distinct = [component.kind == "patient_count" for component in table.components]
     selects = []
     if not all(is_distinct):

@@ -48,7 +48,7 @@ class Aggregate(msgspec.Struct, frozen=True, omit_defaults=True):
     sum             of integers or decimals; NULL if the exact total does not fit in 64 bits
     min, max        of any type, booleans included
     first           the argument, NULL or not, of the first row by `order_by`, then row order
-    quantile_disc   of n sorted arguments, the one at index max(ceil(n * fraction), 1) - 1
+    quantile_disc   of n sorted arguments, the one at index max(n - floor(n - n * fraction), 1) - 1
     quantile_cont   of doubles, interpolated at index (n - 1) * fraction
     product         of doubles; like sum of doubles, only in an output plan
 
