@@ -136,6 +136,16 @@ def test_a_strict_claim_outlives_the_deadline(hub):
     assert hub.get_status(run).partials == [b"value", None]
 
 
+def test_a_strict_claim_whose_value_is_gone_ends_the_run_and_stays_charged(hub):
+    run = hub.admit_run()
+    assert hub.answer("a", run) == hub.answer("b", run) == Outcome.ACCEPTED
+    for _ in range(2):
+        assert hub.answer("a", run, decline_reason="restored") == Outcome.ACCEPTED
+    assert hub.get_status(run).state == "delivering"
+    hub.apply(commands.SetOwnerRemoved("b", True))
+    assert (hub.get_status(run).state, hub.get_status(run).answers) == ("failed", 2 * ["lost"])
+
+
 def test_an_older_session_changes_nothing(hub):
     run, old_session = hub.admit_run(), hub.sessions["a"]
     hub.open_session("a")

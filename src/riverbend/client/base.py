@@ -137,7 +137,7 @@ class BaseClient:
     async def list_datasets(self, names: Sequence[str] | None = None) -> list[models.Dataset]:
         """Return the named datasets, or all, with schemas and remaining budgets."""
         call = hub_calls.ListDatasets(None if names is None else list(names))
-        return [models.build_dataset(status) for status in await self.call_hub(call)]
+        return models.ModelList(map(models.build_dataset, await self.call_hub(call)))
 
     async def get_request(self, request_id: str) -> models.Request:
         """Return a request with every decision that has been acknowledged."""
@@ -185,7 +185,7 @@ class BaseClient:
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         rows = await self.call_hub(hub_calls.ListRequests(state, author, decision, before, limit))
-        return [models.build_request_summary(row) for row in rows]
+        return models.ModelList(map(models.build_request_summary, rows))
 
 
 @functools.lru_cache(maxsize=64)

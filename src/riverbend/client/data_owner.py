@@ -5,13 +5,14 @@ from typing import Literal
 
 from riverbend.client import models
 from riverbend.client.base import BaseClient
+from riverbend.client.releases import Release
 from riverbend.client.researcher import Epsilon
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import ConflictError, PermissionDeniedError
+from riverbend.protocol.errors import ConflictError, NotFoundError, PermissionDeniedError
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.statistic import check_count
 from riverbend.protocol.text import check_prose
@@ -134,4 +135,17 @@ class DataOwnerClient(BaseClient):
                 break
             debits += map(models.build_debit, rows)
             before_position = rows[-1].position
-        return debits[::-1]
+        return models.ModelList(reversed(debits))
+
+    async def get_release(self, dataset: str, position: int) -> Release:
+        """Return the debit at a ledger position, with each released value under its labels."""
+        check_count(position, "position", 2**61)
+        debits = await self.list_debits(dataset, before_position=position + 1, limit=1)
+        if not debits or debits[0].position != position:
+            raise NotFoundError(f"ledger position {position} is not a debit of {dataset}")
+        return await self.label_debit(debits[0])
+
+    async def label_debit(self, debit: models.Debit) -> Release:
+        """Join a debit with its request, which gives each released value a meaning."""
+        _, limits = await self._load_request(debit.request_id)
+        return Release(debit, limits.request)

@@ -2,18 +2,28 @@
 
 import datetime
 from decimal import Decimal
+from typing import TypeVar
 
 import msgspec
 
-from riverbend.privacy.accountant import Accountant, convert_to_epsilon
+from riverbend.client import display
+from riverbend.privacy.accountant import Accountant, compute_cost, convert_to_epsilon
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.epsilon import parse_epsilon, to_decimal
 from riverbend.protocol.schema import Schema
 from riverbend.protocol.statistic import EncodedParameters
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+Item = TypeVar("Item", bound=msgspec.Struct)
+
+
+class ModelList(list[Item]):
+    """A list that a notebook displays as a table."""
+
+    def _repr_html_(self) -> str:
+        return display.render_list(self)
 
 
 def convert_time(unix_milliseconds: int) -> datetime.datetime:
@@ -45,6 +55,9 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             f"Request(id={self.id!r}, title={self.title!r}, state={self.state!r}, "
             f"approvals={approval_count}/{len(self.datasets)})"
         )
+
+    def _repr_html_(self) -> str:
+        return display.render_request(self)
 
 
 def build_request(
@@ -110,6 +123,9 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # exclusion. list_runs leaves it empty.
     owners: dict[str, str] = {}
 
+    def _repr_html_(self) -> str:
+        return display.render_record(self)
+
 
 def build_run(
     run_id: str,
@@ -153,6 +169,15 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     request_cap: Decimal | None
     researcher_cap: Decimal | None
 
+    def compute_charge(self, epsilon: Decimal, run_count: int = 1) -> Decimal:
+        """Return how much of limit run_count runs at epsilon take, under this accountant."""
+        cost = compute_cost(self.accountant, parse_epsilon(epsilon)) * run_count
+        limit = parse_epsilon(self.limit, allow_zero=True)
+        return to_decimal(convert_to_epsilon(self.accountant, cost, limit))
+
+    def _repr_html_(self) -> str:
+        return display.render_record(self)
+
 
 def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
     """Return a cost under a budget's accountant as epsilon."""
@@ -185,6 +210,9 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     owner: str
     schema: Schema
     budget: Budget
+
+    def _repr_html_(self) -> str:
+        return display.render_dataset(self)
 
 
 def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
@@ -235,6 +263,9 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     by_day: dict[str, Decimal]
     by_researcher: dict[str, Decimal]
     by_request: dict[str, Decimal]
+
+    def _repr_html_(self) -> str:
+        return display.render_spending(self)
 
 
 def build_spending(rows: owner_calls.SpendingRows) -> Spending:

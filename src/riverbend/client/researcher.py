@@ -205,7 +205,9 @@ class ResearcherClient(BaseClient):
 
     async def _list_runs(self, call: hub_calls.ListRuns) -> list[models.Run]:
         rows = await self.call_hub(call)
-        return [models.build_run(row.id, decode(row.run, RunDocument), row) for row in rows]
+        return models.ModelList(
+            models.build_run(row.id, decode(row.run, RunDocument), row) for row in rows
+        )
 
     def _read_run(self, run_id: str, status: hub_calls.RunStatus) -> models.Run:
         document = decode(status.run.payload, RunDocument)

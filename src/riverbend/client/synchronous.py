@@ -79,6 +79,8 @@ class Client:
     get_spending = _wrap_method(AsyncClient.get_spending)
     set_policy = _wrap_method(AsyncClient.set_policy)
     list_debits = _wrap_method(AsyncClient.list_debits)
+    get_release = _wrap_method(AsyncClient.get_release)
+    label_debit = _wrap_method(AsyncClient.label_debit)
     get_group_status = _wrap_method(AsyncClient.get_group_status)
     add_member = _wrap_method(AsyncClient.add_member)
     remove_member = _wrap_method(AsyncClient.remove_member)

@@ -7,7 +7,14 @@ from dataclasses import dataclass
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES, Answer, Outcome, RunState, RunStatus
+from riverbend.protocol.hub_calls import (
+    FINAL_RUN_STATES,
+    RESTORED_REASON,
+    Answer,
+    Outcome,
+    RunState,
+    RunStatus,
+)
 
 # An answer's id is its run's sequence times _ANSWER_STRIDE plus the owner's index in the run, which
 # keeps a run's answers adjacent and inserts near the end of the table.
@@ -22,6 +29,9 @@ CREATE TABLE answers (id INTEGER PRIMARY KEY, state TEXT, partial BLOB);
 """
 _ANSWER_STRIDE = 1024
 _PENDING, _ACCEPTED, _DELIVERED = "pending", "accepted", "delivered"
+# An accepted strict claim whose partial can never arrive. It may have left, so it stays charged.
+_LOST = "lost"
+_CHARGED_STATES = (_ACCEPTED, _DELIVERED, _LOST)
 
 
 @dataclass(slots=True)
@@ -119,15 +129,26 @@ class RunTable:
         index = run.owner_indexes[owner]
         if run.answers[index] == _PENDING:
             if answer.decline_reason:
-                is_reserved = answer.decline_reason in (_PENDING, _ACCEPTED, _DELIVERED)
+                is_reserved = answer.decline_reason in (_PENDING, *_CHARGED_STATES)
                 state, partial = "declined" if is_reserved else answer.decline_reason, None
             else:
                 state, partial = _DELIVERED if answer.partial else _ACCEPTED, answer.partial or None
             self._record_answer(run, owner, state, partial)
         elif run.answers[index] == _ACCEPTED and answer.partial:
             self._record_answer(run, owner, _DELIVERED, answer.partial)
-        is_accepted = run.answers[index] in (_ACCEPTED, _DELIVERED)
-        return Outcome.ACCEPTED if is_accepted else Outcome.REFUSED
+        elif run.answers[index] == _ACCEPTED and answer.decline_reason == RESTORED_REASON:
+            self._record_answer(run, owner, _LOST, None)
+        return Outcome.ACCEPTED if run.answers[index] in _CHARGED_STATES else Outcome.REFUSED
+
+    def exclude_owner(self, owner: str, reason: str) -> None:
+        """Stop waiting for an owner that has left the network."""
+        rows = self._store.execute("SELECT id FROM runs WHERE state IN ('running', 'delivering')")
+        for (run_id,) in rows.fetchall():
+            run = self.find_run(run_id)
+            if run and owner in run.owner_indexes:
+                answer = run.answers[run.owner_indexes[owner]]
+                if answer in (_PENDING, _ACCEPTED):
+                    self._record_answer(run, owner, reason if answer == _PENDING else _LOST, None)
 
     def close_run(self, run_id: str) -> None:
         """Exclude every owner that has not answered."""

@@ -37,6 +37,7 @@ class Budgets:
         self._store = store
         self._ledger = ledger
         self.year = store.get_setting("year")
+        self._saved_budgets: dict[tuple[str, int], BudgetStatus] = {}
 
     def open_year(self, year: int) -> None:
         """Open year if it is the first or the next."""
@@ -47,6 +48,8 @@ class Budgets:
 
     def find_budget(self, dataset: str, year: int) -> BudgetStatus | None:
         """Return a dataset's budget. A year without a row continues the previous policy."""
+        if budget := self._saved_budgets.get((dataset, year)):
+            return budget
         row = self._store.execute(
             "SELECT budget FROM budgets WHERE dataset = ? AND year <= ? ORDER BY year DESC LIMIT 1",
             (dataset, year),
@@ -65,8 +68,9 @@ class Budgets:
 
     def save_budget(self, budget: BudgetStatus) -> None:
         """Store a budget."""
+        self._saved_budgets[budget.dataset, budget.year] = budget
         self._store.execute(
-            "INSERT OR REPLACE INTO budgets VALUES (?, ?, ?)",
+            "INSERT INTO budgets VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET budget = ?3",
             (budget.dataset, budget.year, encode(budget)),
         )
 

@@ -28,7 +28,7 @@ _MAX_PART_SECONDS = 0.25
 _MIN_PART_SECONDS = 0.01
 _MAX_PART_COUNT = 64
 # A replica is sent this much work per worker, to cover the round trip to it.
-_PREFETCH_SECONDS = 0.008
+_PREFETCH_SECONDS = 0.01
 _DEFAULT_SECONDS_PER_ROW = 0.4e-9
 _DEFAULT_OTHER_SECONDS = 0.0005
 _MAX_ESTIMATE_COUNT = 4096

@@ -7,7 +7,6 @@ for a fraction of the time that it has already taken. The last run of a burst ne
 
 import asyncio
 import collections
-import functools
 import math
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, cast
@@ -86,7 +85,6 @@ class HoldQueue:
         self._timer, self._timer_time = None, math.inf
         if self._session.is_hub_fresh():
             now = self._loop.time()
-            get_budget = functools.cache(self._node.state.budgets.get_budget)
             full_datasets: set[str] = set()
             for _ in range(len(self._queue)):
                 queued = self._queue.popleft()
@@ -94,7 +92,7 @@ class HoldQueue:
                     continue
                 terms, allows_strict = queued.hold.terms, now >= queued.strict_time
                 if allows_strict or terms.dataset not in full_datasets:
-                    budget = get_budget(terms.dataset)
+                    budget = self._node.state.budgets.get_budget(terms.dataset)
                     cost = compute_cost(budget.policy.accountant, terms.epsilon)
                     mode = release.choose_mode(budget, cost, self._proposed_costs[terms.dataset])
                     if allows_strict or mode != "wait":

@@ -17,7 +17,7 @@ from riverbend.owner.debits import Debits
 from riverbend.owner.governance import Governance
 from riverbend.owner.ledger import Ledger
 from riverbend.privacy.accountant import compute_cap, compute_cost
-from riverbend.protocol.hub_calls import Answer, BudgetStatus, Outcome
+from riverbend.protocol.hub_calls import RESTORED_REASON, Answer, BudgetStatus, Outcome
 from riverbend.protocol.ledger import HoldEntry, SettlementEntry
 
 # Results of hold_debit. Any other result is the reason for declining the run.
@@ -118,7 +118,7 @@ class ReleaseRule:
             partial = self._debits.read_partial(position)
             if not partial:
                 # A debit recovered from a receipt has no value. This only asks for the verdict.
-                claims[position] = Answer(run_id, decline_reason="restored")
+                claims[position] = Answer(run_id, decline_reason=RESTORED_REASON)
             elif is_escrow or state == "settled":
                 claims[position] = Answer(run_id, partial=partial)
                 max_bytes -= len(partial)

@@ -50,10 +50,6 @@ class Scheduler:
             )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
 
-    def has_runs(self) -> bool:
-        """Tell whether any run is on its way to a hold."""
-        return bool(self._run_ids)
-
     def prefetch_integrations(self, request_ids: list[str]) -> None:
         """Integrate requests ahead of their first run."""
         governance = self._node.state.governance

@@ -30,8 +30,7 @@ _PULL_TIMEOUT_SECONDS = 4.0
 _FRESHNESS_SECONDS = 1.0
 _MAX_PULL_DELAY_SECONDS = 0.1
 # Nothing waits for the settlement of an escrow debit, so it waits this long to share a commit.
-_IDLE_SETTLE_SECONDS = 0.02
-_BUSY_SETTLE_SECONDS = 0.2
+_SETTLEMENT_DELAY_SECONDS = 0.12
 
 
 async def serve_as_leader(node: "OwnerNode") -> None:
@@ -153,11 +152,8 @@ class HubSession:
                 if is_strict or report.endorsements or self.holds.is_blocked:
                     self.commit_settlements()
                 elif len(self._settlements) == 1:
-                    delay_seconds = (
-                        _BUSY_SETTLE_SECONDS if self._scheduler.has_runs() else _IDLE_SETTLE_SECONDS
-                    )
                     self._settlement_timer = self._loop.call_later(
-                        delay_seconds, self.commit_settlements
+                        _SETTLEMENT_DELAY_SECONDS, self.commit_settlements
                     )
 
     def commit_settlements(self) -> None:

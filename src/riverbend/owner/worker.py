@@ -9,6 +9,7 @@ import contextlib
 import functools
 import gc
 import logging
+import math
 import os
 import socket
 import time
@@ -50,6 +51,7 @@ _TASK = (
 )
 # Workers yield the CPU to replicas, so that computing never starves consensus.
 _NICENESS = 15
+_MAX_REPLY_DELAY_SECONDS = 0.01
 # After this long without a task, a worker draws noise for this many runs of each statistic.
 _IDLE_SECONDS = 1.0
 _RESERVED_RUN_COUNT = 4
@@ -77,7 +79,7 @@ class _Worker:
         self._credentials = credentials
         self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
         self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
-        self._last_task_time = 0.0
+        self._last_task_time = self._last_flush_time = 0.0
         self._is_refill_scheduled = False
         self._reserve_count = _MIN_RESERVE
         node.on_message = self._handle_task
@@ -87,6 +89,12 @@ class _Worker:
 
     def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
         task = decode_union(body, _TASK)
+        # Replies to short tasks share a write, and so a wake-up, but none waits for a long task.
+        now = time.monotonic()
+        seconds = task.estimated_seconds if isinstance(task, tasks.ComputePartial) else math.inf
+        if now + seconds - self._last_flush_time > _MAX_REPLY_DELAY_SECONDS:
+            node.flush()
+            self._last_flush_time = now
         try:
             node.reply(call_id, encode(self._run_task(task)))
         except RiverbendError as error:
@@ -95,7 +103,6 @@ class _Worker:
             # An exception's text may quote a value, so only its type is logged.
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
-        node.flush()
         self._last_task_time = time.monotonic()
         if not self._is_refill_scheduled:
             self._refill_noise()

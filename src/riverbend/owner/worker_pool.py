@@ -17,7 +17,7 @@ _logger = logging.getLogger(__name__)
 MAX_PREPARED_COUNT = 128
 # A busy worker is sent further tasks only while its backlog is shorter than this. That hides the
 # round trip for short tasks, and keeps any task from queueing behind a long one.
-_PIPELINE_SECONDS = 0.004
+_PIPELINE_SECONDS = 0.01
 _PLANNING_SECONDS = 0.01
 
 

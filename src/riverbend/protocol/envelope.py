@@ -13,7 +13,7 @@ from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.protocol.values import pack_values, unpack_values
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
-_SALT_BYTES = 16
+SALT_BYTES = 16
 
 
 def _build_info(run_digest: bytes, owner: str) -> bytes:
@@ -24,7 +24,7 @@ def seal_values(
     values: Sequence[int], run_payload: bytes, partial_key: bytes, owner: str
 ) -> tuple[PartialDocument, bytes]:
     """Return the unsigned partial of noised values, and its plaintext."""
-    plaintext = os.urandom(_SALT_BYTES) + pack_values(values)
+    plaintext = os.urandom(SALT_BYTES) + pack_values(values)
     run_digest = hashlib.sha256(run_payload).digest()
     try:
         public_key = X25519PublicKey.from_public_bytes(partial_key)
@@ -53,4 +53,4 @@ def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
     """Return the values in a plaintext that matches commitment."""
     if hashlib.sha256(plaintext).digest() != commitment:
         raise PermissionDeniedError("the values of a partial do not match its signed commitment")
-    return unpack_values(plaintext[_SALT_BYTES:])
+    return unpack_values(plaintext[SALT_BYTES:])

@@ -24,6 +24,8 @@ RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 DecisionState = Literal["pending", "approved", "rejected", "revoked"]
 RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
+# The decline of an owner that has recovered a run's debit from a receipt, without its value.
+RESTORED_REASON = "restored"
 
 
 class Decision(msgspec.Struct, frozen=True):
