@@ -18,7 +18,7 @@ from pathlib import Path
 
 import numpy as np
 
-from riverbend.engine.reference import ReferenceStatistic, prepare_statistic
+from riverbend.engine.executor import PreparedStatistic, prepare_statistic
 from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
@@ -61,7 +61,7 @@ _MIN_RESERVE, _MAX_RESERVE = 512, 32_768
 @dataclass(slots=True)
 class _Statistic:
     limits: RunLimits
-    prepared: ReferenceStatistic
+    prepared: PreparedStatistic
 
 
 def _compile_request(request: RequestDocument, schema: Schema) -> Plan:
@@ -85,7 +85,9 @@ class _Worker:
         node.on_message = self._handle_task
 
     def _map_snapshot(self, snapshot_id: str) -> Snapshot:
-        return open_snapshot(Path(get_snapshot_directory(self._config), snapshot_id))
+        snapshot = open_snapshot(Path(get_snapshot_directory(self._config), snapshot_id))
+        snapshot.prefault()
+        return snapshot
 
     def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
         task = decode_union(body, _TASK)
