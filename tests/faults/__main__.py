@@ -34,8 +34,8 @@ def _print_report(paths, deadline_slack, is_finished=True):
 
 
 async def _record_load(profiles, writer, seconds, runs_per_second, *workload_arguments):
+    from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS
     from tests.faults.recorder import Recorder
-    from tests.faults.scenario import finish_workload
     from tests.faults.workload import Workload
 
     async with contextlib.aclosing(Recorder(profiles, writer)) as recorder:
@@ -52,7 +52,7 @@ async def _record_load(profiles, writer, seconds, runs_per_second, *workload_arg
             print(f"loading {len(datasets)} datasets for {seconds:g} s", flush=True)
             await asyncio.sleep(seconds)
         print("load ended; repair every fault now", flush=True)
-        is_finished = await finish_workload(workload)
+        is_finished = await workload.finish(RECOVERY_TIMEOUT_SECONDS)
         await workload.cancel_tasks()
         return is_finished
 

@@ -106,6 +106,10 @@ class FaultInjector:
         await asyncio.to_thread(self.cluster.stop, *names, force=True)
         self._paused_names.difference_update(names)
 
+    async def shut_down(self, *names):
+        self.record_fault("shut_down", names)
+        await asyncio.to_thread(self.cluster.stop, *names)
+
     def start(self, *names):
         """Start those of the nodes that are down."""
         for name in names:

@@ -166,20 +166,10 @@ async def run_scenario(
         try:
             yield scenario
             await faults.repair_all()
-            is_finished = await finish_workload(workload)
+            is_finished = await workload.finish(RECOVERY_TIMEOUT_SECONDS)
         finally:
             await workload.cancel_tasks()
             await recorder.aclose()
     scenario.report = Report(history.load_events(paths), deadline_slack_seconds)
     assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
     assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
-
-
-async def finish_workload(workload):
-    """Record the final state. Return False if that is not possible within the recovery timeout."""
-    try:
-        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS + workload.deadline_seconds):
-            await workload.record_final_state()
-    except TimeoutError:
-        return False
-    return True

@@ -54,6 +54,11 @@ class GroupFaults:
         await self._faults.kill(*names)
         await self._restart(*names)
 
+    async def _inject_shutdown(self, target):
+        names = self._choose_nodes(target)
+        await self._faults.shut_down(*names)
+        await self._restart(*names)
+
     async def _inject_pause(self, target):
         names = self._choose_nodes(target)
         self._faults.pause(*names)

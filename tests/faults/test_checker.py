@@ -210,7 +210,7 @@ BAD_HISTORIES = [
             "exclusions_have_a_cause",
             set_field("result.view.owners", {"first": "delivered", "second": reason}),
         )
-        for reason in ("revoked", "budget_exhausted", "restored", "internal_error")
+        for reason in ("revoked", "budget_exhausted", "restored", "lost", "internal_error")
     ),
     ("partials_are_within_their_noise", set_field("counts.counts", [140])),
     ("partials_are_noised", add_exact_partials),

@@ -98,3 +98,4 @@ async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, escrow_all
             await restore_hospital(scenario, backup_paths, request_id, is_rebooted=True)
             await scenario.complete_runs(request_id)
     assert scenario.report.counts["Debit recovered"]
+    assert not scenario.report.counts["Exclusion deadline"]

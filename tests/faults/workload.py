@@ -37,6 +37,10 @@ class RunPlan(msgspec.Struct, frozen=True):
     deadline_seconds: float
 
 
+class RequestRefusedError(Exception):
+    """A valid request was refused. The history has the operation, so the checker reports it."""
+
+
 async def retry_call(call, address=""):
     """Repeat a recorder call until its outcome is known. Only the first attempt is pinned."""
     while (operation := await call(address=address)).error in _RETRIED_ERRORS:
@@ -87,7 +91,8 @@ class Workload:
     async def submit_request(self, source):
         call = functools.partial(self.recorder.submit_request, self.author, source)
         operation = await retry_call(call)
-        assert not operation.error, operation
+        if operation.error:
+            raise RequestRefusedError(operation)
         self._request_ids.append(operation.request_id)
         return operation.request_id
 
@@ -191,7 +196,9 @@ class Workload:
             await recorder.read_budget(dataset, choose(recorder.get_owner_addresses(dataset)))
 
     async def _race_random_decision(self):
-        await self.race_decisions(self.random.choice(["reject", "reject", "revoke", "withdraw"]))
+        kind = self.random.choice(["reject", "reject", "revoke", "withdraw"])
+        with contextlib.suppress(RequestRefusedError):
+            await self.race_decisions(kind)
 
     async def _repeat_task(self, rate_per_second, function, *arguments):
         while True:
@@ -219,28 +226,41 @@ class Workload:
     async def keep_budget_scarce(self, dataset, runs_per_second):
         """Every second, let dataset's budget cover runs_per_second further runs."""
         while True:
-            budget = (await retry_call(functools.partial(self.recorder.read_budget, dataset))).view
-            limit = to_decimal(budget.spent) + self.epsilon * runs_per_second
-            await self.recorder.set_budget(dataset, limit)
+            if budget := (await self.recorder.read_budget(dataset)).view:
+                limit = to_decimal(budget.spent) + self.epsilon * runs_per_second
+                await self.recorder.set_budget(dataset, limit)
             await asyncio.sleep(1)
 
-    async def record_final_state(self):
-        """Wait for every operation, read each request and result again, and read the ledgers."""
+    async def finish(self, timeout_seconds):
+        """Wait for every operation and record the final state. Return False after a timeout."""
+        is_finished = True
+        for step in (self._read_everything_again, self._record_ledgers):
+            try:
+                await asyncio.wait_for(step(), timeout_seconds + self.deadline_seconds)
+            except TimeoutError:
+                is_finished = False
+        return is_finished
+
+    async def _read_everything_again(self):
         await self.wait_for_tasks()
         semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FINAL_READS)
 
-        async def read(call):
+        async def read(function, *arguments):
             async with semaphore:
-                await retry_call(call)
+                await retry_call(functools.partial(function, *arguments))
 
-        recorder, runs = self.recorder, {run.id: run for run in self.runs}
-        calls = [functools.partial(recorder.read_result, run) for run in runs.values()]
-        calls += [
-            functools.partial(recorder.read_request, self.author, request_id)
-            for request_id in self._request_ids
-        ]
-        calls += [functools.partial(recorder.read_budget, name) for name in self.datasets]
-        await asyncio.gather(*map(read, calls))
+        recorder = self.recorder
         await asyncio.gather(
-            *(record_ledger(recorder, name, runs.keys()) for name in self.datasets)
+            *(
+                read(recorder.read_result, run)
+                for run in {run.id: run for run in self.runs}.values()
+            ),
+            *(read(recorder.read_request, self.author, key) for key in self._request_ids),
+            *(read(recorder.read_budget, dataset) for dataset in self.datasets),
+        )
+
+    async def _record_ledgers(self):
+        run_ids = {run.id for run in self.runs}
+        await asyncio.gather(
+            *(record_ledger(self.recorder, name, run_ids) for name in self.datasets)
         )

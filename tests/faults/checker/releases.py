@@ -50,8 +50,7 @@ def check_charges(index):
 def _is_value_lost(run, log):
     """An accepted strict debit stays charged when a restore of every disk has erased its value."""
     hold = log.holds[run.id]
-    is_restored = run.result.excluded.get(log.owner) == "restored"
-    return is_restored and hold.is_recovered and not hold.is_escrow
+    return run.result.excluded.get(log.owner) == "lost" and hold.is_recovered and not hold.is_escrow
 
 
 def _check_contribution(run, log):

@@ -25,7 +25,7 @@ def _is_at_most(first, second):
     )
     return is_state_ordered and all(
         answer in ("pending", second.owners.get(owner))
-        or (answer == "accepted" and second.owners.get(owner) in ("delivered", "restored"))
+        or (answer == "accepted" and second.owners.get(owner) in ("delivered", "lost"))
         for owner, answer in first.owners.items()
     )
 
@@ -93,7 +93,7 @@ def check_exclusions(index):
         if reason == "revoked":
             request = index.requests[run.submission.request_id]
             return request.get_first_invocation(dataset, "reject", "revoke") < seen_at
-        if reason == "restored":
+        if reason in ("restored", "lost"):
             return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < run.submission.epsilon
