@@ -88,8 +88,10 @@ def scatter_values(values: Vector, permutation: Vector, /) -> Vector:
     """Return the vector whose element permutation[i] is values[i]."""
 
 def sum_values(values: Vector, /) -> int: ...
-def accumulate_cells(totals: NDArray[Any], cells: Vector, values: Vector | int, /) -> None:
-    """Add values (a vector, or 1) to the 64-bit totals[cells]."""
+def accumulate_cells(
+    totals: NDArray[Any], cells: Vector, values: Vector | int, value_bit_count: int, /
+) -> None:
+    """Add values (1, or a vector whose elements are below 2**value_bit_count) to totals[cells]."""
 
 def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:
     """Return the running OR within each run or, if only_first, each run's first set bit."""

@@ -39,6 +39,7 @@ class PreparedStatistic:
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
+        self._block_row_counts = [FIRST_BLOCK_ROW_COUNT] * len(plan.aggregations)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -65,10 +66,11 @@ class PreparedStatistic:
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
         )
-        for aggregation in self._bind_aggregations(parameters):
-            row_count = FIRST_BLOCK_ROW_COUNT
+        for index, aggregation in enumerate(self._bind_aggregations(parameters)):
+            row_count = self._block_row_counts[index]
             for segment, first, end in ranges:
                 row_count = _add_patients(aggregation, segment, first, end, row_count)
+            self._block_row_counts[index] = row_count
             values += aggregation.collect_values()
         return np.concatenate(values)
 

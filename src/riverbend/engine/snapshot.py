@@ -35,6 +35,12 @@ class _Version(msgspec.Struct):
     format_version: int
 
 
+def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
+    """Return each row's rank within its patient, from the patients' offsets."""
+    starts = offsets.astype(np.int32)
+    return np.arange(starts[-1], dtype=np.int32) - np.repeat(starts[:-1], np.diff(starts))
+
+
 class MappedSegment:
     """One segment's file, mapped into memory."""
 
@@ -56,8 +62,13 @@ class MappedSegment:
                 raise SnapshotError(f"the array {name} does not fit in {self.path}")
 
     def read_array(self, name: str) -> NDArray[Any]:
-        """Return the array called name. A bitmap is unpacked to one byte per bit."""
-        array = self.description.arrays[name]
+        """Return the array called name. A bitmap is unpacked to one byte per bit.
+
+        The array of an identifier is computed if the segment leaves it out.
+        """
+        array = self.description.arrays.get(name)
+        if array is None:
+            return compute_ordinals(self.read_array("offsets"))
         if array.bit_width == 1:
             packed = np.frombuffer(self.mapping, np.uint8, -(-array.length // 8), array.byte_offset)
             return np.unpackbits(packed, count=array.length, bitorder="little")
@@ -121,7 +132,7 @@ class Snapshot:
                 else:
                     stored = self.columns[column.name]
                     arrays[column.name] = _decode_codes(segment.read_codes(stored), stored, column)
-            arrays["_ordinal"] = pyarrow.array(np.arange(len(patients)) - offsets[patients])
+            arrays["_ordinal"] = pyarrow.array(compute_ordinals(offsets).astype(np.int64))
             arrays["_seed"] = pyarrow.array(segment.read_array("seeds").astype(np.int64)[patients])
             yield pyarrow.RecordBatch.from_pydict(arrays)
             first_patient += segment.description.patient_count

@@ -14,13 +14,17 @@ byte i // 8. A segment's arrays are:
     starts        bitmap, per row: set on each patient's first row
     NAME          8 to 64 bits, per row: the codes of a column whose plane_count is 0
     NAME#B        bitmap, per row: bit B of the codes of any other column
+    NAME#valid    bitmap, per row: set where the code is not NULL, if the column has_validity
+
+An identifier's array is left out of a segment in which each code equals the row's `_ordinal`.
 
 A projection copies rows, ordered by (partition, row number). For the projection on column P:
 
     P/offsets     32 bits, per partition and one more: the partition's first entry
     P/rows        32 bits, per entry: its row number
     P/starts      bitmap, per entry: set on a patient's first entry within the partition
-    P/NAME        and P/NAME#B, per entry: as above, for each of the projection's columns
+    P/NAME        and P/NAME#..., per entry: as above, for each of the projection's columns
+    P/patients#N  bitmap, per patient: who has an entry in partition N; only for the largest
 """
 
 import msgspec
@@ -34,6 +38,7 @@ FILE_PADDING = 512
 MAX_PLANE_COUNT = 3
 # The name suffix of the derived column that holds order_column as months since January 1970.
 MONTH_SUFFIX = ".month"
+VALIDITY_SUFFIX = "#valid"
 
 
 class SnapshotError(Exception):
@@ -56,6 +61,7 @@ class StoredColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     dictionary: tuple[str, ...] = ()
     # The number of bitmaps that hold the codes, or 0 for an array of get_bit_width(value_count).
     plane_count: int = 0
+    has_validity: bool = False
     # Identifiers only: never NULL, and strictly increasing over each patient's rows.
     is_increasing: bool = False
     # Identifiers only: never NULL, and never repeated within a patient.

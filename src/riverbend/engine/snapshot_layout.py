@@ -75,13 +75,15 @@ def convert_to_months(days: Array) -> Array:
 def _plan_column(
     name: str, column: Column, minimum: int, value_count: int, dictionary: tuple[str, ...] = ()
 ) -> StoredColumn:
+    plane_count = get_plane_count(value_count, column.nullable)
     return StoredColumn(
         name=name,
         value_count=value_count,
         has_nulls=column.nullable,
         minimum=minimum,
         dictionary=dictionary,
-        plane_count=get_plane_count(value_count, column.nullable),
+        plane_count=plane_count,
+        has_validity=column.nullable and not plane_count and name == column.name,
     )
 
 

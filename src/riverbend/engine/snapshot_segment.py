@@ -9,16 +9,23 @@ from typing import BinaryIO
 import numpy as np
 
 from riverbend.engine.arrow_columns import Array
+from riverbend.engine.snapshot import compute_ordinals
 from riverbend.engine.snapshot_encoding import PatientBlock
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
+    VALIDITY_SUFFIX,
     Projection,
     Segment,
     StoredArray,
     StoredColumn,
 )
-from riverbend.engine.snapshot_layout import Layout
+from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers
+
+# A projection's largest partitions get a bitmap of their patients, if they have this many entries
+# per patient. For the others, deriving it from the row numbers is as fast.
+_MAX_PATIENT_BITMAP_COUNT = 32
+_MIN_ENTRIES_PER_PATIENT = 1 / 32
 
 
 @dataclass(frozen=True)
@@ -59,6 +66,8 @@ class _ArrayWriter:
             self.write_array(prefix + column.name, codes)
         for bit in range(column.plane_count):
             self.write_array(f"{prefix}{column.name}#{bit}", codes & (1 << bit) != 0)
+        if column.has_validity:
+            self.write_array(prefix + column.name + VALIDITY_SUFFIX, codes < column.value_count)
 
 
 def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> WrittenSegment:
@@ -87,7 +96,9 @@ def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> Wri
         writer.write_array("ranks", ranks.astype("<u4"))
         writer.write_array("starts", _mark_changes(patients))
         for name, column in layout.columns.items():
-            writer.write_codes("", column, codes[name])
+            is_required = name not in list_ranked_identifiers(layout.schema) or column.has_nulls
+            if is_required or not np.array_equal(codes[name], compute_ordinals(offsets)):
+                writer.write_codes("", column, codes[name])
         for projection in layout.projections:
             _write_projection(writer, layout, projection, codes, patients)
         writer.write_bytes(bytes(FILE_PADDING))
@@ -124,7 +135,8 @@ def _write_projection(
     partitions = table[codes[projection.column]]
     offsets = np.append(0, np.bincount(partitions, minlength=partition_count + 1)[:-1].cumsum())
     rows = np.argsort(partitions, kind="stable")[: offsets[-1]]
-    starts = _mark_changes(patients.take(rows))
+    entry_patients = patients.take(rows)
+    starts = _mark_changes(entry_patients)
     starts[offsets[offsets < len(rows)]] = True
     prefix = f"{projection.column}/"
     writer.write_array(prefix + "offsets", offsets.astype("<u4"))
@@ -132,3 +144,9 @@ def _write_projection(
     writer.write_array(prefix + "starts", starts)
     for name in projection.columns:
         writer.write_codes(prefix, layout.columns[name], codes[name].take(rows))
+    entry_counts, patient_count = np.diff(offsets), patients[-1] + 1
+    for partition in np.argsort(-entry_counts, kind="stable")[:_MAX_PATIENT_BITMAP_COUNT]:
+        if entry_counts[partition] >= _MIN_ENTRIES_PER_PATIENT * patient_count:
+            has_entry = np.zeros(patient_count, bool)
+            has_entry[entry_patients[offsets[partition] : offsets[partition + 1]]] = True
+            writer.write_array(f"{prefix}patients#{partition}", has_entry)

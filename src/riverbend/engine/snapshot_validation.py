@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     MONTH_SUFFIX,
+    VALIDITY_SUFFIX,
     Manifest,
+    Projection,
     Segment,
     SnapshotError,
     StoredColumn,
@@ -75,7 +77,12 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
         f"{file_name} has inconsistent patient boundaries",
     )
     for column in manifest.columns:
-        is_in_range = segment.read_codes(column).max() < column.value_count + column.has_nulls
+        codes = segment.read_codes(column)
+        if column.has_validity:
+            is_valid = segment.read_array(column.name + VALIDITY_SUFFIX)
+            is_equal = np.array_equal(is_valid, codes < column.value_count)
+            _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
+        is_in_range = codes.max() < column.value_count + column.has_nulls
         _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
     for projection in manifest.projections:
         prefix = f"{projection.column}/"
@@ -91,6 +98,12 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             ),
             f"the projection on {projection.column} in {file_name} does not match its rows",
         )
+        for name, partition in _list_patient_bitmaps(projection, segment.description):
+            first, end = segment.read_array(prefix + "offsets")[partition : partition + 2]
+            patients = np.searchsorted(offsets, rows[first:end], side="right") - 1
+            has_entry = np.bincount(patients, minlength=len(offsets) - 1) > 0
+            is_equal = np.array_equal(segment.read_array(name), has_entry)
+            _require(is_equal, f"{name} in {file_name} does not match its partition")
 
 
 def _require(condition: bool | np.bool_, problem: str) -> None:
@@ -123,7 +136,14 @@ def _is_valid_encoding(stored: StoredColumn, column: Column | None) -> bool:
 def _list_code_arrays(column: StoredColumn) -> list[tuple[str, int]]:
     """Return the name and bit width of each array that holds column's codes."""
     planes = [(f"{column.name}#{bit}", 1) for bit in range(column.plane_count)]
-    return planes or [(column.name, get_bit_width(column.value_count))]
+    validity = [(column.name + VALIDITY_SUFFIX, 1)] if column.has_validity else []
+    return (planes or [(column.name, get_bit_width(column.value_count))]) + validity
+
+
+def _list_patient_bitmaps(projection: Projection, segment: Segment) -> list[tuple[str, int]]:
+    """Return the name and the partition of each bitmap of patients that segment has."""
+    names = (f"{projection.column}/patients#{index}" for index in range(len(projection.partitions)))
+    return [(name, index) for index, name in enumerate(names) if name in segment.arrays]
 
 
 def _list_array_shapes(
@@ -133,13 +153,20 @@ def _list_array_shapes(
     yield "offsets", (segment.patient_count + 1, 32)
     yield "seeds", (segment.patient_count, 16)
     yield "ranks", (-(-segment.row_count // 64), 32)
-    tables = [("", segment.row_count, manifest.columns)]
+    identifiers = {column.name for column in manifest.schema.columns if column.type == "identifier"}
+    omitted = identifiers - segment.arrays.keys()
+    stored = tuple(
+        column for column in manifest.columns if column.name not in omitted or column.has_nulls
+    )
+    tables = [("", segment.row_count, stored)]
     for projection in manifest.projections:
         prefix = f"{projection.column}/"
         rows = segment.arrays.get(prefix + "rows")
         entry_count = rows.length if rows else 0
         yield prefix + "offsets", (len(projection.partitions) + 1, 32)
         yield prefix + "rows", (entry_count, 32)
+        for name, _ in _list_patient_bitmaps(projection, segment):
+            yield name, (segment.patient_count, 1)
         columns = tuple(column for column in manifest.columns if column.name in projection.columns)
         tables.append((prefix, entry_count, columns))
     for prefix, length, columns in tables:

@@ -5,6 +5,6 @@
 #define KERNEL static inline __attribute__((target("avx2,bmi,bmi2,popcnt")))
 #define KERNELS avx2_kernels
 #define NAME "avx2"
-#define MAX_PASS_COUNT 16
+#define MAX_PASS_COUNT 32
 #include "bitmap_kernels.h"
 #endif

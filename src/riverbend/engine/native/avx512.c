@@ -8,6 +8,6 @@
                                         "avx512vbmi2,avx512vpopcntdq,bmi,bmi2,popcnt")))
 #define KERNELS avx512_kernels
 #define NAME "avx512"
-#define MAX_PASS_COUNT 48
+#define MAX_PASS_COUNT 256
 #include "bitmap_kernels.h"
 #endif

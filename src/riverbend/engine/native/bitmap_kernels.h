@@ -34,6 +34,68 @@ KERNEL void shift_bits(u64 *restrict output, const u64 *input, size_t length, in
     FOR_EACH_WORD(word) output[word] = input[word] >> shift | input[word + 1] << 1 << (63 - shift);
 }
 
+#ifdef AVX512
+#define SHIFT_LANES(values, previous, count) _mm512_alignr_epi64(values, previous, 8 - (count))
+#define LAST_LANE(values) _mm512_permutexvar_epi64(_mm512_set1_epi64(7), values)
+
+/* Returns the running sum of eight lanes, and adds it to each lane of total. */
+KERNEL __m512i sum_lanes(__m512i values, __m512i *total) {
+    __m512i zero = _mm512_setzero_si512(), before = *total;
+    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 1));
+    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 2));
+    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 4));
+    *total = _mm512_add_epi64(before, LAST_LANE(values));
+    return _mm512_add_epi64(values, before);
+}
+
+/* Each word's extracted bits are shifted into place. The parts of one output word are disjoint, so
+ * it is the difference of their running sum between two word boundaries. */
+KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+    __m512i zero = _mm512_setzero_si512(), position = zero, total = zero, spill = zero;
+    u64 previous = 0;
+    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
+        size_t size = MIN(WORD_COUNT(length) - first, BATCH_WORD_COUNT), count = 0;
+        u64 extracted[BATCH_WORD_COUNT + 8], sums[BATCH_WORD_COUNT + 16];
+#pragma GCC unroll 8
+        for (size_t word = 0; word < size; word++) extracted[word] = extract_bits(input[first + word], mask[first + word]);
+        for (size_t word = 0; word < size; word += 8) {
+            __mmask8 is_inside = _bzhi_u32(255, MIN(size - word, 8));
+            __m512i bits = _mm512_maskz_loadu_epi64(is_inside, extracted + word);
+            __m512i counts = _mm512_maskz_popcnt_epi64(is_inside, LOAD(mask + first + word));
+            __m512i ends = sum_lanes(counts, &position), begins = _mm512_sub_epi64(ends, counts);
+            __m512i high = _mm512_shldv_epi64(zero, bits, begins);
+            __m512i parts = _mm512_or_si512(_mm512_shldv_epi64(bits, zero, begins), SHIFT_LANES(high, spill, 1));
+            __mmask8 completes = _mm512_test_epi64_mask(_mm512_xor_si512(begins, ends), _mm512_set1_epi64(64));
+            __m512i running = sum_lanes(parts, &total);
+            STORE(sums + 1 + count, _mm512_mask_compress_epi64(running, completes, running));
+            count += POPCOUNT(completes);
+            spill = high;
+        }
+        sums[0] = previous;
+        for (size_t word = 0; word < count; word += 8) STORE(output + word, _mm512_sub_epi64(LOAD(sums + word + 1), LOAD(sums + word)));
+        previous = sums[count];
+        output += count;
+    }
+    *output = _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_add_epi64(total, LAST_LANE(spill)))) - previous;
+}
+
+KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+    __m512i position = _mm512_setzero_si512();
+    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
+        size_t end = MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length));
+        for (size_t word = first; word < end; word += 8) {
+            const u64 *source = input + _mm_cvtsi128_si64(_mm512_castsi512_si128(position)) / 64;
+            __m512i origin = _mm512_srli_epi64(position, 6), counts = _mm512_popcnt_epi64(LOAD(mask + word));
+            __m512i begins = _mm512_sub_epi64(sum_lanes(counts, &position), counts);
+            __m512i indexes = _mm512_sub_epi64(_mm512_srli_epi64(begins, 6), origin);
+            STORE(output + word, _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
+                                                    _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), begins));
+        }
+#pragma GCC unroll 8
+        for (size_t word = first; word < end; word++) output[word] = deposit_bits(output[word], mask[word]);
+    }
+}
+#else
 KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
     size_t position = 0;
     u64 current = 0;
@@ -58,22 +120,24 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t l
         position += POPCOUNT(mask[word]);
     }
 }
+#endif
 
 /* A prefix OR within runs is a carry chain: a set bit generates a carry, and a start absorbs it. */
 KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t length,
                       int only_first) {
     u64 carry = 0;
 #ifdef AVX512
-    const __m512i ones = _mm512_set1_epi64(-1);
+    const __m512i one = _mm512_set1_epi64(1);
     for (size_t word = 0; word < WORD_COUNT(length); word += 8) {
-        __m512i bits = LOAD(input + word), continues = _mm512_xor_si512(LOAD(starts + word), ones);
-        __m512i addend = _mm512_or_si512(bits, continues), sum = _mm512_add_epi64(bits, addend);
-        u64 generated = _mm512_cmplt_epu64_mask(sum, bits);
-        u64 propagated = _mm512_cmpeq_epu64_mask(sum, ones);
-        carry += 2 * generated + propagated;
-        sum = _mm512_mask_sub_epi64(sum, carry ^ propagated, sum, ones);
+        /* bits + (bits | ~starts) is bits - (starts & ~bits) - 1, which needs no negation. */
+        __m512i bits = LOAD(input + word), begins = LOAD(starts + word), stops = _mm512_andnot_si512(bits, begins);
+        u64 propagated = _mm512_cmpeq_epu64_mask(bits, stops);
+        carry += 2 * (u64)_mm512_cmpgt_epu64_mask(bits, stops) + propagated;
+        __m512i sum = _mm512_sub_epi64(bits, stops);
+        sum = _mm512_mask_sub_epi64(sum, ~(carry ^ propagated), sum, one);
         carry >>= 8;
-        __m512i seen = _mm512_and_si512(_mm512_ternarylogic_epi64(sum, bits, addend, 0x96), continues);
+        /* ~(sum ^ bits) & ~starts: where an earlier bit of the run is set. */
+        __m512i seen = _mm512_ternarylogic_epi64(sum, bits, begins, 0x41);
         STORE(output + word, only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
     }
 #else
@@ -183,22 +247,32 @@ KERNEL void mark_excess(u64 *output, u64 *spill, u32 bit_count, const u32 *offse
     u64 current = 0, window = ~0ull >> (64 - MIN(limit, 64));
     size_t previous_word = 0;
     for (size_t first = 0; first < run_count; first += 64) {
-        u64 low_bits[64], high_bits[64];
+        u64 low_bits[64], high_bits[64], is_unusual = run_count - first < 64;
         for (size_t index = 0; index < 64; index++) {
-            u64 length = lengths[first + index] & 63, shift = offsets[first + index] & 63;
-            u64 start = seeds[first + index] * length >> 16;
+            u32 offset = offsets[first + index], length = lengths[first + index];
+            is_unusual |= (length >= 64) | (length <= limit) | (offset > bit_count);
+        }
+        for (size_t index = 0; index < 64; index++) {
+            u32 short_length = lengths[first + index] & 63;
+            u64 length = short_length, shift = offsets[first + index] & 63;
+            u64 start = seeds[first + index] * short_length >> 16;
             u64 excess = ~(window << start | window >> (length - start) | ~0ull << length);
             low_bits[index] = excess << shift;
             high_bits[index] = excess >> 1 >> (63 - shift);
         }
-        for (size_t index = 0; index < MIN(run_count - first, 64); index++) {
+#define APPEND_RUN(index)                                                                          \
+    do {                                                                                           \
+        size_t word = offsets[first + index] / 64;                                                 \
+        output[word] = current = (current & -(u64)(word == previous_word)) | low_bits[index];      \
+        spill[word + 1] = high_bits[index];                                                        \
+        previous_word = word;                                                                      \
+    } while (0)
+        for (size_t index = 0; !is_unusual && index < 64; index++) APPEND_RUN(index);
+        for (size_t index = 0; is_unusual && index < MIN(run_count - first, 64); index++) {
             size_t offset = offsets[first + index], length = lengths[first + index];
             if (offset + length > bit_count || length <= limit) continue;
             if (length < 64) {
-                current = (current & -(u64)(offset / 64 == previous_word)) | low_bits[index];
-                previous_word = offset / 64;
-                output[previous_word] = current;
-                spill[previous_word + 1] = high_bits[index];
+                APPEND_RUN(index);
             } else {
                 size_t start = seeds[first + index] * length >> 16, end = start + limit;
                 set_bit_range(spill, offset + (end > length ? end - length : 0), offset + start);
@@ -209,29 +283,33 @@ KERNEL void mark_excess(u64 *output, u64 *spill, u32 bit_count, const u32 *offse
     for (size_t word = 0; word < WORD_COUNT((size_t)bit_count); word++) output[word] |= spill[word];
 }
 
-/* Returns the sum of values (1 each, if NULL) where cells equals cell, over whole words. */
-KERNEL u64 sum_matching(const u8 *cells, const u8 *values, size_t length, u8 cell) {
-    u64 total = 0;
+/* Splits the rows by each bit of their cells into one bitmap per cell. A cell's total is then the
+ * number of bits that it shares with each bit plane of the values. */
+KERNEL void accumulate_planes(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes,
+                              const Plane *value_planes, int value_bit_count) {
+    Plane masks[MAX_PASS_COUNT];
+    int cell_bit_count = cell_count > 1 ? 64 - __builtin_clzll(cell_count - 1) : 0;
+    memset(masks[0], 255, sizeof(Plane));
+    for (int bit = 0; bit < cell_bit_count; bit++)
+        for (size_t cell = 0; cell < (size_t)1 << bit && cell + (1 << bit) < cell_count; cell++)
+            for (int word = 0; word < PLANE_WORD_COUNT; word++) {
+                u64 rows = masks[cell][word];
+                masks[cell + (1 << bit)][word] = rows & cell_planes[bit][word];
+                masks[cell][word] = rows & ~cell_planes[bit][word];
+            }
+    for (size_t cell = 0; cell < cell_count; cell++)
+        for (int bit = 0; bit < value_bit_count; bit++) {
 #ifdef AVX512
-    __m512i totals = _mm512_setzero_si512();
-    FOR_EACH_WORD(word) {
-        __mmask64 matches = _mm512_cmpeq_epi8_mask(LOAD(cells + word * 64), _mm512_set1_epi8(cell));
-        if (values)
-            totals = _mm512_add_epi64(totals, _mm512_sad_epu8(_mm512_maskz_mov_epi8(matches, LOAD(values + word * 64)),
-                                                              _mm512_setzero_si512()));
-        else
-            total += POPCOUNT(matches);
-    }
-    total += _mm512_reduce_add_epi64(totals);
+            __m512i counts = _mm512_setzero_si512();
+            for (int word = 0; word < PLANE_WORD_COUNT; word += 8)
+                counts = _mm512_add_epi64(counts, _mm512_popcnt_epi64(_mm512_and_si512(LOAD(masks[cell] + word), LOAD(value_planes[bit] + word))));
+            STORE(totals[cell], _mm512_add_epi64(LOAD(totals[cell]), _mm512_slli_epi64(counts, bit)));
 #else
-    /* Each of 64 lanes adds at most 255 per word, and a call covers at most 256 words. */
-    u16 totals[64] = {0};
-    FOR_EACH_WORD(word)
-    for (size_t index = 0; index < 64; index++)
-        totals[index] += (values ? values[word * 64 + index] : 1) & -(cells[word * 64 + index] == cell);
-    for (size_t index = 0; index < 64; index++) total += totals[index];
+            u64 count = 0;
+            for (int word = 0; word < PLANE_WORD_COUNT; word++) count += POPCOUNT(masks[cell][word] & value_planes[bit][word]);
+            totals[cell][0] += count << bit;
 #endif
-    return total;
+        }
 }
 
 /* Consecutive rows often share a cell, so they add to four tables that lie stride apart. */
@@ -261,6 +339,6 @@ const Kernels KERNELS = {
     .match_set = match_set,
     .mark_distinct = mark_distinct,
     .mark_excess = mark_excess,
-    .sum_matching = sum_matching,
+    .accumulate_planes = accumulate_planes,
     .accumulate = accumulate,
 };

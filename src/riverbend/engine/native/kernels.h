@@ -24,6 +24,10 @@ typedef uint16_t u16;
 typedef uint32_t u32;
 typedef uint64_t u64;
 
+/* One bit of each of 2,048 elements. */
+#define PLANE_WORD_COUNT 32
+typedef u64 Plane[PLANE_WORD_COUNT];
+
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 
 /* (a * a_factor + b * b_factor + constant + index * step) >> shift */
@@ -53,13 +57,13 @@ typedef struct {
                    const u32 *lows, const u32 *highs, size_t length);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
-    void (*extract_byte)(u8 *output, const void *input, size_t length, int shift);
+    void (*extract_planes)(Plane *planes, const void *input, int bit_count);
     u64 (*sum)(const void *input, size_t length);
 } TypedKernels;
 
 typedef struct {
     const char *name;
-    /* The most passes of sum_matching that are faster than one of accumulate. */
+    /* The most cells times value bits for which accumulate_planes is faster than accumulate. */
     size_t max_pass_count;
     /* For 8, 16, 32 and 64 bits. */
     const TypedKernels *typed[4];
@@ -81,7 +85,8 @@ typedef struct {
     /* output and spill are all zero. */
     void (*mark_excess)(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
                         const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit);
-    u64 (*sum_matching)(const u8 *cells, const u8 *values, size_t length, u8 cell);
+    /* Each cell has eight partial totals. */
+    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes, const Plane *value_planes, int value_bit_count);
     void (*accumulate)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
                        size_t length);
 } Kernels;

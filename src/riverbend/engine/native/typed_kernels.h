@@ -343,13 +343,36 @@ KERNEL void TYPED(sort)(u32 *output, u32 *scratch, const void *key_array, const 
     }
 }
 
-KERNEL void TYPED(extract_byte)(u8 *restrict output, const void *input, size_t length, int shift) {
-    FOR_EACH_ELEMENT(index) output[index] = (T)(((const T *)input)[index] >> (shift & (BITS - 1)));
+KERNEL void TYPED(extract_planes)(Plane *planes, const void *input, int bit_count) {
+    for (int word = 0; word < PLANE_WORD_COUNT; word++) {
+        const T *values = (const T *)input + word * 64;
+        for (int shift = 0; shift < MIN(bit_count, BITS); shift += 8) {
+            u8 bytes[64];
+            for (int index = 0; index < 64; index++) bytes[index] = (T)(values[index] >> (shift & (BITS - 1)));
+            for (int bit = 0; bit < MIN(bit_count - shift, 8); bit++) {
+#ifdef AVX512
+                planes[shift + bit][word] = _mm512_test_epi8_mask(LOAD(bytes), _mm512_set1_epi8(1 << bit));
+#else
+                u8 flags[64];
+                for (int index = 0; index < 64; index++) flags[index] = -((bytes[index] & (u8)(1 << bit)) != 0);
+                planes[shift + bit][word] = pack_flags(flags);
+#endif
+            }
+        }
+    }
 }
 
 KERNEL u64 TYPED(sum)(const void *input, size_t length) {
     u64 total = 0;
-    for (size_t index = 0; index < length; index++) total += ((const T *)input)[index];
+    for (size_t first = 0; first < length; first += 65536) {
+#if BITS <= 16
+        u32 part = 0;
+#else
+        u64 part = 0;
+#endif
+        for (size_t index = first; index < MIN(first + 65536, length); index++) part += ((const T *)input)[index];
+        total += part;
+    }
     return total;
 }
 
@@ -369,7 +392,7 @@ static const TypedKernels TYPED(kernels) = {
     .scatter = TYPED(scatter),
     .search = TYPED(search),
     .sort = TYPED(sort),
-    .extract_byte = TYPED(extract_byte),
+    .extract_planes = TYPED(extract_planes),
     .sum = TYPED(sum),
 };
 

@@ -145,31 +145,34 @@ FUNCTION(sum_values) {
     Py_END_ALLOW_THREADS return PyLong_FromUnsignedLongLong(total);
 }
 
-/* Makes one SIMD pass per cell and byte of the values, over whole words. Returns their length. */
-static size_t accumulate_in_passes(u64 *totals, size_t cell_count, Argument cells, Argument values) {
-    enum { PASS_LENGTH = sizeof(Tile) };
-    size_t length = cells.length / 64 * 64;
-    Tile cell_tile, byte_tile;
-    for (size_t first = 0; first < length; first += PASS_LENGTH) {
-        size_t size = MIN(length - first, PASS_LENGTH);
-        const u8 *cell_bytes = read_tile(cells, first, size, 8, &cell_tile);
-        for (int shift = 0; shift < MAX(values.bit_width, 1); shift += 8) {
-            const u8 *bytes = values.vector ? (u8 *)&byte_tile : NULL;
-            if (values.bit_width > 8)
-                get_typed(values.bit_width)->extract_byte((u8 *)&byte_tile, get_address(values.data, first, values.bit_width), size, shift);
-            else if (values.vector)
-                bytes = read_tile(values, first, size, 8, &byte_tile);
-            for (size_t cell = 0; cell < cell_count; cell++)
-                totals[cell] += kernels->sum_matching(cell_bytes, bytes, size, cell) << shift;
-        }
+/* Adds up whole planes of rows, and returns how many rows that is. */
+static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cells, Argument values, int value_bit_count) {
+    enum { PLANE_LENGTH = 64 * PLANE_WORD_COUNT };
+    size_t length = cells.length / PLANE_LENGTH * PLANE_LENGTH;
+    _Alignas(64) u64 partial_totals[256][8];
+    _Alignas(64) Plane cell_planes[8], value_planes[64];
+    Tile tile;
+    memset(partial_totals, 0, cell_count * sizeof(partial_totals[0]));
+    memset(value_planes[0], 255, sizeof(Plane));
+    for (size_t first = 0; first < length; first += PLANE_LENGTH) {
+        get_typed(8)->extract_planes(cell_planes, read_tile(cells, first, PLANE_LENGTH, 8, &tile), 64 - __builtin_clzll((cell_count - 1) | 1));
+        if (values.bit_width == 1)
+            memcpy(value_planes[0], get_address(values.data, first, 1), sizeof(Plane));
+        else if (values.vector)
+            get_typed(values.bit_width)->extract_planes(value_planes, get_address(values.data, first, values.bit_width), value_bit_count);
+        kernels->accumulate_planes(partial_totals, cell_count, cell_planes, value_planes, value_bit_count);
     }
+    for (size_t cell = 0; cell < cell_count; cell++)
+        for (int lane = 0; lane < 8; lane++) totals[cell] += partial_totals[cell][lane];
     return length;
 }
 
-static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values) {
+static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values, u64 value_bit_count) {
     u64 replicas[4 * MAX_REPLICATED_CELL_COUNT];
-    size_t length = cells.length, start = 0, pass_count = cell_count * (1 + values.bit_width / 8);
-    if (pass_count <= kernels->max_pass_count) start = accumulate_in_passes(totals, cell_count, cells, values);
+    size_t length = cells.length, start = 0;
+    value_bit_count = values.vector ? MIN(value_bit_count, (u64)values.bit_width) : 1;
+    if ((cell_count + 4) * MAX(value_bit_count, 1) <= kernels->max_pass_count)
+        start = accumulate_by_planes(totals, cell_count, cells, values, value_bit_count);
     size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count ? cell_count : 0;
     memset(replicas, 0, 4 * stride * sizeof(u64));
     Tile cell_tile, clamped, value_tile;
@@ -184,15 +187,15 @@ static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argum
 }
 
 FUNCTION(accumulate_cells) {
-    REQUIRE(count == 3);
+    REQUIRE(count == 4);
     PyObject *target = *objects++;
     count--;
-    PARSE("VX");
+    PARSE("VXn");
     REQUIRE(arguments[1].vector || arguments[1].number == 1);
     Py_buffer totals;
     if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;
     int fits = totals.len >= 8 && totals.len <= MAX_LENGTH && (uintptr_t)totals.buf % 8 == 0;
-    Py_BEGIN_ALLOW_THREADS if (fits) accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1]);
+    Py_BEGIN_ALLOW_THREADS if (fits) accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1], arguments[2].number);
     Py_END_ALLOW_THREADS PyBuffer_Release(&totals);
     REQUIRE(fits);
     Py_RETURN_NONE;

@@ -36,8 +36,6 @@ from riverbend.protocol.release import Component
 from riverbend.query import plan
 
 Conjuncts = tuple[Predicate, ...]
-# Totals, and what to add to them: the cells and their values, or None and the values or their sum.
-Addition = tuple[Values, Vector | None, Vector | int]
 _CLAMPED = Column(" clamped value", INTEGER)
 
 
@@ -47,6 +45,15 @@ class Total(NamedTuple):
     conjuncts: Conjuncts
     cell: Operand | None
     value: Operand | None = None
+
+
+class Addition(NamedTuple):
+    """Values to add to totals by cell. Without cells, an integer is the values' sum."""
+
+    totals: Values
+    cells: Vector | None
+    values: Vector | int
+    value_bit_count: int = 1
 
 
 class Output(NamedTuple):
@@ -118,18 +125,23 @@ class Aggregation:
             additions += self._count_patients(block, rows)
         if self._row_totals:
             additions += self._sum_rows(block, rows)
-        for totals, cells, values in additions:
+        for totals, cells, values, value_bit_count in additions:
             if cells is not None:
-                kernels.accumulate_cells(totals, cells, values)
+                kernels.accumulate_cells(totals, cells, values, value_bit_count)
             else:
-                total = values if isinstance(values, int) else kernels.sum_values(values)
-                totals += np.uint64(total)
+                totals += np.uint64(
+                    values if isinstance(values, int) else kernels.sum_values(values)
+                )
 
     def _sum_rows(self, block: Block, rows: Rows) -> list[Addition]:
         limit = self._aggregation.max_rows
         if self.source.max_row_count > limit:
             if list(self._row_totals) == [Total((), None)]:
-                return [(self._row_totals[Total((), None)], None, count_bounded_rows(rows, limit))]
+                return [
+                    Addition(
+                        self._row_totals[Total((), None)], None, count_bounded_rows(rows, limit)
+                    )
+                ]
             rows = bound_rows(block, rows, limit)
         subsets: dict[Conjuncts, Rows] = {(): rows}
         additions: list[Addition] = []
@@ -141,14 +153,17 @@ class Aggregation:
                 subsets[conjuncts] = filter_rows(rows, conjuncts)
             subset = subsets[conjuncts]
             values = subset.get_vector(value) if value else 1 if cell else subset.length
-            additions.append((totals, subset.get_vector(cell) if cell else None, values))
+            bit_count = (value.encoding.count - 1).bit_length() if value else 1
+            additions.append(
+                Addition(totals, subset.get_vector(cell) if cell else None, values, bit_count)
+            )
         return additions
 
     def _count_patients(self, block: Block, rows: Rows) -> list[Addition]:
         cell, limit = self._cells.operand, self._aggregation.max_cells
         if cell is None:
             return [
-                (totals, None, filter_rows(rows, total.conjuncts).count_runs())
+                Addition(totals, None, filter_rows(rows, total.conjuncts).count_runs())
                 for total, totals in self._patient_totals.items()
             ]
         is_single, is_sorted = self.source.max_row_count == 1, self.source.is_sorted(cell)
@@ -165,7 +180,7 @@ class Aggregation:
             if total.conjuncts:
                 counted = filter_rows(rows, total.conjuncts)
                 counted = counted if is_single else select_distinct(counted, [cell], is_sorted)
-            additions.append((totals, counted.get_vector(cell), 1))
+            additions.append(Addition(totals, counted.get_vector(cell), 1))
         return additions
 
     def collect_values(self) -> list[Values]:

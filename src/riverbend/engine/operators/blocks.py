@@ -137,4 +137,8 @@ def read_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
         first = bisect.bisect_left(row_numbers, block.first_row, first, end)
     if block.first_row + block.length < segment.row_count:
         end = bisect.bisect_left(row_numbers, block.first_row + block.length, first, end)
-    return ProjectionRows(block, prefix, first, end)
+    rows = ProjectionRows(block, prefix, first, end)
+    if patients := segment.vectors.get(f"{prefix}patients#{partition}"):
+        rows.groups = kernels.slice_vector(patients, block.first_patient, block.patient_count, 0)
+        rows.finds_groups_directly = False
+    return rows

@@ -126,7 +126,7 @@ def _estimate_cost(predicate: Predicate) -> int:
     source = predicate.source
     if source is None or not source.stored_name:
         return 128
-    return len(source.planes) or source.encoding.bit_width
+    return source.is_bitmap or len(source.planes) or source.encoding.bit_width
 
 
 def _find_access(storage: Storage, predicate: Predicate) -> Access | None:

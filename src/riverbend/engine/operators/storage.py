@@ -2,6 +2,7 @@
 
 import bisect
 import weakref
+from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
@@ -10,10 +11,17 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import Values, to_months
 from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
-from riverbend.engine.scalars.operands import Operand, RowSource, create_column
+from riverbend.engine.scalars.operands import Operand, RowSource, Tokens, create_column
+from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.snapshot import MappedSegment, Snapshot
-from riverbend.engine.snapshot_format import MONTH_SUFFIX, Projection, SnapshotError, StoredColumn
-from riverbend.engine.vectors import to_numpy
+from riverbend.engine.snapshot_format import (
+    MONTH_SUFFIX,
+    VALIDITY_SUFFIX,
+    Projection,
+    SnapshotError,
+    StoredColumn,
+)
+from riverbend.engine.vectors import from_numpy, to_numpy
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
@@ -22,7 +30,7 @@ ROW_NAME = "rows"
 class SegmentVectors:
     """The arrays of one segment."""
 
-    def __init__(self, segment: MappedSegment) -> None:
+    def __init__(self, segment: MappedSegment, columns: Iterable[StoredColumn]) -> None:
         self.row_count = segment.description.row_count
         self.patient_count = segment.description.patient_count
         buffer = memoryview(segment.mapping)
@@ -30,6 +38,12 @@ class SegmentVectors:
             name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
             for name, array in segment.description.arrays.items()
         }
+        for column in columns:
+            # Row numbers replace an increasing identifier, so this is rare.
+            if not (column.plane_count or column.is_increasing or column.name in self.vectors):
+                self.vectors[column.name] = from_numpy(
+                    segment.read_array(column.name).view(np.uint32)
+                )
         # Offsets and row numbers, as sequences of integers.
         self.integers = {
             name: memoryview(vector).cast("I")
@@ -69,7 +83,9 @@ class Storage:
             for name, column in self.columns.items()
         }
         try:
-            self.segments = [SegmentVectors(segment) for segment in snapshot.segments]
+            self.segments = [
+                SegmentVectors(segment, self.columns.values()) for segment in snapshot.segments
+            ]
             self.projections = {
                 item.column: ProjectionIndex(item, self.encodings[item.column].size, self.segments)
                 for item in snapshot.manifest.projections
@@ -98,6 +114,9 @@ class Storage:
             month = self.create_operand(name + MONTH_SUFFIX)
             month.tokens, month.order_source = operand.tokens, operand
             operand.coarse_forms = [(lambda: month, self._month_codes)]
+        if column.has_validity:
+            is_valid = _create_stored_bitmap(name + VALIDITY_SUFFIX, operand.tokens)
+            operand.validity = [match_table(is_valid, np.array([False, True]))]
         return operand
 
     def find_boundary(self, part_index: int, part_count: int) -> int:
@@ -148,11 +167,17 @@ def _create_stored_column(name: str, encoding: Encoding) -> Operand:
     return operand
 
 
+def _create_stored_bitmap(name: str, tokens: Tokens) -> Operand:
+    operand = Operand(BIT, tokens, None)
+    operand.stored_name, operand.is_bitmap = name, True
+    return operand
+
+
 def _create_plane_operand(column: StoredColumn, encoding: Encoding) -> Operand:
     tokens = frozenset([object()])
-    planes = [Operand(BIT, tokens, None) for _ in range(column.plane_count)]
-    for bit, plane in enumerate(planes):
-        plane.stored_name, plane.is_bitmap = f"{column.name}#{bit}", True
+    planes = [
+        _create_stored_bitmap(f"{column.name}#{bit}", tokens) for bit in range(column.plane_count)
+    ]
 
     def compute(rows: RowSource) -> Vector:
         codes = rows.get_vector(planes[0])

@@ -190,8 +190,17 @@ def _create_match(source: Operand, truth_table: Values) -> Predicate:
         predicate = match_all(get_validity(source))
         if predicate.source is not source:
             return predicate
-    elif edges == [encoding.count] and not source.stored_name:
-        return negate_predicate(match_all(get_validity(source)))
+    elif edges == [encoding.count]:
+        validity = match_all(get_validity(source))
+        if (
+            validity.source is not None
+            and validity.source.is_bitmap
+            and validity.truth_table is not None
+        ):
+            return match_table(validity.source, ~validity.truth_table)
+        if validity.source is not source:
+            return negate_predicate(validity)
+        predicate = match_codes(source, encoding.count, encoding.count)
     elif coarse := _coarsen_table(source, truth_table):
         return match_table(*coarse)
     elif len(edges) <= 2:
