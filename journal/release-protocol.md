@@ -44,6 +44,12 @@ sessions, so the comparison is linearizable. It also silences a deposed leader.
 the hub, and so pass the lost position on another branch. Recovery walks the receipts backward to the
 last one whose record is in the ledger, and replays the rest.
 
+**Recovered changes are ordered by the ledger.** The first version let the later wall-clock time win between
+a recovered policy and the current one. An independent review found two ways for that to raise a budget: a
+lowering stamped by a slow clock was skipped, and changing a cap after the restore rewrote the backup's
+higher budget with it. Now recovered records replay in receipt order, and then only the fields that were
+changed since the restore are applied again.
+
 **Commitments are salted.** The chain hash reaches the hub in receipts, and the other fields of a record are
 guessable. A plain hash of a settled count would let the hub find it by brute force. The plaintext starts
 with 16 random bytes, and its hash is in both the debit and the signed partial. So a researcher can also

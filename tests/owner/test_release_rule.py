@@ -3,8 +3,9 @@ import pytest
 from riverbend import ConflictError, InvalidRequestError, PermissionDeniedError
 from riverbend.owner import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
+from riverbend.protocol.ledger import Policy, ReceiptDocument
 from riverbend.protocol.owner_calls import ListDebits
-from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, wrap_document
 
 
 @pytest.fixture
@@ -160,3 +161,25 @@ def test_recovery_restores_debits_blocks_and_policy_once(owner):
     assert (restored.get_budget().spent, restored.get_budget().policy.budget) == (UNIT, 2 * UNIT)
     assert list(restored.list_claims().values()) == [Answer("run", decline_reason="restored")]
     assert restored.hold("other") == "revoked"
+
+
+def test_changes_since_a_restore_apply_on_top_of_the_recovered_policy(owner):
+    restored = owner.copy()
+    position = owner.state.ledger.position
+    owner.clock = 5
+    owner.hold("run", UNIT)
+    owner.set_policy(budget=2 * UNIT, researcher_cap=UNIT)
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    receipt = ReceiptDocument(
+        position=owner.state.ledger.position,
+        record_hash=owner.state.ledger.record_hash,
+        records=records,
+    )
+    for changes, expected_budget in [({}, 2 * UNIT), ({"budget": 1}, UNIT)]:
+        copy = restored.copy()
+        assert copy.set_policy(request_cap=3, accountant="zcdp", **changes) is None
+        for _ in range(2):
+            copy.apply(commands.RecoverRecords, records)
+            copy.apply(commands.FinishRecovery, wrap_document(receipt), position)
+        assert copy.get_budget().policy == Policy(expected_budget, "basic", None, 3, UNIT)
+        assert copy.get_budget().spent == UNIT

@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
 _SETTLEMENT_WAIT_SECONDS = 0.3
+_FIRST_BARRIER_SECONDS, _MAX_BARRIER_SECONDS = 0.005, 0.04
 
 
 class OwnerApi:
@@ -79,9 +80,14 @@ class OwnerApi:
     async def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         loop = asyncio.get_running_loop()
         expires_at = loop.time() + timeout_seconds
+        delay_seconds = _FIRST_BARRIER_SECONDS
         while not condition():
-            if not await self._node.waiters.wait_for_key("applied", expires_at - loop.time()):
+            if loop.time() >= expires_at:
                 return False
+            if not await self._node.waiters.wait_for_key("applied", delay_seconds):
+                # A follower otherwise learns of the leader's commits only with a heartbeat.
+                await self._node.replica.read_barrier()
+                delay_seconds = min(2 * delay_seconds, _MAX_BARRIER_SECONDS)
         return True
 
     async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:

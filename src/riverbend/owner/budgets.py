@@ -1,6 +1,8 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
+import bisect
 import datetime
+from functools import partial
 
 import msgspec
 
@@ -79,7 +81,6 @@ class Budgets:
         budget = self.find_budget(entry.dataset, entry.year)
         budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
         self.save_budget(msgspec.structs.replace(budget, policy=entry.policy))
-        self._store.set_setting(f"policy_time/{entry.dataset}", self._ledger.recorded_at)
         self._ledger.append_entry(entry)
 
     def change_policy(self, author: str, dataset: str, changes: PolicyChanges) -> None:
@@ -102,7 +103,25 @@ class Budgets:
                 f"budget {format_epsilon(policy.budget)} is below what is already spent, "
                 f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}"
             )
-        self.record_policy(PolicyEntry(author, dataset, self.year, policy))
+        self.record_policy(PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes))))
+
+    def repeat_change(self, entry: PolicyEntry) -> None:
+        """Apply an entry's changed fields over a recovered policy, as far as the debits allow."""
+        budget = self.get_budget(entry.dataset)
+        changes = {name: getattr(entry.policy, name) for name in entry.changed_fields}
+        if budget.debit_count:
+            changes.pop("accountant", None)
+        if "budget" in changes:
+            accountant = budget.policy.accountant
+            least_budget = bisect.bisect_left(
+                range(budget.policy.budget), budget.spent, key=partial(compute_cap, accountant)
+            )
+            changes["budget"] = max(changes["budget"], least_budget)
+        if changes:
+            policy = msgspec.structs.replace(budget.policy, **changes)
+            self.record_policy(
+                PolicyEntry(entry.author, entry.dataset, self.year, policy, tuple(changes))
+            )
 
     def get_spending(self, budget: BudgetStatus, scope: str, key: str) -> int:
         """Return the cost that one "request" or "researcher" has spent of a budget."""

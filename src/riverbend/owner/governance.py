@@ -23,7 +23,7 @@ from riverbend.protocol.ledger import (
 )
 
 TABLES = """
-CREATE TABLE data_owners (name TEXT PRIMARY KEY, recorded_at INTEGER, entry BLOB);
+CREATE TABLE data_owners (name TEXT PRIMARY KEY, entry BLOB);
 CREATE TABLE datasets (name TEXT PRIMARY KEY, position INTEGER);
 CREATE TABLE replaced_snapshots (id TEXT PRIMARY KEY);
 CREATE TABLE requests (
@@ -80,8 +80,7 @@ class Governance:
     def set_data_owner(self, entry: DataOwnerEntry) -> None:
         """List or remove a data owner."""
         self._store.execute(
-            "INSERT OR REPLACE INTO data_owners VALUES (?, ?, ?)",
-            (entry.name, self._ledger.recorded_at, encode(entry)),
+            "INSERT OR REPLACE INTO data_owners VALUES (?, ?)", (entry.name, encode(entry))
         )
         self._ledger.append_entry(entry)
 
@@ -90,8 +89,6 @@ class Governance:
         if self._budgets.find_budget(entry.dataset, self._budgets.year) is None:
             policy = PolicyEntry(entry.operator, entry.dataset, self._budgets.year, Policy(budget))
             self._budgets.record_policy(policy)
-            # An operator's initial policy yields to any that a recovery finds.
-            self._store.set_setting(f"policy_time/{entry.dataset}", 0)
         if previous := self.datasets.get(entry.dataset):
             self._store.execute(
                 "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)", (previous.snapshot_id,)

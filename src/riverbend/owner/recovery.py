@@ -32,7 +32,7 @@ async def recover_ledger(session: "HubSession", opened: hub_calls.Session) -> in
 
     if opened.receipt is None:
         return 0
-    position = node.state.find_resume_position(read_receipt(opened.receipt))
+    position = node.state.restoration.find_resume_position(read_receipt(opened.receipt))
     if position is not None:
         return position
     _logger.warning("the ledger is behind the hub's latest receipt; recovering")
@@ -43,7 +43,7 @@ async def recover_ledger(session: "HubSession", opened: hub_calls.Session) -> in
         position = None if page else 0
         for sequence, signed in page:
             receipt = read_receipt(signed)
-            if (position := node.state.find_resume_position(receipt)) is not None:
+            if (position := node.state.restoration.find_resume_position(receipt)) is not None:
                 break
             missing_receipts.append(receipt)
             last_sequence = max(sequence - 1, 0)

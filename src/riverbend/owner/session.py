@@ -36,11 +36,21 @@ _SETTLEMENT_DELAY_SECONDS = 0.12
 async def serve_as_leader(node: "OwnerNode") -> None:
     """Keep a session open until cancelled. A new session starts from state, not from a cursor."""
     while True:
+        # A task group swallows a cancellation that coincides with a child's error, so the session
+        # runs in a task of its own, and this one always sees the cancellation.
+        session = node.start_task(_run_session(node))
         try:
-            await HubSession(node).run_until_error()
-        except* RiverbendError as errors:
-            _logger.warning("the hub session ended", extra={"reason": str(errors.exceptions[0])})
+            await asyncio.wait([session])
+        finally:
+            session.cancel()
         await asyncio.sleep(_RETRY_SECONDS)
+
+
+async def _run_session(node: "OwnerNode") -> None:
+    try:
+        await HubSession(node).run_until_error()
+    except* RiverbendError as errors:
+        _logger.warning("the hub session ended", extra={"reason": str(errors.exceptions[0])})
 
 
 class HubSession:

@@ -60,6 +60,8 @@ class PolicyEntry(_Entry, frozen=True):
     dataset: Name
     year: Count
     policy: Policy
+    # The fields that the author set. Empty for a new dataset's first policy.
+    changed_fields: tuple[str, ...] = ()
 
 
 class YearEntry(_Entry, frozen=True):
