@@ -263,7 +263,8 @@ def test_large_commands_keep_the_leader(group):
 
 
 @pytest.mark.parametrize(
-    ("fault", "count"), [(("delay_syncs", 0.5), 6), (("delay_applies", 0.01), 400)]
+    ("fault", "count"),
+    [(("delay_syncs", 0.5), 6), (("delay_syncs", 2), 1), (("delay_applies", 0.01), 400)],
 )
 def test_slow_syncs_and_applies_keep_the_leader(group, fault, count):
     _, second, _ = group.sort_by_role()

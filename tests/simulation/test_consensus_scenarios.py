@@ -11,6 +11,7 @@ from riverbend.consensus import leadership, messages
 from riverbend.consensus.core import DivergedError
 from riverbend.consensus.records import Standing
 from riverbend.consensus.status import describe_problem
+from riverbend.consensus.timing import DEFERRED_APPEND_SECONDS
 from riverbend.protocol.errors import ConflictError
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
 from tests.simulation.scenario import Scenario
@@ -379,9 +380,25 @@ def test_follower_requests_never_wait_for_a_heartbeat(announces_commits):
     scenario.run_for(0.05)
     assert outcomes == [None]
     key = scenario.send_write(second)
-    scenario.run_for(0.05)
+    scenario.run_for(DEFERRED_APPEND_SECONDS / 2)
     assert scenario.is_acknowledged(key)
     assert (third.node.applied_index == core.commit_index) == announces_commits
+
+
+def test_spare_follower_replaces_a_stalled_one_after_one_deferral():
+    scenario = Scenario(3)
+    leader, *followers = scenario.replicas
+    core = leader.node.core
+    core.announces_commits = False
+    core.leadership.heartbeat_time = core.clock.now + 1
+    scenario.commit_write(leader)
+    spare, needed = sorted(followers, key=lambda replica: replica.node.core.log.last_index)
+    assert spare.node.core.log.last_index < needed.node.core.log.last_index
+    needed.pause()
+    for expected_seconds in (DEFERRED_APPEND_SECONDS + 0.015, 0.015, 0.015):
+        key = scenario.send_write(leader)
+        scenario.run_for(expected_seconds)
+        assert scenario.is_acknowledged(key)
 
 
 SCENARIOS_BY_BUG = {

@@ -95,8 +95,7 @@ class RaftCore:
         self.leader: str | None = None
         self.leadership: Leadership | None = None
         self.election: Election | None = None
-        # If False, a follower without a request of its own learns of a commit from the next
-        # append or heartbeat.
+        # If False, only the appends and commit notices that a request waits for are sent at once.
         self.announces_commits = True
         self.is_removed = False
         self.members: tuple[Member, ...] = ()
@@ -236,7 +235,7 @@ class RaftCore:
     def get_tick_delay(self) -> float:
         """Return the number of seconds after which tick is due."""
         if self.leadership:
-            due_time = self.leadership.heartbeat_time
+            due_time = self.leadership.get_due_time()
         else:
             due_time = self._campaign_time
             if self._is_campaign_extended:

@@ -7,7 +7,11 @@ from typing import TYPE_CHECKING
 from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.records import Entry, Standing
-from riverbend.consensus.timing import CONTACT_TIMEOUT_SECONDS, HEARTBEAT_SECONDS
+from riverbend.consensus.timing import (
+    CONTACT_TIMEOUT_SECONDS,
+    DEFERRED_APPEND_SECONDS,
+    HEARTBEAT_SECONDS,
+)
 from riverbend.protocol.config import Member
 
 if TYPE_CHECKING:
@@ -32,7 +36,12 @@ class Progress:
     in_flight: deque[tuple[int, int]] = field(default_factory=deque)
     in_flight_byte_count: int = 0
     sent_commit_index: int = 0
+    # The last index whose commit one of the follower's own requests waits for.
     awaited_index: int = 0
+    # When withheld entries must be sent. None if there are none.
+    deferral_deadline: float | None = None
+    # Whether the last append was cut short by MAX_APPEND_BYTES.
+    has_backlog: bool = False
     # The remaining fields describe the incarnation with this nonce.
     nonce: int = 0
     is_active: bool = False
@@ -57,6 +66,8 @@ class Leadership:
         self._core = core
         self._unanimous_nonces = unanimous_nonces
         self._start_time = core.clock.now
+        # The followers that get entries at once even if core.announces_commits is False.
+        self._quorum_names: list[str] = []
         self._read_round = 0
         self._has_new_reads = False
         # The round, requester and request id of each unconfirmed read.
@@ -212,6 +223,8 @@ class Leadership:
             self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
         if self._reads:
             self._release_reads()
+        if not core.announces_commits:
+            self._update_deferrals(is_heartbeat_due)
         for name, progress in self.followers.items():
             if self.is_reachable(progress):
                 self._replicate(name, progress, is_heartbeat_due)
@@ -238,6 +251,43 @@ class Leadership:
         for name in self.followers:
             core.send(name, messages.Heartbeat(self._read_round, commit_position))
 
+    def _update_deferrals(self, is_heartbeat_due: bool) -> None:
+        """Withhold new entries from the active followers that are not needed for a majority.
+
+        If a needed follower stalls, another overtakes it after one deferral and takes its place.
+        """
+        core = self._core
+        ranking = sorted(
+            self.get_successors(),
+            key=lambda name: (-self.followers[name].match_index, name not in self._quorum_names),
+        )
+        self._quorum_names = ranking[: get_majority(len(core.member_names)) - 1]
+        may_defer = not is_heartbeat_due and self._transfer_deadline is None
+        spare_names = ranking[len(self._quorum_names) :] if may_defer else []
+        for name, progress in self.followers.items():
+            deadline = progress.deferral_deadline or core.clock.now + DEFERRED_APPEND_SECONDS
+            is_deferred = (
+                name in spare_names
+                and deadline > core.clock.now
+                and progress.next_index <= core.log.last_index
+                and progress.awaited_index < progress.next_index
+                and not progress.has_backlog
+            )
+            progress.deferral_deadline = deadline if is_deferred else None
+
+    def get_due_time(self) -> float:
+        """Return the time of the next heartbeat or deferred append."""
+        deadlines = (progress.deferral_deadline for progress in self.followers.values())
+        return min([self.heartbeat_time, *filter(None, deadlines)])
+
+    def _can_send_entries(self, progress: Progress) -> bool:
+        log = self._core.log
+        return (
+            log.base.index < progress.next_index <= log.last_index
+            and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
+            and progress.deferral_deadline is None
+        )
+
     def _replicate(self, name: str, progress: Progress, is_heartbeat_due: bool) -> None:
         core = self._core
         log = core.log
@@ -247,10 +297,7 @@ class Leadership:
             if is_heartbeat_due:
                 offer = messages.Append(progress.epoch, log.base, [], 0, offers_snapshot=True)
                 core.send(name, offer)
-        elif (
-            progress.next_index <= log.last_index
-            and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
-        ):
+        elif self._can_send_entries(progress):
             self._send_append(name, progress, self._take_entries(progress))
         elif is_heartbeat_due and progress.match_index < log.last_index:
             # If an append or its response was lost, this one is rejected or acknowledged.
@@ -271,13 +318,8 @@ class Leadership:
 
     def has_unsent_entries(self) -> bool:
         """Return whether another flush would send entries. Each sends one append per follower."""
-        log = self._core.log
-        return any(
-            log.base.index < progress.next_index <= log.last_index
-            and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
-            and self.is_reachable(progress)
-            for progress in self.followers.values()
-        )
+        followers = self.followers.values()
+        return any(self._can_send_entries(item) and self.is_reachable(item) for item in followers)
 
     def _take_entries(self, progress: Progress) -> list[Entry]:
         log = self._core.log
@@ -290,6 +332,7 @@ class Leadership:
             progress.next_index += 1
         progress.in_flight.append((progress.next_index - 1, byte_count))
         progress.in_flight_byte_count += byte_count
+        progress.has_backlog = progress.next_index <= log.last_index
         return entries
 
     def _send_append(

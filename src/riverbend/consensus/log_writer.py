@@ -12,7 +12,7 @@ from riverbend.consensus.records import WriteBatch
 from riverbend.consensus.storage import Storage
 
 _MAX_INLINE_BYTES = 2**16
-_MAX_INLINE_SECONDS = 0.001
+_MAX_INLINE_SECONDS = 0.0015
 # The weight of the last write in the average duration. One slow write ends inline writing.
 _SMOOTHING_FACTOR = 0.1
 
@@ -31,19 +31,19 @@ class LogWriter:
         self._on_failure = on_failure
         self._loop = asyncio.get_running_loop()
         self._batches: queue.SimpleQueue[WriteBatch | None] = queue.SimpleQueue()
-        self._average_seconds = 0.0
+        self._average_seconds = self._last_end_time = 0.0
         self._thread = threading.Thread(target=self._run, name="consensus-log", daemon=True)
         self._thread.start()
 
-    def submit_batch(self, batch: WriteBatch, may_block: bool) -> bool:
+    def submit_batch(self, batch: WriteBatch) -> bool:
         """Sync a batch, and then call on_synced. Return whether that has happened already.
 
-        With may_block, a small batch on a fast disk is synced at once, which costs less than
-        waking the thread and being woken by it.
+        A small batch on a fast disk is synced at once, which costs less than waking the thread and
+        being woken by it. That may block the event loop for at most half of the time.
         """
+        pause_seconds = time.monotonic() - self._last_end_time
         if (
-            may_block
-            and self._average_seconds < _MAX_INLINE_SECONDS
+            self._average_seconds < min(_MAX_INLINE_SECONDS, pause_seconds)
             and sum(entry.get_size() for entry in batch.entries) <= _MAX_INLINE_BYTES
         ):
             self._finish_batch(batch, self._write_batch(batch))
@@ -61,7 +61,8 @@ class LogWriter:
             location = self._storage.write_batch(batch)
         except Exception as error:
             self._on_failure(error)
-        duration_seconds = time.monotonic() - start_time
+        self._last_end_time = time.monotonic()
+        duration_seconds = self._last_end_time - start_time
         self._average_seconds += _SMOOTHING_FACTOR * (duration_seconds - self._average_seconds)
         return location
 

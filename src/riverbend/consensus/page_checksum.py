@@ -41,6 +41,8 @@ def _weigh_page(page_number: int, page: bytes | memoryview) -> int:
 
 def compute_checksum(descriptor: int) -> int:
     """Read a whole database file and return its checksum."""
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_SEQUENTIAL)
     checksum = offset = 0
     while block := memoryview(os.pread(descriptor, _BLOCK_PAGE_COUNT * PAGE_BYTES, offset)):
         for start in range(0, len(block), PAGE_BYTES):

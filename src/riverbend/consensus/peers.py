@@ -151,7 +151,11 @@ class PeerNetwork:
         for name, message in outgoing:
             link = self._links.get(name)
             if link and link.connections:
-                is_bulk = isinstance(message, messages.Append | messages.Propose)
+                # A ProposeResponse shares the write of its append, unless it would have to queue.
+                is_bulk = isinstance(message, messages.Append | messages.Propose) or (
+                    isinstance(message, messages.ProposeResponse)
+                    and not link.connections["bulk"].get_write_buffer_size()
+                )
                 purpose: _Purpose = "bulk" if is_bulk else "control"
                 connection = link.connections[purpose]
                 body = encode(message)

@@ -50,10 +50,10 @@ def _complete_future(
 class Replica:
     """One member of a replicated group. All methods and callbacks run on the event loop.
 
-    With announces_commits = False, followers apply other replicas' commands up to one heartbeat
-    late, while their own proposals and reads are as fast as before. That saves about a tenth of a
-    commit's CPU time, where no client of a follower waits for on_applied. See
-    journal/consensus-commit-cost.md.
+    With announces_commits = False, a leader appends at once only to a majority, and followers apply
+    the commands of other replicas up to one heartbeat late. Their own proposals and reads do not
+    wait. That saves about 30% of a commit's CPU time: use it where no client of a follower waits
+    for on_applied. See journal/consensus-commit-cost.md.
 
     A storage failure or an exception from the state machine ends the process.
     """
@@ -332,10 +332,8 @@ class Replica:
             # The event loop rounds timers to milliseconds, and may fire them that much early.
             delay_seconds = node.tick_time - time.monotonic() + 0.001
             self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
-        # A leader never waits for its disk, because it sends the heartbeats.
-        may_block = not node.core.leadership
         batch = effects.write_batch
-        return batch is not None and self._log_writer.submit_batch(batch, may_block)
+        return batch is not None and self._log_writer.submit_batch(batch)
 
     def _update_links(self) -> None:
         core = self._node.core
