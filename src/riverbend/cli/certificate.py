@@ -120,7 +120,7 @@ def _save_certificate(certificate: x509.Certificate, path: Path) -> None:
 @app.command("revoke")
 def revoke_certificates(
     directory: AuthorityOption,
-    names: Annotated[list[str] | None, typer.Argument(metavar="NAME...", help="Members.")] = None,
+    names: Annotated[list[str] | None, typer.Argument(metavar="NAME", help="Members.")] = None,
     group: Annotated[
         str | None, typer.Option("--group", metavar="NAME", help="Every member of a hospital.")
     ] = None,

@@ -26,7 +26,7 @@ app = typer.Typer()
 DatasetArgument = Annotated[
     str | None,
     typer.Argument(
-        metavar="[DATASET]", help="Such as hospital-01/visits. Default: your hospital's only one."
+        metavar="DATASET", help="Such as hospital-01/visits. Default: your hospital's only one."
     ),
 ]
 CapOption = Annotated[
@@ -57,7 +57,7 @@ def show_schema(
 ) -> None:
     """List a dataset's columns with their types and public domains."""
     with connect(profile) as client, show_progress("Calling the hub"):
-        dataset = _find_dataset(client, _resolve_name(client, name))
+        dataset = _find_dataset(client, resolve_dataset_name(client, name))
     columns = ["name", "type", "nullable", "domain", "description"]
     print_rows(_describe_columns(dataset), columns, output_format)
 
@@ -78,7 +78,7 @@ def show_budget(
 ) -> None:
     """Show a dataset's budget, and what was spent of it."""
     with connect(profile) as client, show_progress("Reading the budget"):
-        name = _resolve_name(client, name)
+        name = resolve_dataset_name(client, name)
         if scope:
             totals = getattr(client.get_spending(name, year), f"by_{scope}")
         elif client.role in ("researcher", "admin") and year is None:
@@ -112,7 +112,7 @@ def list_debits(
     limit = get_limit(limit, output_format)
     with connect(profile) as client, show_progress("Reading the ledger"):
         debits = client.list_debits(
-            _resolve_name(client, name),
+            resolve_dataset_name(client, name),
             researcher=researcher,
             request_id=request_id,
             limit=limit + 1,
@@ -155,7 +155,7 @@ def set_policy(
         "researcher_cap": researcher_cap,
     }
     with connect(profile) as client, show_progress("Calling the hospital"):
-        name = _resolve_name(client, name)
+        name = resolve_dataset_name(client, name)
         if accountant or any(amount is not None for amount in amounts.values()):
             status = client.set_policy(name, accountant=accountant, **amounts)
         else:
@@ -163,7 +163,8 @@ def set_policy(
     print_record(msgspec.structs.asdict(status), output_format)
 
 
-def _resolve_name(client: Client, name: str | None) -> str:
+def resolve_dataset_name(client: Client, name: str | None) -> str:
+    """Return name, or else the only dataset of the profile's hospital."""
     if name:
         return name
     names = [dataset.name for dataset in client.list_datasets() if dataset.owner == client.group]

@@ -27,7 +27,7 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 
 FilesArgument = Annotated[
     list[Path],
-    typer.Argument(metavar="FILE...", help="CSV, compressed CSV or Parquet: all of the rows."),
+    typer.Argument(metavar="FILE", help="CSV, compressed CSV or Parquet: all of the rows."),
 ]
 OperatorProfileOption = Annotated[
     Path | None,

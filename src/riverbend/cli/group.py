@@ -1,6 +1,5 @@
 """`riverbend group`: the replicas of the profile's hospital, or else of the hub."""
 
-import datetime
 import time
 from typing import Annotated, Any
 
@@ -9,7 +8,7 @@ import typer
 from riverbend import connect
 from riverbend.cli.options import FormatOption, ProfileOption
 from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
-from riverbend.client.synchronous import Client
+from riverbend.client.group_status import describe_group
 from riverbend.deploy.configuration import parse_member
 from riverbend.protocol.errors import UnavailableError
 
@@ -22,7 +21,7 @@ _POLL_SECONDS = 0.2
 def show_status(profile: ProfileOption, output_format: FormatOption = "table") -> None:
     """List the replicas with their roles, lag, versions and problems."""
     with connect(profile) as client, show_progress("Asking the replicas"):
-        rows = describe_group(client)
+        rows = describe_group(client.get_group_status())
     _print_group(rows, output_format)
 
 
@@ -38,7 +37,7 @@ def wait_for_group(
     deadline = time.monotonic() + timeout_seconds
     with connect(profile) as client, show_progress("Asking the replicas") as on_progress:
         while True:
-            rows = describe_group(client)
+            rows = describe_group(client.get_group_status())
             unhealthy = [row["name"] or row["address"] for row in rows if row["problems"]]
             if not unhealthy or time.monotonic() > deadline:
                 break
@@ -74,43 +73,6 @@ def remove_member(
     with connect(profile) as client, show_progress(f"Removing {name}"):
         client.remove_member(name)
     print_text(f"{name} is no longer a member. Stop it and revoke its certificate.")
-
-
-def describe_group(client: Client) -> list[dict[str, Any]]:
-    """Return one row per member, by the membership of the most advanced replica that answers."""
-    statuses = client.get_group_status()
-    views = [status.replica for status in statuses.values() if status and status.replica.members]
-    view = max(
-        views, key=lambda item: (item.term, item.role == "leader", item.commit_index), default=None
-    )
-    members = {member.address: member for member in view.members} if view else {}
-    rows = []
-    for address in members or statuses:
-        member, status = members.get(address), statuses.get(address)
-        row: dict[str, Any] = {
-            "name": member and member.name,
-            "address": address,
-            "role": "unreachable",
-            "lag": member and member.lag,
-            **dict.fromkeys(("term", "applied_index", "version", "hub_silence_seconds")),
-            "certificate_expires_on": None,
-            "problems": ["It does not answer."],
-        }
-        if status:
-            expiry = datetime.datetime.fromtimestamp(status.certificate_expires_at, datetime.UTC)
-            silence_seconds = status.hub_silence_seconds
-            row.update(
-                name=status.replica.name,
-                role=status.replica.role,
-                term=status.replica.term,
-                applied_index=status.replica.applied_index,
-                version=status.software_version,
-                hub_silence_seconds=None if silence_seconds is None else round(silence_seconds, 1),
-                certificate_expires_on=expiry.date(),
-                problems=status.problems,
-            )
-        rows.append(row)
-    return rows
 
 
 def _print_group(rows: list[dict[str, Any]], output_format: OutputFormat) -> None:

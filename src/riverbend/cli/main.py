@@ -26,6 +26,8 @@ COMMANDS = {
     "request": "Check, submit, review and decide requests.",
     "run": "Run integrated requests and read their results.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
+    "console": "Serve your web console on this machine.",
+    "audit": "Export a ledger or a result, and verify an export offline.",
     "cluster": "Start and stop a whole network on this machine.",
     "certificate": "Request, sign, renew and revoke certificates.",
     "profile": "Create and inspect a user's profile.",

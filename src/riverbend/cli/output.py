@@ -4,19 +4,17 @@ Users' text is never interpreted: not as Rich markup, a terminal control sequenc
 """
 
 import contextlib
-import csv
-import datetime
 import json
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from decimal import Decimal
 from typing import Literal
 
 import msgspec
 
-from riverbend.protocol.text import escape_csv_cell, escape_for_terminal
+from riverbend.client.formatting import format_csv, format_value, is_number
+from riverbend.protocol.text import escape_for_terminal
 
 OutputFormat = Literal["table", "json", "csv"]
 Row = Mapping[str, object]
@@ -27,29 +25,6 @@ SHORT_ID_LENGTH = 12
 _ID_COLUMNS = {"id", "request_id", "run_id"}
 _PROGRESS_DELAY_SECONDS = 1.0
 _PROGRESS_LOG_INTERVAL_SECONDS = 3.0
-
-
-class FormattedNumber(str):
-    """Text that a table aligns as a number."""
-
-
-def format_value(value: object) -> str:
-    """Return value as unescaped text for a table or a CSV cell."""
-    if value is None:
-        return ""
-    if isinstance(value, bool):
-        return str(value).lower()
-    if isinstance(value, Decimal):
-        return f"{value:f}"
-    if isinstance(value, datetime.datetime):
-        return value.astimezone(datetime.UTC).strftime("%Y-%m-%d %H:%M:%SZ")
-    if isinstance(value, msgspec.Struct):
-        return msgspec.json.encode(value).decode()
-    if isinstance(value, Mapping):
-        return ", ".join(f"{key}={format_value(item)}" for key, item in value.items())
-    if isinstance(value, list | tuple):
-        return ", ".join(map(format_value, value))
-    return str(value)
 
 
 def print_text(text: str = "") -> None:
@@ -98,13 +73,7 @@ def print_record(record: Row, output_format: OutputFormat) -> None:
 
 def print_csv(rows: Sequence[Row], columns: Sequence[str]) -> None:
     """Print the given columns of rows as CSV with a header."""
-    writer = csv.writer(sys.stdout, lineterminator="\n")
-    writer.writerow(map(escape_csv_cell, columns))
-    for row in rows:
-        writer.writerow(
-            format_value(value) if _is_number(value) else escape_csv_cell(format_value(value))
-            for value in (row[column] for column in columns)
-        )
+    sys.stdout.write(format_csv(rows, columns))
 
 
 def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
@@ -121,17 +90,12 @@ def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
         cells = [escape_for_terminal(format_value(value)) for value in (column, *values)]
         width = max(map(cell_len, cells))
         cells.insert(1, "-" * width)
-        if any(map(_is_number, values)):
+        if any(map(is_number, values)):
             padded_columns.append([" " * (width - cell_len(cell)) + cell for cell in cells])
         else:
             padded_columns.append([cell + " " * (width - cell_len(cell)) for cell in cells])
     lines = ("  ".join(cells).rstrip() for cells in zip(*padded_columns, strict=True))
     print("\n".join(lines), flush=True)
-
-
-def _is_number(value: object) -> bool:
-    is_numeric = isinstance(value, int | float | Decimal | FormattedNumber)
-    return is_numeric and not isinstance(value, bool)
 
 
 class _ProgressDisplay(threading.Thread):

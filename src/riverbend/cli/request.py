@@ -54,7 +54,7 @@ app = typer.Typer()
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="A request file.")]
 RequestIdsArgument = Annotated[
     list[str] | None,
-    typer.Argument(metavar="REQUEST_ID...", help="Ids, or unique prefixes of them."),
+    typer.Argument(metavar="REQUEST_ID", help="Ids, or unique prefixes of them."),
 ]
 AuthorOption = Annotated[
     str | None, typer.Option("--author", metavar="NAME", help="Only this researcher's requests.")
@@ -158,7 +158,7 @@ def diff_request(
     request_id: RequestIdArgument,
     profile: ProfileOption,
     new_request_id: Annotated[
-        str | None, typer.Argument(metavar="[NEW_REQUEST_ID]", help="The request to compare with.")
+        str | None, typer.Argument(metavar="NEW_REQUEST_ID", help="The request to compare with.")
     ] = None,
     output_format: FormatOption = "table",
 ) -> None:

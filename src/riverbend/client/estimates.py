@@ -10,6 +10,7 @@ import msgspec
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
+from riverbend.client import display
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.protocol.epsilon import to_decimal
 from riverbend.protocol.request_file import RequestDraft
@@ -44,6 +45,9 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     # Why owners would execute it with DuckDB, which is slower; None if they would not.
     fallback_reason: str | None
 
+    def _repr_html_(self) -> str:
+        return display.render_check(self)
+
 
 class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     """A noised result as if each of dataset_count datasets held one synthetic table."""
@@ -56,6 +60,9 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     intervals: list[dict[str, Any]]
     # Counted on one copy of the synthetic table. No interval includes these biases.
     cutoffs: list[Cutoff]
+
+    def _repr_html_(self) -> str:
+        return display.render_dry_run(self)
 
 
 def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:

@@ -7,6 +7,8 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.verification import verify_partial
+from riverbend.client import display
+from riverbend.client.formatting import format_csv, tabulate_estimates
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
@@ -18,6 +20,7 @@ from riverbend.transport.identity import Verifier
 
 if TYPE_CHECKING:
     import pandas
+    from matplotlib.figure import Figure
 
 
 class Result:
@@ -42,6 +45,7 @@ class Result:
         self.partials: dict[str, list[int]] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
+        self.verifier = verifier
         self.signed_request = signed_request
         self.signed_run = status.run
         self.openings: dict[str, tuple[Signed, bytes]] = {}
@@ -83,6 +87,20 @@ class Result:
         import pandas
 
         return pandas.DataFrame(self.rows, columns=self.columns)
+
+    def to_csv(self) -> str:
+        """Return the rows as CSV, with NAME_low and NAME_high for each noised column."""
+        table = tabulate_estimates(self.columns, self.rows, self.intervals, is_csv=True)
+        return format_csv(*table)
+
+    def plot(self, *columns: str) -> "Figure":
+        """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
+        from riverbend.client.plotting import plot_result
+
+        return plot_result(self, columns)
+
+    def _repr_html_(self) -> str:
+        return display.render_result(self)
 
     def __repr__(self) -> str:
         return (

@@ -1,0 +1,126 @@
+"""`riverbend audit`: what left a hospital, exports, and their offline verification."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from riverbend import connect
+from riverbend.audit.export import export_ledger, export_result
+from riverbend.audit.reports import LedgerReport, ResultReport
+from riverbend.audit.verify import verify_export
+from riverbend.cli.dataset import DatasetArgument, resolve_dataset_name
+from riverbend.cli.options import CaCertificateOption, FormatOption, ProfileOption
+from riverbend.cli.output import (
+    SHORT_ID_LENGTH,
+    print_csv,
+    print_json,
+    print_note,
+    print_record,
+    print_table,
+    print_text,
+    show_progress,
+)
+from riverbend.cli.results import print_estimates
+from riverbend.cli.run import wait_for_result
+from riverbend.protocol.errors import InvalidRequestError
+
+app = typer.Typer()
+
+
+@app.command("export")
+def export_file(
+    profile: ProfileOption,
+    path: Annotated[
+        Path | None,
+        typer.Option(
+            "--output", "-o", metavar="FILE", help="Default: HOSPITAL-ledger.jsonl or run-ID.jsonl."
+        ),
+    ] = None,
+    run_id: Annotated[
+        str | None,
+        typer.Option("--run", metavar="RUN_ID", help="Export this run's result, as a researcher."),
+    ] = None,
+) -> None:
+    """Export your hospital's ledger, or a result with its signed partials."""
+    with connect(profile) as client:
+        if run_id:
+            result = wait_for_result(client, run_id)
+            path = path or Path(f"run-{result.run.id[:SHORT_ID_LENGTH]}.jsonl")
+            export_result(result, path)
+        elif client.role == "researcher":
+            raise InvalidRequestError("a researcher exports a result: pass --run RUN_ID")
+        else:
+            path = path or Path(f"{client.group}-ledger.jsonl")
+            with show_progress("Reading the ledger") as on_progress:
+                export_ledger(client, path, lambda *counts: on_progress("Entries", *counts))
+    print_text(f"Wrote {path}. Check it with: riverbend audit verify {path} --ca-certificate FILE")
+
+
+@app.command("verify")
+def verify_file(
+    path: Annotated[Path, typer.Argument(metavar="FILE", help="A ledger or result export.")],
+    ca_certificate: CaCertificateOption,
+    output_format: FormatOption = "table",
+) -> None:
+    """Verify an export offline. A failure names the entry, and the exit code is not 0."""
+    with show_progress("Verifying") as on_progress:
+        report = verify_export(path, ca_certificate, lambda *counts: on_progress("Bytes", *counts))
+    if output_format != "table":
+        print_record(msgspec.structs.asdict(report), output_format)
+        return
+    if isinstance(report, LedgerReport):
+        _print_ledger_report(report)
+    else:
+        _print_result_report(report)
+    for note in report.notes:
+        print_text(f"Note: {note}")
+
+
+@app.command("show")
+def show_release(
+    position: Annotated[int, typer.Argument(metavar="POSITION", help="As in `dataset ledger`.")],
+    profile: ProfileOption,
+    name: DatasetArgument = None,
+    output_format: FormatOption = "table",
+) -> None:
+    """Show one debit, and each value that was released for it with its meaning."""
+    with connect(profile) as client, show_progress("Reading the ledger"):
+        release = client.get_release(resolve_dataset_name(client, name), position)
+    fields = {"title": release.request.draft.title} | msgspec.structs.asdict(release.debit)
+    if output_format == "json":
+        print_json(fields | {"tables": release.tables})
+        return
+    if output_format == "table":
+        del fields["partial"]
+        print_record(fields, output_format)
+    for index, rows in enumerate(release.tables):
+        if index or output_format == "table":
+            print_text()
+        (print_csv if output_format == "csv" else print_table)(rows, list(rows[0]))
+    if not release.tables:
+        print_note(f"The debit is {release.debit.state}, and the ledger has no values for it.")
+
+
+def _print_fields(report: msgspec.Struct, *omitted_names: str) -> None:
+    fields = msgspec.structs.asdict(report)
+    print_record({name: fields[name] for name in fields if name not in omitted_names}, "table")
+    print_text()
+
+
+def _print_ledger_report(report: LedgerReport) -> None:
+    _print_fields(report, "budgets", "notes")
+    rows = [msgspec.structs.asdict(budget) for budget in report.budgets]
+    print_table(rows, ["dataset", "year", "accountant", "limit", "spent", "held", "remaining"])
+    exception = " Recovered entries are the exception; see the notes." if report.notes else ""
+    print_text(
+        "\nVerified: the chain is whole, each released partial has one debit and an earlier "
+        f"integration with every approval, and no budget was exceeded.{exception}"
+    )
+
+
+def _print_result_report(report: ResultReport) -> None:
+    _print_fields(report, "columns", "rows", "intervals", "notes")
+    print_estimates(report.columns, report.rows, report.intervals, "table")
+    print_text("\nVerified: the rows are what the contributors' signed partials combine to.")

@@ -1,0 +1,43 @@
+"""One view of a group, from the statuses of its replicas."""
+
+import datetime
+from collections.abc import Mapping
+from typing import Any
+
+from riverbend.protocol.calls import NodeStatus
+
+
+def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, Any]]:
+    """Return one row per member, by the membership of the most advanced replica that answers."""
+    views = [status.replica for status in statuses.values() if status and status.replica.members]
+    view = max(
+        views, key=lambda item: (item.term, item.role == "leader", item.commit_index), default=None
+    )
+    members = {member.address: member for member in view.members} if view else {}
+    rows = []
+    for address in members or statuses:
+        member, status = members.get(address), statuses.get(address)
+        row: dict[str, Any] = {
+            "name": member and member.name,
+            "address": address,
+            "role": "unreachable",
+            "lag": member and member.lag,
+            **dict.fromkeys(("term", "applied_index", "version", "hub_silence_seconds")),
+            "certificate_expires_on": None,
+            "problems": ["It does not answer."],
+        }
+        if status:
+            expiry = datetime.datetime.fromtimestamp(status.certificate_expires_at, datetime.UTC)
+            silence_seconds = status.hub_silence_seconds
+            row.update(
+                name=status.replica.name,
+                role=status.replica.role,
+                term=status.replica.term,
+                applied_index=status.replica.applied_index,
+                version=status.software_version,
+                hub_silence_seconds=None if silence_seconds is None else round(silence_seconds, 1),
+                certificate_expires_on=expiry.date(),
+                problems=status.problems,
+            )
+        rows.append(row)
+    return rows
