@@ -5,15 +5,19 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
 # The editable install compiles the kernels, so a changed C source installs again.
 BUILD_INPUTS := pyproject.toml requirements.lock $(wildcard setup.py) \
 	$(shell find src -name '*.[ch]')
+# pip compiles no editable source, and without bytecode each node process would compile it again.
+COMPILE := $(BIN)/python -m compileall -q src
 
 .PHONY: install demo test lint format lock
 
 install: .venv/installed
+	@$(COMPILE)
 
-demo: .venv/installed
+demo: install
 	@$(BIN)/riverbend demo
 
 test: .venv/installed-test
+	@$(COMPILE)
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile $(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test

@@ -133,7 +133,8 @@ class _ProgressDisplay(threading.Thread):
             auto_refresh=False,
         )
         with bar:
-            task = bar.tasks[bar.add_task("", total=None)]
+            bar.add_task("", total=None)
+            [task] = bar.tasks
             while not self.finished.wait(0.1):
                 task.description, task.completed, total = self._step
                 task.total = total or None

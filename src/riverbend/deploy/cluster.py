@@ -12,6 +12,7 @@ Paths in the files are relative, so the directory can be copied to other machine
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import shutil
 import tempfile
 import time
@@ -76,6 +77,11 @@ class ClusterNode(msgspec.Struct, frozen=True):
 
 def _ignore_progress(description: str, completed: int, total: int) -> None:
     pass
+
+
+def _check_deadline(node: ClusterNode, deadline: float) -> None:
+    if time.monotonic() > deadline:
+        raise UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
 
 
 def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -289,36 +295,46 @@ class LocalCluster:
         pending = self._load_configs(names)
         total_count = len(pending)
         deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+        batch_size = 1
         while pending:
             on_progress("Waiting for nodes to be ready", total_count - len(pending), total_count)
-            unready = {
-                node.name: node
-                for node in self._describe_nodes(pending, are_local)
-                if node.problems and node.role not in ("joining", "removed")
+            nodes = self._describe_nodes(pending[:batch_size], are_local)
+            ready_names = {
+                node.name
+                for node in nodes
+                if not node.problems or node.role in ("joining", "removed")
             }
-            if len(unready) < len(pending):
+            pending = [config for config in pending if config.name not in ready_names]
+            if ready_names:
                 deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
-            for node in unready.values():
-                self._check_wait(node, deadline)
-            pending = [config for config in pending if config.name in unready]
-            if pending:
-                # Probes must not take the CPU from the nodes that they wait for.
-                time.sleep(_POLL_SECONDS + 0.01 * len(pending))
+            if len(ready_names) == len(nodes):
+                batch_size *= 4
+                continue
+            for config in pending if are_local else ():
+                self._check_running(config.name)
+            _check_deadline(next(node for node in nodes if node.name not in ready_names), deadline)
+            # Each probe is a TLS handshake, which takes CPU time from the nodes that are starting.
+            batch_size = 1
+            time.sleep(_POLL_SECONDS)
 
     def wait_until_reachable(self, name: str) -> ClusterNode:
         """Wait until a started node answers in any role, since it may need others to recover."""
         deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
         while (node := self.get_status([name])[0]).role in ("down", "unreachable"):
-            self._check_wait(node, deadline)
+            self._check_running(name)
+            _check_deadline(node, deadline)
             time.sleep(_POLL_SECONDS)
         return node
 
-    def _check_wait(self, node: ClusterNode, deadline: float) -> None:
-        if node.role == "down":
-            cause = self._get_process(node.name).read_last_log_line()
-            raise UnavailableError(f"{node.name} exited; {node.log_path} ends: {cause}")
-        if time.monotonic() > deadline:
-            raise UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
+    @functools.cached_property
+    def _admin_credentials(self) -> Credentials:
+        return Credentials(load_config(self.get_profile_path("admin"), Profile))
+
+    def _check_running(self, name: str) -> None:
+        process = self._get_process(name)
+        if process.get_pid() is None:
+            cause = process.read_last_log_line()
+            raise UnavailableError(f"{name} is down; {process.log_path} ends with: {cause}")
 
     def _describe_nodes(self, configs: list[NodeConfig], are_local: bool) -> list[ClusterNode]:
         pids = {config.name: self.get_pid(config.name) for config in configs}
@@ -327,8 +343,7 @@ class LocalCluster:
             for config in configs
             if pids[config.name] or not are_local
         }
-        credentials = Credentials(load_config(self.get_profile_path("admin"), Profile))
-        probes = _run_coroutine(probe_nodes(list(targets.values()), credentials))
+        probes = _run_coroutine(probe_nodes(list(targets.values()), self._admin_credentials))
         replies = dict(zip(targets, probes, strict=True))
         nodes = []
         for config in configs:
@@ -359,7 +374,9 @@ class LocalCluster:
         return list(map(self.load_node_config, self.get_node_names() if names is None else names))
 
     def _get_process(self, name: str) -> NodeProcess:
-        return self._processes.setdefault(name, NodeProcess(self.get_config_path(name).parent))
+        if name not in self._processes:
+            self._processes[name] = NodeProcess(self.get_config_path(name).parent)
+        return self._processes[name]
 
     def _save_manifest(self) -> None:
         replace_file(self.directory / MANIFEST_NAME, msgspec.json.encode(self._manifest))

@@ -1,0 +1,53 @@
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import typer
+
+from riverbend.cli.main import COMMANDS, create_app
+
+HEAVY_MODULES = {"aiohttp", "duckdb", "numpy", "opendp", "pyarrow", "sqlglot"}
+
+
+def list_imports(*arguments):
+    command = [sys.executable, "-X", "importtime", "-m", "riverbend", *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    return set(re.findall(r"\| +([\w.]+)$", result.stderr, re.MULTILINE))
+
+
+def list_commands(name):
+    command = typer.main.get_command(create_app(name)).commands[name]
+    return [f"{name} {child}" for child in getattr(command, "commands", [])] or [name]
+
+
+def test_help_imports_no_command():
+    modules = list_imports("--help")
+    assert "typer" in modules
+    assert not modules & {"asyncio", "cryptography", "rich", *HEAVY_MODULES}
+
+
+@pytest.mark.parametrize("name", ["run", "request", "dataset", "cluster", "node"])
+def test_commands_import_no_compute_library_before_they_need_it(name):
+    assert not list_imports(name, "--help") & HEAVY_MODULES
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_every_command_has_help_and_is_in_the_manual(cli, name):
+    manual = (Path(__file__).parents[2] / "docs" / "cli.md").read_text()
+    for command in list_commands(name):
+        assert f"Usage: riverbend {command}" in cli.run(*command.split(), "--help").stdout
+        assert re.search(rf"^\| `{command}[ `]", manual, re.MULTILINE), command
+
+
+def test_unreadable_profile_gives_one_line(cli, tmp_path):
+    path = tmp_path / "\x1b[31m.toml"
+    outcome = cli.run("dataset", "list", "--profile", path, expected_exit_code=3)
+    assert outcome.stderr.startswith("error: cannot read ")
+    assert outcome.stderr.rstrip("\n").isprintable()
+    assert not outcome.stdout
+
+
+def test_missing_profile_names_the_option_and_its_variable(cli):
+    assert "--profile" in cli.run("run", "list", expected_exit_code=2).stderr

@@ -1,0 +1,79 @@
+import shutil
+import socket
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.provisioning import ClusterSettings, plan_worker_counts
+from riverbend.engine.synthetic import create_synthetic_snapshot, split_row_counts
+from riverbend.protocol.config import Member, Profile, load_config, split_address
+from riverbend.protocol.errors import UnavailableError
+from riverbend.protocol.schema import load_default_schema
+
+
+def test_clusters_get_separate_hosts_and_ports_below_the_ephemeral_range():
+    first, second = (list(map(split_address, choose_addresses(1200))) for _ in range(2))
+    assert len(set(first)) == 1200
+    assert first[0][0] != second[0][0]
+    assert all(host.startswith("127.") and 1024 < port < 32768 for host, port in first)
+
+
+def test_workers_follow_the_rows():
+    settings = ClusterSettings(hospital_count=40)
+    row_counts = split_row_counts(1_200_000_000, 40, seed=0)
+    counts = plan_worker_counts(settings, row_counts, core_count=32)
+    assert counts.pop("hub") == 4
+    by_size = [count for _, count in sorted(zip(row_counts, counts.values(), strict=True))]
+    assert by_size == sorted(by_size)
+    assert (by_size[0], by_size[-1]) == (1, 3)
+    small_counts = plan_worker_counts(ClusterSettings(hospital_count=2), [100, 9000], core_count=32)
+    assert set(small_counts.values()) == {1}
+
+
+def test_directory_for_other_machines_can_be_moved(tmp_path):
+    settings = ClusterSettings(hospital_count=2, row_counts=[10, 20])
+    members = {
+        name: Member(name, f"{name}.invalid:7400", f"{name}.invalid:7401")
+        for name in settings.get_node_groups()
+    }
+    LocalCluster.provision(
+        tmp_path / "original",
+        settings,
+        members=members,
+        edit_config=lambda config: msgspec.structs.replace(config, listen_host="127.0.0.1"),
+    )
+    cluster = LocalCluster(shutil.move(tmp_path / "original", tmp_path / "moved"))
+    config = cluster.load_node_config("hospital-02-3")
+    assert (config.get_own_member(), config.listen_host) == (members[config.name], "127.0.0.1")
+    profile = load_config(cluster.get_profile_path("rika"), Profile)
+    assert profile.hub_addresses == [f"hub-{number}.invalid:7400" for number in (1, 2, 3)]
+    assert all(Path(path).is_file() for path in (config.private_key, profile.partial_key))
+    snapshot_ids = cluster.load_data(["hospital-02-3"])
+    assert list(snapshot_ids) == ["hospital-02"]
+    assert cluster.load_data()["hospital-02"] == snapshot_ids["hospital-02"]
+
+
+def test_existing_snapshot_is_linked_and_environment_reaches_the_nodes(create_cluster, tmp_path):
+    snapshot_id = create_synthetic_snapshot(load_default_schema(), 100, 0, tmp_path)
+    cluster = create_cluster(
+        hospital_count=1, snapshot_paths=[str(tmp_path / snapshot_id)], environment={"MARK": "1"}
+    )
+    linked_path = cluster.get_snapshot_path("hospital-01") / "manifest.json"
+    assert linked_path.samefile(tmp_path / snapshot_id / "manifest.json")
+    pid = cluster.find_leader("hospital-01").pid
+    assert b"MARK=1" in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+
+
+def test_node_that_cannot_start_is_reported_with_its_cause(tmp_path):
+    cluster = LocalCluster.provision(tmp_path, ClusterSettings(hospital_count=1, row_counts=[10]))
+    address = cluster.load_node_config("hub-2").get_own_member().peer_address
+    with (
+        socket.create_server(split_address(address)),
+        pytest.raises(UnavailableError, match=f"hub-2 is down.*cannot listen on {address}"),
+        cluster.run(),
+    ):
+        pass
+    assert {node.role for node in cluster.get_status()} == {"down"}
