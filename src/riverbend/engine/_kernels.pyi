@@ -54,13 +54,12 @@ def combine_values(
     b_factor: int,
     constant: int,
     step: int,
-    shift: int,
     /,
 ) -> Vector:
-    """Return (a * a_factor + b * b_factor + constant + index * step) >> shift.
+    """Return a * a_factor + b * b_factor + constant + index * step."""
 
-    If shift is not 0, the sum has 64 bits.
-    """
+def divide_values(bit_width: int, values: Vector, divisor: int, /) -> Vector:
+    """Return values // divisor, for values below 2**62 and quotients below 2**50."""
 
 def multiply_values(bit_width: int, a: Vector, b: Vector, /) -> Vector: ...
 def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:

@@ -46,7 +46,7 @@ def convert_vector(vector: Vector, bit_width: int) -> Vector:
     """Return vector with elements of bit_width bits, which is at least 8."""
     if vector.bit_width == bit_width:
         return vector
-    return kernels.combine_values(bit_width, vector, 1, 0, 0, 0, 0, 0)
+    return kernels.combine_values(bit_width, vector, 1, 0, 0, 0, 0)
 
 
 def widen_vector(vector: Vector) -> Vector:
@@ -56,7 +56,7 @@ def widen_vector(vector: Vector) -> Vector:
 
 def add_vectors(a: Vector, b: Vector | int, b_factor: int = 1, step: int = 0) -> Vector:
     """Return a + b * b_factor + index * step in 32 bits, the width of row indexes."""
-    return kernels.combine_values(32, a, 1, b, b_factor, 0, step, 0)
+    return kernels.combine_values(32, a, 1, b, b_factor, 0, step)
 
 
 def create_ones(length: int) -> Vector:

@@ -6,5 +6,6 @@
 #define KERNELS avx2_kernels
 #define NAME "avx2"
 #define MAX_PASS_COUNT 32
+#define MAX_PAGE_COUNT 0
 #include "bitmap_kernels.h"
 #endif

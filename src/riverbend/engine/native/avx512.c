@@ -9,5 +9,6 @@
 #define KERNELS avx512_kernels
 #define NAME "avx512"
 #define MAX_PASS_COUNT 256
+#define MAX_PAGE_COUNT 20
 #include "bitmap_kernels.h"
 #endif

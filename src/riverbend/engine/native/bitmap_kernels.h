@@ -187,6 +187,13 @@ KERNEL void rank_bits(u32 *output, const u64 *bits, const u32 *ranks, u32 last, 
     }
 }
 
+KERNEL void split_bytes(u8 *restrict low_bytes, u8 *restrict high_bytes, const u16 *input, size_t length) {
+    FOR_EACH_ELEMENT(index) {
+        low_bytes[index] = input[index];
+        high_bytes[index] = input[index] >> 8;
+    }
+}
+
 KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
     const u8 *table = (const u8 *)set;
     FOR_EACH_WORD(word) {
@@ -326,6 +333,7 @@ KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *
 const Kernels KERNELS = {
     .name = NAME,
     .max_pass_count = MAX_PASS_COUNT,
+    .max_page_count = MAX_PAGE_COUNT,
     .typed = {&kernels_8, &kernels_16, &kernels_32, &kernels_64},
     .count_bits = count_bits,
     .combine_bits = combine_bits,
@@ -336,6 +344,7 @@ const Kernels KERNELS = {
     .find_bits = find_bits,
     .set_bits = set_bits,
     .rank_bits = rank_bits,
+    .split_bytes = split_bytes,
     .match_set = match_set,
     .mark_distinct = mark_distinct,
     .mark_excess = mark_excess,

@@ -11,6 +11,7 @@
 #include <stdint.h>
 
 #define PADDING 512
+#define MAX_TRANSLATED_LENGTH 2560
 #define WORD_COUNT(length) (((length) + 63) / 64)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
@@ -30,9 +31,9 @@ typedef u64 Plane[PLANE_WORD_COUNT];
 
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 
-/* (a * a_factor + b * b_factor + constant + index * step) >> shift */
+/* a * a_factor + b * b_factor + constant + index * step */
 typedef struct {
-    u64 a_factor, b_factor, constant, step, shift;
+    u64 a_factor, b_factor, constant, step;
 } LinearForm;
 
 /* Kernels over unsigned integers of one width. See _kernels.pyi for what each computes. */
@@ -41,6 +42,7 @@ typedef struct {
     void (*convert[5])(void *output, const void *input, size_t length);
     void (*combine)(void *output, const void *a, const void *b, size_t length, LinearForm form);
     void (*multiply)(void *output, const void *a, const void *b, size_t length);
+    void (*divide)(void *output, const void *input, size_t length, u64 divisor);
     void (*clamp)(void *output, const void *input, size_t length, u64 low, u64 high, u64 addend);
     void (*blend)(void *output, const u64 *mask, const void *a, const void *b, size_t length);
     void (*match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
@@ -50,8 +52,8 @@ typedef struct {
     void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
     void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
-    /* planes[b] holds byte b of each of 256 entries. */
-    void (*translate)(void *output, const u8 (*planes)[256], const u8 *indexes, size_t length);
+    /* bytes[b] holds byte b of each entry of a table with page_count pages of 256 entries. */
+    void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count, const u8 *low_bytes, const u8 *high_bytes, size_t length);
     void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
                    const u32 *lows, const u32 *highs, size_t length);
@@ -65,6 +67,8 @@ typedef struct {
     const char *name;
     /* The most cells times value bits for which accumulate_planes is faster than accumulate. */
     size_t max_pass_count;
+    /* The most pages times bytes per entry for which translate is faster than gather. */
+    size_t max_page_count;
     /* For 8, 16, 32 and 64 bits. */
     const TypedKernels *typed[4];
     size_t (*count_bits)(const u64 *input, size_t length);
@@ -78,6 +82,7 @@ typedef struct {
     void (*set_bits)(u64 *output, u32 last, const u32 *indexes, size_t length, u32 origin);
     void (*rank_bits)(u32 *output, const u64 *bits, const u32 *ranks, u32 last, const u32 *indexes,
                       size_t length);
+    void (*split_bytes)(u8 *low_bytes, u8 *high_bytes, const u16 *input, size_t length);
     void (*match_set)(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length);
     /* stamps has last + 1 elements, all zero. */
     void (*mark_distinct)(u64 *output, const u32 *keys, const u64 *starts, size_t length,

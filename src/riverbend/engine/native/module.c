@@ -166,7 +166,7 @@ static PyMethodDef methods[] = {
     METHOD(list_instruction_sets), METHOD(select_instruction_set), METHOD(reset_peak_bytes),
     METHOD(map_vector), METHOD(copy_vector), METHOD(fill_vector), METHOD(slice_vector),
     METHOD(count_bits), METHOD(combine_bits), METHOD(find_bits), METHOD(set_bits), METHOD(rank_bits),
-    METHOD(combine_values), METHOD(multiply_values), METHOD(clamp_values), METHOD(blend_values),
+    METHOD(combine_values), METHOD(multiply_values), METHOD(divide_values), METHOD(clamp_values), METHOD(blend_values),
     METHOD(match_range), METHOD(match_set), METHOD(compress_vector), METHOD(expand_vector),
     METHOD(gather_values), METHOD(scatter_values), METHOD(sum_values), METHOD(accumulate_cells),
     METHOD(scan_bits), METHOD(scan_runs), METHOD(broadcast_runs), METHOD(sort_runs),

@@ -3,4 +3,5 @@
 #define KERNELS portable_kernels
 #define NAME "portable"
 #define MAX_PASS_COUNT 2
+#define MAX_PAGE_COUNT 0
 #include "bitmap_kernels.h"

@@ -7,6 +7,11 @@
 #define SIMD(name) PASTE(_mm512_##name##_epi, BITS)
 #define SIMD_UNSIGNED(name) PASTE(_mm512_##name##_epu, BITS)
 #define SIMD_COMPARE(name) PASTE(PASTE(_mm512_##name##_epu, BITS), _mask)
+#ifdef AVX512
+#define SHORT_RUN_LENGTH (16 * LANE_COUNT)
+#else
+#define SHORT_RUN_LENGTH 32
+#endif
 #define ALL_LANES (~0ull >> (64 - LANE_COUNT))
 #define FOR_EACH_ELEMENT(index) for (size_t index = 0; index < WORD_COUNT(length) * 64; index++)
 #define FOR_EACH_REGISTER(lane) for (int lane = 0; lane < 64; lane += LANE_COUNT)
@@ -48,18 +53,32 @@ DEFINE_CONVERSION(u64)
 KERNEL void TYPED(combine)(void *restrict output, const void *a, const void *b, size_t length,
                            LinearForm form) {
     const T a_factor = form.a_factor, b_factor = form.b_factor, step = form.step;
-    const int shift = form.shift;
     T constant = form.constant;
-#define SUM (T)(1u * ((const T *)a)[index] * a_factor + 1u * ((const T *)b)[index] * b_factor + constant)
-    if (step || shift) {
+#define SUM(a_factor, b_factor) (1u * ((const T *)a)[index] * a_factor + 1u * ((const T *)b)[index] * b_factor + constant)
+    if (step) {
         FOR_EACH_ELEMENT(index) {
-            ((T *)output)[index] = SUM >> shift;
+            ((T *)output)[index] = SUM(a_factor, b_factor);
             constant += step;
         }
+    } else if (a_factor == 1 && b_factor == 0) {
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(1, 0);
+    } else if (b_factor == 1) {
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(a_factor, 1);
     } else {
-        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM;
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(a_factor, b_factor);
     }
 #undef SUM
+}
+
+/* The estimate is off by at most 1 if input is below 2**62 and the quotient below 2**50. */
+KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t length, u64 divisor) {
+    const double reciprocal = 1.0 / (double)divisor;
+    FOR_EACH_ELEMENT(index) {
+        u64 dividend = ((const T *)input)[index] & (INT64_MAX >> 1);
+        u64 quotient = (int64_t)((double)(int64_t)dividend * reciprocal);
+        int64_t remainder = (int64_t)(dividend - quotient * divisor);
+        ((T *)output)[index] = quotient + (remainder >= (int64_t)divisor) - (remainder < 0);
+    }
 }
 
 KERNEL void TYPED(multiply)(void *restrict output, const void *a, const void *b, size_t length) {
@@ -250,29 +269,37 @@ KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size
 
 KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, const u32 *indexes,
                           size_t length) {
-    for (size_t index = 0; index < length; index++)
-        ((T *)output)[index] = ((const T *)table)[MIN(indexes[index], last)];
+    for (size_t first = 0; first < length; first += 64) {
+        u32 clamped[64];
+        for (int index = 0; index < 64; index++) clamped[index] = MIN(indexes[first + index], last);
+        /* Plain loads are faster than gather instructions, and volatile keeps them. */
+#pragma GCC unroll 16
+        for (int index = 0; index < 64; index++) ((T *)output)[first + index] = ((const volatile T *)table)[((volatile u32 *)clamped)[index]];
+    }
 }
 
-KERNEL void TYPED(translate)(void *restrict output, const u8 (*planes)[256], const u8 *indexes,
-                             size_t length) {
-#ifdef AVX512
+KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count,
+                             const u8 *low_bytes, const u8 *high_bytes, size_t length) {
     for (size_t first = 0; first < length; first += 64) {
-        u8 bytes[BITS / 8][64];
-        for (int byte = 0; byte < BITS / 8; byte++)
-            STORE(bytes[byte], lookup_bytes(planes[byte], LOAD(indexes + first)));
+        u8 found[BITS / 8][64];
+        for (int byte = 0; byte < BITS / 8; byte++) {
+#ifdef AVX512
+            __m512i low = LOAD(low_bytes + first), result = lookup_bytes(bytes[byte], low);
+            for (size_t page = 1; page < page_count; page++)
+                result = _mm512_mask_mov_epi8(result, _mm512_cmpeq_epi8_mask(LOAD(high_bytes + first), _mm512_set1_epi8(page)),
+                                              lookup_bytes(bytes[byte] + 256 * page, low));
+            STORE(found[byte], result);
+#else
+            for (int index = 0; index < 64; index++)
+                found[byte][index] = bytes[byte][low_bytes[first + index] + 256 * (page_count > 1 ? high_bytes[first + index] : 0)];
+#endif
+        }
         for (int index = 0; index < 64; index++) {
             T value = 0;
-            for (int byte = 0; byte < BITS / 8; byte++) value |= (T)bytes[byte][index] << 8 * byte;
+            for (int byte = 0; byte < BITS / 8; byte++) value |= (T)found[byte][index] << 8 * byte;
             ((T *)output)[first + index] = value;
         }
     }
-#else
-    T table[256] = {0};
-    for (int byte = 0; byte < BITS / 8; byte++)
-        for (int index = 0; index < 256; index++) table[index] |= (T)planes[byte][index] << 8 * byte;
-    for (size_t index = 0; index < length; index++) ((T *)output)[index] = table[indexes[index]];
-#endif
 }
 
 KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 *indexes,
@@ -299,18 +326,20 @@ KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, con
     }
 }
 
-/* Sorts at most 64 keys by counting, for each, the keys that precede it. */
+/* Sorts at most SHORT_RUN_LENGTH keys by counting, for each, the keys that precede it. */
 KERNEL void TYPED(sort_short)(u32 *output, const T *keys, size_t first, size_t end) {
     for (size_t index = first; index < end; index++) {
         size_t rank = first;
 #ifdef AVX512
-        u64 less = 0, equal = 0;
-        for (size_t lane = 0; lane < end - first; lane += LANE_COUNT) {
-            __m512i others = LOAD(keys + first + lane);
-            less |= (u64)SIMD_COMPARE(cmplt)(others, SIMD(set1)(keys[index])) << lane;
-            equal |= (u64)SIMD_COMPARE(cmpeq)(others, SIMD(set1)(keys[index])) << lane;
+        __m512i key = SIMD(set1)(keys[index]);
+        size_t own = index - (index - first) % LANE_COUNT, lane = first;
+        for (; lane < own; lane += LANE_COUNT) rank += POPCOUNT(SIMD_COMPARE(cmple)(LOAD(keys + lane), key));
+        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + own), key) | _bzhi_u64(SIMD_COMPARE(cmpeq)(LOAD(keys + own), key), index - own);
+        for (lane = own; lane + LANE_COUNT < end; less = SIMD_COMPARE(cmplt)(LOAD(keys + lane), key)) {
+            rank += POPCOUNT(less);
+            lane += LANE_COUNT;
         }
-        rank += POPCOUNT(_bzhi_u64(less, end - first) | _bzhi_u64(equal, index - first));
+        rank += POPCOUNT(_bzhi_u64(less, end - lane));
 #else
         for (size_t other = first; other < end; other++)
             rank += (keys[other] < keys[index]) | ((keys[other] == keys[index]) & (other < index));
@@ -324,9 +353,9 @@ KERNEL void TYPED(sort)(u32 *output, u32 *scratch, const void *key_array, const 
     const T *keys = key_array;
     for (size_t first = 0, end; first < length; first = end) {
         end = find_run_end(starts, first, length);
-        for (size_t low = first; low < end; low += 64)
-            TYPED(sort_short)(output, keys, low, MIN(low + 64, end));
-        for (size_t width = 64; width < end - first; width *= 2) {
+        for (size_t low = first; low < end; low += SHORT_RUN_LENGTH)
+            TYPED(sort_short)(output, keys, low, MIN(low + SHORT_RUN_LENGTH, end));
+        for (size_t width = SHORT_RUN_LENGTH; width < end - first; width *= 2) {
             memcpy(scratch + first, output + first, (end - first) * sizeof(u32));
             for (size_t low = first; low + width < end; low += 2 * width) {
                 size_t middle = low + width, high = MIN(middle + width, end);
@@ -380,6 +409,7 @@ static const TypedKernels TYPED(kernels) = {
     .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32), TYPED(from_u64)},
     .combine = TYPED(combine),
     .multiply = TYPED(multiply),
+    .divide = TYPED(divide),
     .clamp = TYPED(clamp),
     .blend = TYPED(blend),
     .match = TYPED(match),

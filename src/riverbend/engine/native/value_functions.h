@@ -1,16 +1,30 @@
 /* The functions of module.c that compute, select, move and add up elements. */
 
 FUNCTION(combine_values) {
-    PARSE("wVnXnnnn");
-    int width = arguments[7].number ? 64 : arguments[0].number;
-    LinearForm form = {arguments[2].number, arguments[4].number, arguments[5].number, arguments[6].number, arguments[7].number};
-    REQUIRE(form.shift < 64);
-    Tile a, b, output;
-    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
-        get_typed(width)->combine(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &a),
+    PARSE("wVnXnnn");
+    int width = arguments[0].number;
+    LinearForm form = {arguments[2].number, arguments[4].number, arguments[5].number, arguments[6].number};
+    Tile a, b;
+    if (form.a_factor == 1 && !(form.b_factor | form.constant | form.step)) {
+        COMPUTE(length, width, get_typed(width)->convert[get_width_index(arguments[1].bit_width)](result->data, arguments[1].data, length));
+        return (PyObject *)result;
+    }
+    COMPUTE(length, width, FOR_EACH_TILE {
+        get_typed(width)->combine(get_address(result->data, first, width), read_tile(arguments[1], first, size, width, &a),
                                   read_tile(arguments[3], first, size, width, &b), size, form);
-        write_tile(result, first, size, width, &output);
         form.constant += TILE_LENGTH * form.step;
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(divide_values) {
+    PARSE("wVn");
+    int width = MAX(arguments[1].bit_width, 8);
+    REQUIRE(arguments[2].number > 0 && arguments[2].number < 1ull << 62);
+    Tile input, output;
+    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
+        get_typed(width)->divide(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &input), size, arguments[2].number);
+        write_tile(result, first, size, width, &output);
     });
     return (PyObject *)result;
 }
@@ -102,22 +116,35 @@ FUNCTION(expand_vector) {
     return (PyObject *)result;
 }
 
-static void translate_bytes(Vector *result, Argument table, Argument indexes) {
-    u8 planes[8][256];
-    size_t byte_count = table.bit_width / 8;
+/* Looks up a table of page_count pages, one byte of its entries at a time. */
+static void translate_indexes(Vector *result, Argument table, size_t page_count, Argument indexes) {
+    u8 bytes[8][MAX_TRANSLATED_LENGTH];
+    size_t byte_count = table.bit_width / 8, length = indexes.length;
     for (size_t byte = 0; byte < byte_count; byte++)
-        for (size_t index = 0; index < 256; index++)
-            planes[byte][index] = ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
-    get_typed(table.bit_width)->translate(result->data, planes, indexes.data, indexes.length);
+        for (size_t index = 0; index < 256 * page_count; index++)
+            bytes[byte][index] = ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
+    if (indexes.bit_width == 8) {
+        get_typed(table.bit_width)->translate(result->data, bytes, 1, indexes.data, NULL, length);
+        return;
+    }
+    Tile clamped, low_bytes, high_bytes;
+    FOR_EACH_TILE {
+        get_typed(16)->clamp(&clamped, get_address(indexes.data, first, 16), size, 0, table.length - 1, 0);
+        kernels->split_bytes((u8 *)&low_bytes, (u8 *)&high_bytes, (u16 *)&clamped, size);
+        get_typed(table.bit_width)->translate(get_address(result->data, first, table.bit_width), bytes, page_count, (u8 *)&low_bytes, (u8 *)&high_bytes, size);
+    }
 }
 
 FUNCTION(gather_values) {
     PARSE("vV");
     Argument table = arguments[0], indexes = arguments[1];
     REQUIRE(table.bit_width > 1 && indexes.bit_width <= 32 && (table.length > 0 || length == 0));
+    size_t page_count = indexes.bit_width == 8 ? 1 : (table.length + 255) / 256;
+    int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) && length >= 2048 * page_count &&
+                        page_count * 256 <= MAX_TRANSLATED_LENGTH && page_count * table.bit_width / 8 <= kernels->max_page_count;
     Tile tile;
     COMPUTE(length, table.bit_width, {
-        if (indexes.bit_width == 8 && length >= 256) translate_bytes(result, table, indexes);
+        if (is_translated) translate_indexes(result, table, page_count, indexes);
         else FOR_EACH_TILE get_typed(table.bit_width)->gather(
             get_address(result->data, first, table.bit_width), table.data, table.length - 1,
             read_tile(indexes, first, size, 32, &tile), size);

@@ -26,7 +26,13 @@ from riverbend.engine.operators.scans import Scan
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
 from riverbend.engine.scalars.tables import Term, to_operand
-from riverbend.engine.vectors import create_ones
+from riverbend.engine.vectors import (
+    add_vectors,
+    create_ones,
+    create_sequence,
+    invert_bits,
+    match_equal,
+)
 from riverbend.protocol import relations
 
 _FIRST_ROW = Reduction("first", (), ROW.encoding, ROW)
@@ -140,8 +146,11 @@ class KeyGroup(Operator):
         groups = GroupRows(rows, Regrouped(ordered or rows, starts), self._reductions)
         if ordered is None:
             return groups
-        first_rows = kernels.compress_vector(ordered.permutation, starts)
-        return Permuted(groups, kernels.sort_runs(first_rows, groups.starts))
+        # Each group's number, counted from 1, goes to the position of its first row.
+        numbers = kernels.expand_vector(create_sequence(1, groups.length), starts, 0)
+        numbers = kernels.scatter_values(numbers, ordered.permutation)
+        order = kernels.compress_vector(numbers, invert_bits(match_equal(numbers, 0)))
+        return Permuted(groups, add_vectors(order, -1))
 
 
 class PatientGroup(Operator):

@@ -9,7 +9,7 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.rows import Permuted, Rows, Subset, select_rows
+from riverbend.engine.operators.rows import Permuted, Regrouped, Rows, Subset, select_rows
 from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
 from riverbend.engine.scalars.operands import Operand, RowSource, get_validity, match_all
 from riverbend.engine.scalars.tables import combine_codes
@@ -17,9 +17,12 @@ from riverbend.engine.vectors import (
     SCAN_MIN,
     SCAN_OR,
     UNSIGNED_TYPES,
+    add_vectors,
     convert_vector,
+    create_sequence,
     from_numpy,
     is_ascending,
+    is_full,
     mark_changes,
     match_equal,
     scatter_vector,
@@ -32,7 +35,6 @@ _MAX_STAMP_COUNT = 2**17
 _SINGLE_BITS = {
     width: from_numpy(np.array([1 << bit for bit in range(width)], dtype))
     for width, dtype in UNSIGNED_TYPES.items()
-    if width <= 32
 }
 
 
@@ -55,9 +57,7 @@ def create_sort_key(term: OrderTerm) -> Operand:
     is_valid = match_all(get_validity(operand))
 
     def compute(rows: RowSource) -> Vector:
-        codes = kernels.combine_values(
-            width, rows.get_vector(operand), factor, 0, 0, constant, 0, 0
-        )
+        codes = kernels.combine_values(width, rows.get_vector(operand), factor, 0, 0, constant, 0)
         if not encoding.nullable:
             return codes
         return kernels.blend_values(
@@ -83,7 +83,7 @@ def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Opera
     keys = [create_sort_key(term) for term in terms if not source.is_patient_level(term.operand)]
     while keys and source.is_sorted(keys[-1]):
         keys.pop()
-    return pack_keys(keys)
+    return keys
 
 
 def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
@@ -94,9 +94,23 @@ def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
         if permutation is not None:
             codes = kernels.gather_values(codes, permutation)
         if not is_ascending(codes, rows.starts):
-            step = kernels.sort_runs(codes, rows.starts)
+            step = _reverse_runs(codes, rows) or kernels.sort_runs(codes, rows.starts)
             permutation = step if permutation is None else kernels.gather_values(permutation, step)
     return None if permutation is None else Permuted(rows, permutation)
+
+
+def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
+    """Return the permutation that sorts codes stably, if every run is descending."""
+    if not is_full(match_equal(kernels.scan_runs(SCAN_MIN, codes, rows.starts), codes)):
+        return None
+    ties = Regrouped(rows, mark_changes(codes, rows.starts))
+    # Mirroring each group of equal codes, and then each run, restores the order within a group.
+    run_sums, tie_sums = (
+        kernels.broadcast_runs(add_vectors(item.offsets, item.limits), item.starts)
+        for item in (rows, ties)
+    )
+    targets = add_vectors(run_sums, tie_sums, -1, step=1)
+    return kernels.scatter_values(create_sequence(0, codes.length), targets)
 
 
 def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vector:
@@ -117,6 +131,8 @@ def reduce_runs(operator: int, values: Vector, rows: Rows) -> Vector:
 def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
     """Return the row of each run that a stable sort by keys would put first."""
     for key in keys:
+        if rows.length == rows.count_runs():
+            return rows
         codes = widen_vector(rows.get_vector(key))
         least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
         rows = select_rows(rows, match_equal(codes, least))

@@ -109,7 +109,7 @@ class Ranges:
             )
             before, after = (kernels.gather_values(totals, item) for item in (lows, highs))
             return add_constant(
-                kernels.combine_values(width, after, 1, before, -1, 0, 0, 0),
+                kernels.combine_values(width, after, 1, before, -1, 0, 0),
                 -reduction.encoding.base,
                 width,
             )

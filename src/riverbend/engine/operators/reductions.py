@@ -17,9 +17,10 @@ from riverbend.engine.operators.ordering import (
     sort_rows,
 )
 from riverbend.engine.operators.rows import Rows, filter_rows, select_rows
-from riverbend.engine.scalars.arithmetic import add_constant
+from riverbend.engine.scalars.arithmetic import add_constant, combine_terms
 from riverbend.engine.scalars.arrays import Array, Values
 from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.choices import create_boolean
 from riverbend.engine.scalars.encodings import (
     ANY_DOUBLE,
     ANY_INTEGER,
@@ -34,7 +35,9 @@ from riverbend.engine.scalars.operands import (
     create_column,
     get_validity,
     list_conjuncts,
+    match_all,
     merge_tokens,
+    negate_predicate,
     to_predicate,
 )
 from riverbend.engine.scalars.tables import Table, Term, match_table, to_operand, to_table
@@ -122,7 +125,7 @@ class ReductionBinder:
         argument = argument.when_valid or argument
         if function == "count_distinct":
             return self._bind_count(function, conjuncts, argument)
-        if not conjuncts and not self._may_be_empty and (result := self._bind_flag(function, term)):
+        if result := self._bind_flag(function, term, conjuncts):
             return result
         column = self.bind_value(function, argument, conjuncts)
         self.reductions[column].fraction = (
@@ -183,22 +186,44 @@ class ReductionBinder:
             column.coarse_forms = [(lambda: presence, np.arange(encoding.count).clip(0, 1))]
         return column
 
-    def _bind_flag(self, function: str, term: Term) -> Term | None:
+    def _bind_flag(self, function: str, term: Term, conjuncts: list[Predicate]) -> Term | None:
         """Bind an aggregate of an argument with two values as a test or a count of one of them."""
-        encoding, table = to_operand(term).encoding, to_table(term)
-        if encoding.size != 2 or not encoding.is_integer or table is None:
+        table = to_table(term)
+        if (
+            table is None
+            or function not in ("min", "max", "sum")
+            or table.array.values.dtype.kind not in "bi"
+        ):
             return None
-        if function not in ("min", "max") and (function != "sum" or encoding.base):
+        values, nulls = table.array.values, table.array.nulls
+        present = values[~np.broadcast_to(nulls, values.shape)]
+        if not len(present):
             return None
-        values = (
-            [encoding.maximum, encoding.base]
-            if function == "min"
-            else [encoding.base, encoding.maximum]
+        low, high = int(present.min()), int(present.max())
+        is_optional = bool(conjuncts) or self._may_be_empty
+        if low == high or ((present != low) & (present != high)).any():
+            return None
+        if function == "sum" and (low or is_optional or high > 2**31):
+            return None
+        other, decisive = (high, low) if function == "min" else (low, high)
+        tests = (
+            *list_conjuncts([*conjuncts, match_table(table.source, (values == decisive) & ~nulls)]),
         )
-        conjuncts = list_conjuncts([match_table(table.source, table.array.values == values[1])])
         if function == "sum":
-            return self._bind_count("count", conjuncts)
-        return Table(self._bind_presence(tuple(conjuncts)), Array(np.array(values)))
+            count = self._bind_count("count", tests)
+            return count if high == 1 else combine_terms([(count, high)])
+        is_decided, results = self._bind_presence(tests), Array(np.array([other, decisive]))
+        if not is_optional:
+            return Table(is_decided, results)
+        # The source's code is 0 for the other value, 1 for the decisive one, and 2 for no rows.
+        has_row = self._bind_presence(tuple(conjuncts))
+        state = create_boolean(
+            lambda value: (
+                is_decided if value else match_all([has_row, negate_predicate(is_decided)])
+            ),
+            True,
+        )
+        return Table(state, Array(np.array([other, decisive, 0]), np.array([False, False, True])))
 
 
 def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding:

@@ -182,7 +182,7 @@ def _create_plane_operand(column: StoredColumn, encoding: Encoding) -> Operand:
     def compute(rows: RowSource) -> Vector:
         codes = rows.get_vector(planes[0])
         for bit, plane in enumerate(planes[1:], 1):
-            codes = kernels.combine_values(8, codes, 1, rows.get_vector(plane), 1 << bit, 0, 0, 0)
+            codes = kernels.combine_values(8, codes, 1, rows.get_vector(plane), 1 << bit, 0, 0)
         return codes
 
     operand = Operand(encoding, tokens, compute)

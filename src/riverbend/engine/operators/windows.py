@@ -21,8 +21,22 @@ from riverbend.engine.operators.ordering import (
     sort_rows,
 )
 from riverbend.engine.operators.ranges import Ranges
-from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder, bind_order
-from riverbend.engine.operators.rows import Extended, Permuted, Regrouped, Rows, find_mask
+from riverbend.engine.operators.reductions import (
+    Reducer,
+    Reduction,
+    ReductionBinder,
+    bind_order,
+    read_addends,
+)
+from riverbend.engine.operators.rows import (
+    Extended,
+    Permuted,
+    Regrouped,
+    Rows,
+    find_mask,
+    select_rows,
+)
+from riverbend.engine.scalars.arithmetic import add_constant
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import BIT, get_integer_encoding
 from riverbend.engine.scalars.operands import (
@@ -64,8 +78,8 @@ class Ordering:
         )
         self.terms = bind_order(binder, window.order_by)
         self.order_keys = create_sort_keys(self.terms, source)
-        self.sort_keys = create_sort_keys(
-            [*map(OrderTerm, self.partition_keys), *self.terms], source
+        self.sort_keys = pack_keys(
+            create_sort_keys([*map(OrderTerm, self.partition_keys), *self.terms], source)
         )
         self.packed_partition_keys = pack_keys(self.partition_keys)
 
@@ -121,7 +135,7 @@ class Partitions:
 
     def count_preceding(self) -> Vector:
         """Return the number of rows before each row in its partition."""
-        return kernels.combine_values(32, self._firsts, -1, 0, 0, 0, 1, 0)
+        return kernels.combine_values(32, self._firsts, -1, 0, 0, 0, 1)
 
     def _count_remaining(self) -> Vector:
         return add_vectors(self._limits, 0, step=-1)
@@ -158,6 +172,13 @@ class Partitions:
         unit, start, end = frame
         if start is None and end is None:
             return broadcast_vector(self._reducer.compute_result(reduction), self.rows.starts)
+        if start is None and end == 0 and reduction.function in ("count", "sum"):
+            totals = self._compute_running_totals(reduction)
+            if unit == "rows":
+                return totals
+            return kernels.broadcast_runs(
+                kernels.compress_vector(totals, self._peers.ends), self._peers.starts
+            )
         if frame not in self._frames:
             lows = self._firsts if start is None else self._find_frame_end(unit, start, False)
             highs = self._limits if end is None else self._find_frame_end(unit, end, True)
@@ -165,6 +186,21 @@ class Partitions:
                 highs = kernels.blend_values(32, match_less(highs, lows), lows, highs)
             self._frames[frame] = Ranges(self.rows, self.rows, self._tokens, lows, highs)
         return self._frames[frame].compute_result(reduction, is_cumulative=start is None)
+
+    def _compute_running_totals(self, reduction: Reduction) -> Vector:
+        rows, encoding = self.rows, reduction.encoding
+        mask, width = rows.get_vector(match_all(reduction.conjuncts)), encoding.bit_width
+        if reduction.argument is None:
+            return kernels.scan_runs(SCAN_SUM, convert_vector(mask, width), rows.starts)
+        addends = kernels.expand_vector(read_addends(reduction, select_rows(rows, mask)), mask, 0)
+        totals = add_constant(
+            kernels.scan_runs(SCAN_SUM, addends, rows.starts), -encoding.base, width
+        )
+        if not reduction.conjuncts:
+            return totals
+        return kernels.blend_values(
+            width, kernels.scan_bits(mask, rows.starts, False), totals, encoding.count
+        )
 
     def _find_frame_end(self, unit: str, offset: int, is_upper: bool) -> Vector:
         """Return the index of each frame's first row or, if is_upper, the index past its last."""
@@ -193,15 +229,15 @@ class Partitions:
         # The codes are raised by count + 1, so that the lowest target is not negative.
         width, origin = get_bit_width(4 * count + 4), count + 1
         keys = kernels.combine_values(
-            width, self.rows.get_vector(create_sort_key(term)), 1, 0, 0, origin, 0, 0
+            width, self.rows.get_vector(create_sort_key(term)), 1, 0, 0, origin, 0
         )
         distance = min(max(offset, -origin), origin) + is_upper
-        targets = kernels.combine_values(width, keys, 1, 0, 0, distance, 0, 0)
+        targets = kernels.combine_values(width, keys, 1, 0, 0, distance, 0)
         targets = kernels.clamp_values(
             width, targets, origin + first_code, origin + first_code + count, 0
         )
         if encoding.nullable:
-            peers = kernels.combine_values(width, keys, 1, 0, 0, is_upper, 0, 0)
+            peers = kernels.combine_values(width, keys, 1, 0, 0, is_upper, 0)
             is_valid = self.rows.get_vector(match_all(get_validity(term.operand)))
             targets = kernels.blend_values(width, is_valid, targets, peers)
         return kernels.search_ranges(keys, targets, self._firsts, self._limits)

@@ -20,6 +20,7 @@ from riverbend.engine.scalars.operands import (
     match_all,
     match_codes,
 )
+from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import convert_vector
 
 Terms = Sequence[tuple[Operand, int]]
@@ -84,12 +85,10 @@ def _create_sum(factors: dict[Operand, int], constant: int, minimum: int, maximu
     def compute(rows: RowSource) -> Vector:
         total, total_factor, remaining = rows.get_vector(first), first_factor, addend
         if not others:
-            return kernels.combine_values(width, total, total_factor, 0, 0, remaining, 0, 0)
+            return kernels.combine_values(width, total, total_factor, 0, 0, remaining, 0)
         for term, factor in others:
             codes = rows.get_vector(term)
-            total = kernels.combine_values(
-                width, total, total_factor, codes, factor, remaining, 0, 0
-            )
+            total = kernels.combine_values(width, total, total_factor, codes, factor, remaining, 0)
             total_factor, remaining = 1, 0
         return total
 
@@ -106,13 +105,16 @@ def multiply_operands(a: Operand, b: Operand) -> Operand | None:
         for x in (a.encoding.base, a.encoding.maximum)
         for y in (b.encoding.base, b.encoding.maximum)
     ]
-    if max(corners) - min(corners) >= MAX_CODE_COUNT:
+    # A square is never negative.
+    lowest = max(min(corners), 0) if a is b else min(corners)
+    if max(corners) - lowest >= MAX_CODE_COUNT:
         return None
-    encoding = get_integer_encoding(min(corners), max(corners), False)
+    encoding = get_integer_encoding(lowest, max(corners), False)
     width = encoding.bit_width
 
     def compute(rows: RowSource) -> Vector:
-        x, y = (add_constant(rows.get_vector(item), item.encoding.base, width) for item in (a, b))
+        x = add_constant(rows.get_vector(a), a.encoding.base, width)
+        y = x if a is b else add_constant(rows.get_vector(b), b.encoding.base, width)
         return add_constant(kernels.multiply_values(width, x, y), -encoding.base, width)
 
     return create_strict_operand(encoding, [a, b], compute)
@@ -122,26 +124,23 @@ def add_constant(codes: Vector, constant: int, bit_width: int) -> Vector:
     """Return codes + constant, modulo 2**bit_width."""
     if not constant:
         return convert_vector(codes, bit_width)
-    return kernels.combine_values(bit_width, codes, 1, 0, 0, constant, 0, 0)
+    return kernels.combine_values(bit_width, codes, 1, 0, 0, constant, 0)
 
 
 def divide_operand(operand: Operand, divisor: int, addend: int = 0) -> Operand | None:
-    """Return (operand + addend) // divisor, for a dividend from 0 to 2**31 - 1."""
-    lowest, highest = operand.encoding.base + addend, operand.encoding.maximum + addend
-    if operand.encoding.base < 0 or highest >= 2**31 or not 0 < divisor < 2**31:
+    """Return (operand + addend) // divisor, if neither operand nor divisor can be negative."""
+    source = operand.encoding
+    if source.base < 0 or not 0 < divisor < 2**61 or source.count >= min(2**61, divisor << 49):
         return None
-    encoding = get_integer_encoding(lowest // divisor, highest // divisor, False)
-    # Division by an invariant integer using multiplication (Granlund and Montgomery, 1994).
-    shift = 31 + (divisor - 1).bit_length()
-    factor = -(-(1 << shift) // divisor)
-    constant = lowest * factor - (encoding.base << shift)
-    return create_strict_operand(
-        encoding,
-        [operand],
-        lambda rows: kernels.combine_values(
-            encoding.bit_width, rows.get_vector(operand), factor, 0, 0, constant, 0, shift
-        ),
-    )
+    lowest, remainder = divmod(source.base + addend, divisor)
+    encoding = get_integer_encoding(lowest, (source.maximum + addend) // divisor, False)
+    width = get_bit_width(source.count + remainder)
+
+    def compute(rows: RowSource) -> Vector:
+        dividends = add_constant(rows.get_vector(operand), remainder, width)
+        return kernels.divide_values(encoding.bit_width, dividends, divisor)
+
+    return create_strict_operand(encoding, [operand], compute)
 
 
 def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:

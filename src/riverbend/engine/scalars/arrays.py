@@ -40,8 +40,9 @@ class Array:
 
     def match_truth(self, expected: bool) -> Values:
         """Return where this Boolean array is `expected`, and so not NULL."""
-        result: Values = (self.values.astype(np.bool_, copy=False) == expected) & ~self.nulls
-        return result
+        matches = self.values.astype(np.bool_, copy=False)
+        matches = matches if expected else ~matches
+        return matches if self.nulls is NO_NULLS else matches & ~self.nulls
 
     def take_rows(self, indexes: Values) -> "Array":
         """Return the elements at indexes."""
@@ -70,11 +71,20 @@ def evaluate_operation(operation: Operation, arguments: Sequence[Array]) -> Arra
             return function(arguments)
         if operation.operator == "cast":
             result = _cast(arguments[0].values, operation.arguments[0].type, operation.type)
+            if not isinstance(result, Array):
+                return Array(result, arguments[0].nulls)
         else:
             is_double = operation.type.kind == "double"
             functions = _DOUBLE_FUNCTIONS if is_double else _EXACT_FUNCTIONS
             result = functions[operation.operator](*(item.values for item in arguments))
         return finish_result(result, arguments, operation.type)
+
+
+def _merge_nulls(a: Values, b: Values) -> Values:
+    # NumPy is many times slower if it has to broadcast a Boolean array.
+    if a is NO_NULLS or b is NO_NULLS:
+        return b if a is NO_NULLS else a
+    return a | b
 
 
 def finish_result(result: Array | Values, arguments: Sequence[Array], type_: ValueType) -> Array:
@@ -83,19 +93,19 @@ def finish_result(result: Array | Values, arguments: Sequence[Array], type_: Val
         (result.values, result.nulls) if isinstance(result, Array) else (result, NO_NULLS)
     )
     for argument in arguments:
-        if argument.nulls is not NO_NULLS:
-            nulls = argument.nulls if nulls is NO_NULLS else nulls | argument.nulls
+        nulls = _merge_nulls(nulls, argument.nulls)
     if type_.kind == "double":
-        nulls = nulls | ~np.isfinite(values)
+        nulls = _merge_nulls(nulls, ~np.isfinite(values))
     elif type_.kind == "date":
-        nulls = nulls | (values < MIN_DATE) | (values > MAX_DATE)
+        nulls = _merge_nulls(nulls, (values < MIN_DATE) | (values > MAX_DATE))
     return Array(values, nulls)
 
 
 def _combine_logic(deciding_value: bool, arguments: Sequence[Array]) -> Array:
     decided = reduce(np.logical_or, (item.match_truth(deciding_value) for item in arguments))
-    unknown = reduce(np.logical_or, (item.nulls for item in arguments))
-    return Array(decided == deciding_value, unknown & ~decided)
+    unknown = reduce(_merge_nulls, (item.nulls for item in arguments))
+    nulls = NO_NULLS if unknown is NO_NULLS else unknown & ~decided
+    return Array(decided if deciding_value else ~decided, nulls)
 
 
 def _choose(condition: Values, chosen: Array, other: Array) -> Array:
@@ -148,7 +158,7 @@ def _evaluate_like(arguments: Sequence[Array]) -> Array:
         ending = f".*{parts[-1]}" if len(parts) > 1 else ""
         match = re.compile(parts[0] + middle + ending, re.DOTALL).fullmatch
         matches = np.array([match(text) is not None for text in texts.values.tolist()], np.bool_)
-    return Array(matches, texts.nulls | arguments[1].nulls)
+    return Array(matches, _merge_nulls(texts.nulls, arguments[1].nulls))
 
 
 def _add(a: Values, b: Values) -> Array:
@@ -179,8 +189,8 @@ def _divide_integers(a: Values, b: Values) -> Array:
 
 
 def _round_half_away(values: Values) -> Values:
-    whole = np.trunc(values)
-    result: Values = np.copysign(np.abs(whole) + (np.abs(values - whole) >= 0.5), values)
+    # Adding the double just below one half is exact enough to decide every case.
+    result: Values = np.trunc(values + np.copysign(0.49999999999999994, values))
     return result
 
 

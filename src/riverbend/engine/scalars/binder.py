@@ -243,6 +243,8 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
     operator = operation.operator
     if operator == "is_null":
         return negate_predicate(match_all(get_validity(to_operand(arguments[0]))))
+    if operator in ("case", "coalesce", "least", "greatest") and operation.type.kind == "double":
+        return None
     if operator == "case":
         conditions = [to_condition(item) for item in arguments[:-1:2]]
         return choose_term(conditions, [*arguments[1::2], arguments[-1]])
@@ -310,7 +312,7 @@ def _choose_extreme(is_least: bool, a: Term, b: Term) -> Term:
             return coalesce_terms([clamped, constant]) if clamped.encoding.nullable else clamped
     operator = "less_equal" if is_least else "greater_equal"
     operands = unify_terms([a, b])
-    is_better = None if operands[0].encoding.is_double else _compare_terms(operator, *operands)
+    is_better = _compare_terms(operator, *operands)
     is_better = is_better or _bind_to_numpy(Operation(operator, (), BOOLEAN), operands)  # type: ignore[arg-type]
     is_other_null = negate_predicate(match_all(get_validity(operands[1])))
     result = choose_term([match_any([to_condition(is_better), is_other_null])], operands)

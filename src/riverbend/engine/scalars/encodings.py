@@ -112,16 +112,17 @@ class Encoding:
         else:
             if self.count == MAX_CODE_COUNT and ((array.values < self.base) & ~array.nulls).any():
                 raise UnsupportedError(f"the integer {MIN_INTEGER} has no code")
-            codes = array.values.astype(np.int64, copy=False) - self.base
+            codes = array.values - self.base if self.base else array.values
         unsigned_type = UNSIGNED_TYPES[self.bit_width]
         codes = codes.astype(unsigned_type, copy=False)
-        if array.nulls is NO_NULLS:
+        if not array.nulls.any():
             return codes
         return np.where(array.nulls, unsigned_type(self.count), codes)
 
     def encode_vector(self, array: Array, length: int) -> Vector:
         """Return the codes of array as a vector of the given length."""
-        return from_numpy(np.broadcast_to(self.encode_array(array), length))
+        codes = self.encode_array(array)
+        return from_numpy(codes if len(codes) == length else np.broadcast_to(codes, length))
 
 
 @functools.lru_cache(maxsize=128)

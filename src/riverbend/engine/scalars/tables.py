@@ -259,7 +259,7 @@ def combine_codes(operands: Sequence[Operand]) -> Operand:
         result = rows.get_vector(operands[0])
         for operand in operands[1:]:
             codes, radix = rows.get_vector(operand), operand.encoding.size
-            result = kernels.combine_values(width, result, radix, codes, 1, 0, 0, 0)
+            result = kernels.combine_values(width, result, radix, codes, 1, 0, 0)
         return result
 
     return Operand(get_integer_encoding(0, size - 1, False), merge_tokens(operands), compute)
