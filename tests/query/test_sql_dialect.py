@@ -76,6 +76,7 @@ admit_date < $since + INTERVAL ($days) DAY AND admit_date > $since - $days * INT
 admit_date + to_days(length_of_stay) > date_add($since, INTERVAL 2 QUARTER)
 admit_date + INTERVAL 1 DAY - $since::TIMESTAMP > INTERVAL 30 DAY
 admit_date = last_day(admit_date) OR dayname(admit_date) = 'Sunday'
+admit_date + (length_of_stay || ' days')::INTERVAL >= strptime('01/02/2020', '%d/%m/%Y')
 admit_date >= make_date(2020, $width, 1)
 """
 
@@ -115,6 +116,8 @@ CASE WHEN age < 18 THEN 'child' WHEN age >= 18 THEN 'adult' END
 CASE WHEN diagnosis_code LIKE 'E%' THEN 'endocrine' WHEN total_cost > 900 THEN sex END
 (age // 20 * 20)::TEXT || '-' || (age // 20 * 20 + 19)
 strftime(admit_date, '%Y-%m')
+printf('%d-%02d', year(admit_date), month(admit_date))
+printf('%03d', 50 - age * 11), format('[{}]', sex)
 date_trunc('quarter', admit_date)
 date_trunc($unit, admit_date)
 time_bucket(INTERVAL 6 MONTH, admit_date)
@@ -132,6 +135,9 @@ sum(DISTINCT age) / 10 + avg(DISTINCT length_of_stay)
 avg(hba1c) + mean(age / 7)
 stddev(systolic_bp) + var_pop(hba1c)
 median(systolic_bp) + quantile_disc(age, 0.3) + percentile_cont(0.9) WITHIN GROUP (ORDER BY age)
+CASE WHEN var_pop(age) FILTER (hba1c > 0) > 0 THEN regr_slope(hba1c, age) + regr_intercept(hba1c, age) END
+CASE WHEN var_pop(age) * var_pop(length_of_stay) > 0 THEN corr(length_of_stay, age) END
+covar_pop(age, hba1c) + covar_samp(age, systolic_bp)
 bool_and(age > 40)::INT + bool_or(hba1c > 8)::INT
 arg_min(systolic_bp, visit_id) + max_by(age, (admit_date, visit_id))
 arg_max_null(hba1c, visit_id)
@@ -149,6 +155,7 @@ lag(hba1c IGNORE NULLS) OVER w
 last_value(hba1c IGNORE NULLS) OVER w + first_value(age) OVER w
 last_value(age) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
 nth_value(age, 2) OVER w
+arg_max(hba1c, visit_id) OVER (PARTITION BY patient_id)
 avg(systolic_bp) OVER (w ROWS 2 PRECEDING)
 max(age) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
 sum(length_of_stay) FILTER (WHERE age > 40) OVER (w ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING)
@@ -205,6 +212,13 @@ SELECT lower(sex) || '!' AS s, count(*) FROM visits GROUP BY sex
 SELECT $prefix AS p, 'all' AS label, count(*) FROM visits WHERE left(diagnosis_code, 3) = $prefix GROUP BY ALL
 SELECT diagnosis_code, count(*) FROM visits WHERE diagnosis_code IN $codes GROUP BY 1
 SELECT left(diagnosis_code, 3) AS c, count(*) FROM visits WHERE c = 'E11' OR c = 'I10' GROUP BY c
+SELECT substr(diagnosis_code, 1, 3), count(*) FROM visits WHERE diagnosis_code[:3] IN ('E11', 'I10') GROUP BY 1
+SELECT left(diagnosis_code, 3), count(*) FROM visits WHERE diagnosis_code LIKE 'E11%' OR diagnosis_code LIKE 'I10%' GROUP BY 1
+SELECT sex, age // 50 AS band, count(DISTINCT patient_id), avg(age) FROM visits GROUP BY ROLLUP (sex, band) ORDER BY sex, band
+SELECT coalesce(sex, 'total') AS sex, grouping(sex, visit_type), visit_type, count(sex) FROM visits GROUP BY CUBE (sex, visit_type)
+WITH t AS (FROM visits) SELECT sex, visit_type, age > 50, count(*) FROM t GROUP BY 3, GROUPING SETS ((sex), (visit_type), ())
+SELECT y, count(*) FROM (SELECT year(min(admit_date)) AS s, year(max(admit_date)) AS e FROM visits GROUP BY patient_id), generate_series(s, e) g(y) GROUP BY y
+SELECT day, count(*) FROM (SELECT unnest(range(length_of_stay)) AS day FROM {INPATIENT}) GROUP BY 1
 SELECT EXISTS (SELECT 1 {LATER}) AS returned, count(*) FROM visits a GROUP BY 1
 SELECT least(n, 4), count(*) FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id) GROUP BY 1
 SELECT count(*), sum(a) FROM (SELECT * EXCLUDE (sex) REPLACE (age // 2 AS age) FROM visits) t(p, v, d, t, l, a)

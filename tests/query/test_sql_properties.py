@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from riverbend.engine.reference import prepare_statistic
+from riverbend.engine.reference import create_cache_file, prepare_statistic
 from riverbend.protocol.release import MAX_SENSITIVITY
 from tests.query.generator import generate_case, generate_rows, write_rows
 from tests.query.harness import (
@@ -88,6 +88,7 @@ def test_components_are_sums_over_any_split_of_the_patients(first_seed, tmp_path
         write_rows([r for r in rows if r["patient_id"] % 2 == side], tmp_path, segment_row_count=99)
         for side in (0, 1)
     ]
+    create_cache_file(halves[1])
     for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
         statistic, plan, parameters = generate_case(seed)
         first, second = (prepare_statistic(plan, half) for half in halves)

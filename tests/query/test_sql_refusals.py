@@ -61,7 +61,10 @@ SELECT diagnosis_code, count(*) FROM visits GROUP BY 1 | diagnosis_code | add un
 SELECT total_cost, count(*) FROM visits GROUP BY 1 | total_cost | add under [keys]
 SELECT avg(n) FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id) | AVG(n) | add under [bounds]: "n"
 SELECT sex, age, count(*) FROM visits GROUP BY sex | `age` | add the column to GROUP BY
-SELECT sex, count(*) FROM visits GROUP BY ROLLUP (sex) | ROLLUP | outer SELECT
+SELECT sex, sum(count(*)) OVER () FROM visits GROUP BY ROLLUP (sex) | ROLLUP | outer SELECT
+SELECT age > 5 AS old, count(*) FROM visits WHERE old GROUP BY ROLLUP (old) | `old` | repeat the alias
+SELECT corr(age, hba1c) FROM visits | CORR | AVG(x * y)
+{COUNT} visits a WHERE EXISTS (FROM visits b WHERE b.patient_id = (SELECT b.patient_id)) | (SELECT b.patient_id) | EXISTS
 SELECT avg(count(*)) FROM visits | COUNT(*) | per patient in a CTE
 {COUNT} read_csv('rows.csv') | READ_CSV | no file or setting
 {COUNT} 'rows.parquet' | rows.parquet | no file or setting
@@ -151,6 +154,8 @@ OVER_LIMIT = {
     "wildcards": (f"{COUNT} visits WHERE diagnosis_code LIKE '{'%_' * 20}'", "wildcards"),
     "series": (f"{COUNT} visits, range(1000000000000)", "at most 2000 rows"),
     "constant product": (f"{COUNT} visits, range(2000) a, range(2000) b", "row combinations"),
+    "subtotals": (f"{COUNT} visits GROUP BY CUBE ({'age, ' * 50}sex)", "32 grouping sets"),
+    "nested subtotals": (f"{'SELECT 1 FROM (' * 20}FROM visits{') GROUP BY CUBE (a, b, c)' * 20}", "too many subtotals"),
     "cells": ("SELECT admit_date, sex, count(*) FROM visits GROUP BY ALL", "5844 .* limit of 10000"),
     "values": ("SELECT admit_date, median(age) FROM visits GROUP BY 1", "noised values"),
     "output rows": ("WITH t AS (SELECT admit_date, count(*) FROM visits GROUP BY 1) FROM t a, t b", "250000 rows"),

@@ -39,6 +39,7 @@ _AGGREGATES = {
     "quantile_cont": (2, "percentile_cont"),
     "quantile_disc": (2, "percentile_disc quantile approx_quantile"),
     "product": (1, ""),
+    **dict.fromkeys(("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept"), (2, "")),
 }
 AGGREGATE_NAMES = {
     spelling: name

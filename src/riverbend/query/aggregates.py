@@ -17,7 +17,7 @@ from riverbend.query.aggregate_calls import AggregateCall
 from riverbend.query.refusals import RefusalError
 from riverbend.query.scopes import Block
 
-_ZERO, _ONE = build.make_constant(0), build.make_constant(1)
+_ONE = build.make_constant(1)
 # A floating-point sum depends on the order of its terms, and so on how an executor batches other
 # patients' rows. One patient's doubles are therefore summed in fixed point.
 _FIXED_POINT = ValueType("decimal", 6)
@@ -60,7 +60,10 @@ class AggregateLowering:
         if name in ("first", "last", "any_value", "mode") or name.startswith("arg_"):
             return self._lower_selection(call)
         if call.is_distinct:
-            condition = mark_first_rows(self._block, self._require_keys(), [value], condition)
+            values = list(call.arguments)
+            condition = mark_first_rows(self._block, self._require_keys(), values, condition)
+        if len(call.arguments) == 2:
+            return self._lower_regression(replace(call, condition=condition))
         if name == "quantile_disc":
             return self.add_aggregate(name, value, condition=condition, fraction=call.fraction)
         value = build.coerce_value(value, BOOLEAN) if name == "count_if" else value
@@ -134,18 +137,47 @@ class AggregateLowering:
         count = self._count_values(value, condition)
         if name == "avg":
             return build.make_divide(total, count)
-        squares = self._add_sum(build.make_multiply(value, value), condition)
-        # Doubles keep n * sum(x * x) - sum(x)**2 from overflowing; it is exact below 2**53.
-        total, squares = build.make_cast(total, DOUBLE), build.make_cast(squares, DOUBLE)
-        spread = build.make_subtract(
-            build.make_multiply(count, squares), build.make_multiply(total, total)
-        )
-        degrees = count if name.endswith("pop") else build.make_subtract(count, _ONE)
-        spread = build.make_variadic("greatest", spread, build.make_multiply(squares, _ZERO))
-        variance = build.make_divide(spread, build.make_multiply(count, degrees))
+        variance = self._lower_covariance(name, value, value, condition)
         return (
             variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
         )
+
+    def _lower_covariance(
+        self, name: str, first: Expression, second: Expression, condition: Expression | None
+    ) -> Expression:
+        count = self._count_values(first, condition)
+        # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
+        first_sum, second_sum, product_sum = (
+            build.make_cast(self._add_sum(value, condition), DOUBLE)
+            for value in (first, second, build.make_multiply(first, second))
+        )
+        spread = build.make_subtract(
+            build.make_multiply(count, product_sum), build.make_multiply(first_sum, second_sum)
+        )
+        if first == second:
+            spread = build.make_operation("abs", DOUBLE, spread)  # Rounding can make it negative.
+        degrees = count if name.endswith("pop") else build.make_subtract(count, _ONE)
+        return build.make_divide(spread, build.make_multiply(count, degrees))
+
+    def _lower_regression(self, call: AggregateCall) -> Expression:
+        y, x = map(build.require_number, call.arguments)
+        tests = map(self._block.make_presence_test, (x, y))
+        condition = build.make_condition(call.condition, *tests)
+        covariance = self._lower_covariance(call.name, y, x, condition)
+        if call.name.startswith("covar"):
+            return covariance
+        x_variance = self._lower_covariance(call.name, x, x, condition)
+        if call.name == "corr":
+            product = build.make_multiply(
+                x_variance, self._lower_covariance("corr", y, y, condition)
+            )
+            return build.make_divide(covariance, build.make_operation("sqrt", DOUBLE, product))
+        slope = build.make_divide(covariance, x_variance)
+        if call.name == "regr_slope":
+            return slope
+        mean = replace(call, name="avg", condition=condition)
+        x_mean, y_mean = self._lower_numeric(mean, x), self._lower_numeric(mean, y)
+        return build.make_subtract(y_mean, build.make_multiply(slope, x_mean))
 
 
 def add_row_number(

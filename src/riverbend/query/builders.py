@@ -116,7 +116,8 @@ def _make_type_error(source: ValueType, target: ValueType) -> RefusalError:
         name = source.source or target.source
         return RefusalError(
             f"{name} is an identifier, which serves only to join, partition, order and count; "
-            f"compare it with {name} of another table, and select patients by their other columns"
+            f"compare it with {name} of another table, count a row such as ({name}, x), "
+            "and select patients by their other columns"
         )
     return RefusalError(
         f"it has {describe_type(source)} where {describe_type(target)} is expected; "
@@ -175,6 +176,11 @@ def make_call(function: str, *arguments: Expression) -> Expression:
                 "for a prefix from a table, use starts_with"
             )
     coerced = tuple(map(coerce_value, arguments, signature.argument_types))
+    if function in ("substring", "slice") and coerced[1] == make_constant(1):
+        # One spelling of a prefix, so that a filter on it narrows a key.
+        length = coerced[2].value if isinstance(coerced[2], Constant) else None
+        if isinstance(length, int) and 0 <= length < 2**31:
+            return Call("left", (coerced[0], coerced[2]), TEXT)
     return Call(function, coerced, signature.result_type)
 
 

@@ -140,6 +140,10 @@ class CellTableBuilder:
             return self._add_measure(
                 name or label, "count", [self._add_count(call, label)], INTEGER
             )
+        if len(call.arguments) == 2 and not call.name.startswith("arg_"):
+            raise RefusalError(
+                "across patients, derive it from AVG(x), AVG(y), AVG(x * y) and VAR_POP"
+            )
         if call.is_distinct or not call.name.startswith(("sum", "avg", "var", "std", "quantile")):
             unit = self._compilation.schema.privacy_unit
             raise RefusalError(_ONE_PATIENT_ADVICE.format(unit=unit))
@@ -243,6 +247,10 @@ class CellTableBuilder:
         """Add `component` unless one differs from it only in its label; return its index."""
         key = (contribution, msgspec.structs.replace(component, label=""))
         self._components.setdefault(key, component)
+        if len(self._components) > limits.MAX_COMPONENTS:
+            raise RefusalError(
+                f"a statistic has at most {limits.MAX_COMPONENTS} components; split it"
+            )
         return list(self._components).index(key)
 
     def _add_measure(

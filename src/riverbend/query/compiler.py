@@ -15,6 +15,7 @@ from riverbend.query.declarations import Declarations
 from riverbend.query.expression_binder import bind_expression
 from riverbend.query.join_rewrites import lower_output_joins, rewrite_patient_joins
 from riverbend.query.noise_flow import find_noised_names
+from riverbend.query.normalization import normalize_query
 from riverbend.query.parsing import parse_sql
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.queries import bind_query
@@ -35,7 +36,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     """
     validate_statistic(statistic)
     sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
-    root = parse_sql(statistic.sql)
+    root = normalize_query(parse_sql(statistic.sql))
     check_table_names(root, schema.table)
     binders = Binders(bind_expression, bind_query, bind_subquery)
     compilation = Compilation(schema, Declarations(statistic), binders)

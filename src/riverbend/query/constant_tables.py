@@ -29,6 +29,7 @@ from riverbend.protocol.relations import (
 )
 from riverbend.query import builders as build
 from riverbend.query import date_binder, limits
+from riverbend.query.domains import Domain
 from riverbend.query.evaluation import evaluate_constants, evaluate_expression
 from riverbend.query.parsing import get_function_name, get_row_items, unwrap_parentheses
 from riverbend.query.refusals import RefusalError
@@ -36,6 +37,10 @@ from riverbend.query.scopes import SINGLE_ROW, Block, BoundQuery, Compilation, F
 from riverbend.query.simplification import is_constant
 
 TABLE_FUNCTION_NAMES = ("unnest", "range", "generate_series")
+_VARIABLE_SERIES_ADVICE = (
+    "a series whose ends are columns must count integers with a known range by 1, such as years; "
+    "otherwise join a constant series ON item BETWEEN start AND end"
+)
 
 
 class ConstantRow(NamedTuple):
@@ -121,6 +126,25 @@ def _generate_series(block: Block, node: exp.Expr) -> list[Expression]:
         lambda value: isinstance(value, int) and (value - stop) * direction < excess, candidates
     )
     return [Constant(value, value_type) for value in values]
+
+
+def bind_variable_series(block: Block, node: exp.Expr) -> tuple[BoundQuery, Expression]:
+    """Return the integers that the series `node` may hold, and the test that a row's does."""
+    if len(node.expressions) not in (1, 2):
+        raise RefusalError(_VARIABLE_SERIES_ADVICE)
+    ends = [build.make_constant(0), *map(block.bind_final, node.expressions)][-2:]
+    domains = [block.compilation.inference.infer_domain(end, block.relation) for end in ends]
+    values = Domain(domains[0].low, domains[1].high).list_values(INTEGER)
+    if not values or any(end.type != INTEGER for end in ends):
+        raise RefusalError(_VARIABLE_SERIES_ADVICE)
+    rows = [[Constant(value, INTEGER)] for value in values]
+    name = "unnest" if isinstance(node.parent, exp.Unnest) else get_function_name(node)
+    table = _make_table(block.compilation, [name], rows, [])
+    item, is_open = table.fields[0].expression, get_function_name(node) == "range"
+    return table, build.make_and(
+        build.make_comparison("greater_equal", item, ends[0]),
+        build.make_comparison("less" if is_open else "less_equal", item, ends[1]),
+    )
 
 
 def bind_constant_table(block: Block, node: exp.Expr) -> BoundQuery:

@@ -91,7 +91,10 @@ def bind_interval(block: Block, node: exp.Expr) -> Interval:
             if node.this.is_string and not node.this.name.strip().lstrip("+-").isdecimal():
                 raise RefusalError("an interval must be a whole number of days, months or years")
             return _make_interval(count, node.text("unit"))
-    return _parse_interval(node.this)
+    text = unwrap_parentheses(node.this) if isinstance(node, exp.Cast) else node.this
+    if isinstance(text, exp.DPipe) and text.expression.is_string:
+        return _make_interval(block.bind(text.this), text.expression.name)
+    return _parse_interval(text)
 
 
 def _parse_interval(literal: object) -> Interval:
@@ -139,7 +142,7 @@ def bind_arithmetic(block: Block, node: exp.Expr) -> Expression:
         if interval.months != _ZERO:
             raise RefusalError(
                 "months and years vary in length, so they can only be added to a date; "
-                "write `later <= earlier + INTERVAL 1 YEAR`, or use days"
+                "write `later <= earlier + INTERVAL 1 YEAR`, or INTERVAL 365 DAY"
             )
         return interval.days
     if isinstance(node, exp.Neg):

@@ -27,7 +27,15 @@ from riverbend.query.evaluation import evaluate_expression
 MAX_ENUMERATED_VALUES = 20_000
 _MONOTONE_OPERATORS = ("cast", "floor", "ceil", "round", "sqrt", "ln", "exp", "year")
 _DATE_PART_RANGES = {"month": (1, 12), "day": (1, 31)}
-_PARTIAL_FUNCTION_PREFIXES = ("text_to_", "log", "make_date", "remainder", "lpad", "rpad")
+_PARTIAL_FUNCTION_PREFIXES = (
+    "text_to_",
+    "log",
+    "make_date",
+    "strptime",
+    "remainder",
+    "lpad",
+    "rpad",
+)
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import difflib
 import functools
 import math
+import re
 from collections.abc import Callable
 
 from sqlglot import exp
@@ -34,6 +35,7 @@ MISPLACED_AGGREGATE = (
     "an aggregate can appear only in SELECT, HAVING, QUALIFY or ORDER BY, and not inside another; "
     "compute the inner one per patient in a CTE"
 )
+_FORMAT_FIELD_PATTERN = re.compile(r"%s|%(?:0([1-9]))?d|\{\}")
 _ANY_COUNT = 1_000
 _EMPTY, _SPACE = Constant("", TEXT), Constant(" ", TEXT)
 _ZERO, _ONE = build.make_constant(0), build.make_constant(1)
@@ -65,6 +67,35 @@ def _make_concat_with_separator(separator: Expression, *values: Expression) -> E
     joined = _make_concat(*(make_concatenation(separator, value) for value in values))
     start = build.make_add(build.make_call("length", separator), _ONE)
     return build.make_call("substring", joined, start, _REST_OF_TEXT)
+
+
+def _make_formatted(template: Expression, *values: Expression) -> Expression:
+    parts = (
+        _FORMAT_FIELD_PATTERN.split(str(template.value)) if isinstance(template, Constant) else []
+    )
+    texts, widths = parts[::2], parts[1::2]
+    if len(texts) != len(values) + 1 or any(set(text) & set("%{}") for text in texts):
+        raise RefusalError(
+            "use a constant format with one %s, %d, %02d or {} for each value, or ||"
+        )
+    result: Expression = Constant(texts[0], TEXT)
+    for value, width, text in zip(values, widths, texts[1:], strict=True):
+        if width:
+            value = _pad_with_zeros(build.coerce_value(value, INTEGER), int(width))
+        result = make_concatenation(make_concatenation(result, value), Constant(text, TEXT))
+    return result
+
+
+def _pad_with_zeros(number: Expression, width: int) -> Expression:
+    """Return `number` as text of at least `width` characters, as %0Nd does."""
+    is_negative = build.make_comparison("less", number, _ZERO)
+    digits = build.make_cast(_make_absolute(number), TEXT)
+    length = build.make_subtract(build.make_constant(width), is_negative)
+    length = build.make_variadic("greatest", length, build.make_call("length", digits))
+    padded = build.make_call(
+        "right", make_concatenation(Constant("0" * width, TEXT), digits), length
+    )
+    return make_concatenation(build.make_case(is_negative, Constant("-", TEXT), _EMPTY), padded)
 
 
 def _make_whole(operator: Operator, value: Expression) -> Expression:
@@ -169,6 +200,8 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     ("strpos instr", 2, 2, _define_call("strpos")),
     ("regexp_extract", 2, 3, _define_call("regexp_extract", _ZERO)),
     ("regexp_replace", 3, 4, _define_call("regexp_replace", _EMPTY)),
+    ("strptime try_strptime", 2, 2, _define_call("strptime")),
+    ("printf format", 1, 16, _make_formatted),
     ("strftime", 2, 2, _make_strftime),
     ("date", 1, 1, lambda value: build.make_cast(value, DATE)),
     *((name, 2, 3, _define_call(name, _EMPTY)) for name in ("regexp_matches", "regexp_full_match")),
@@ -198,7 +231,15 @@ _ADVICE = {
         "random and hashed values are not supported; select rows by their columns",
     ),
     **dict.fromkeys(
-        ("list", "array_agg", "string_agg", "group_concat", "listagg", "histogram"),
+        (
+            "list",
+            "list_contains",
+            "array_agg",
+            "string_agg",
+            "group_concat",
+            "listagg",
+            "histogram",
+        ),
         "lists are not supported; test each value with bool_or(condition), or use COUNT(DISTINCT)",
     ),
     "age": "use date_diff, date_sub or date_part('year', age(later, earlier))",

@@ -58,6 +58,7 @@ SIGNATURES: dict[str, Signature] = {
     "dayname": Signature((DATE,), TEXT, "dayname({0})"),
     "monthname": Signature((DATE,), TEXT, "monthname({0})"),
     "strftime": Signature((DATE, TEXT), TEXT, "strftime({0}, {1})", (1,)),
+    "strptime": Signature((TEXT, TEXT), DATE, "try_strptime({0}, {1})::DATE", (1,)),
     "date_part": Signature((TEXT, DATE), INTEGER, "date_part({0}, {1})::BIGINT", (0,)),
     "date_trunc": Signature((TEXT, DATE), DATE, "date_trunc({0}, {1})::DATE", (0,)),
     "date_sub": Signature((TEXT, DATE, DATE), INTEGER, "date_sub({0}, {1}, {2})", (0,)),

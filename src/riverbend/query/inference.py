@@ -249,7 +249,12 @@ class DomainInference:
         self, target: Expression, domain: Domain, condition: Expression, facts: _RowFacts
     ) -> Domain:
         """Return the part of `domain` in which `target` lies wherever `condition` is TRUE."""
-        if target not in self._list_nodes(condition):
+        is_prefix = isinstance(target, Call) and target.function == "left"
+        if (prefix := _find_required_prefix(target, condition)) is not None:
+            return make_listed_domain([prefix])
+        if target not in self._list_nodes(condition) and not (
+            is_prefix and is_operation(condition, "or")
+        ):
             return domain
         self._charge_steps(1 + len(domain.values or ()) // 50)
         if condition == target:
@@ -332,6 +337,17 @@ def _apply_comparison(
     if values is None or len(options) != 1:
         return domain
     return make_listed_domain(value for value in values if value not in options)
+
+
+def _find_required_prefix(target: Expression, condition: Expression) -> str | None:
+    """Return the value of left(text, n) where text LIKE a pattern with n literal characters."""
+    match target, condition:
+        case (
+            Call("left", (text, Constant(int(length)))),
+            Operation("like", (subject, Constant(str(pattern)))),
+        ) if text == subject and 0 <= length <= len(pattern):
+            return None if {"%", "_"} & set(pattern[:length]) else pattern[:length]
+    return None
 
 
 def _has_variable_shape(node: Expression) -> bool:

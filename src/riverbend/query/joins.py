@@ -22,11 +22,18 @@ from riverbend.protocol.relations import (
 )
 from riverbend.query import builders as build
 from riverbend.query.aggregates import AggregateLowering
-from riverbend.query.constant_tables import flatten_constant_table
+from riverbend.query.constant_tables import bind_variable_series, flatten_constant_table
 from riverbend.query.grouping import SelectItem
+from riverbend.query.parsing import get_function_name
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.scopes import SINGLE_ROW, Block, BoundQuery, Environment, Field, open_block
-from riverbend.query.sources import add_ctes, apply_alias, bind_table, list_select_items
+from riverbend.query.sources import (
+    add_ctes,
+    apply_alias,
+    bind_table,
+    list_select_items,
+    name_function_table,
+)
 
 CELLS_WITH_ROWS = (
     "it combines patients' rows with a value aggregated across patients; obtain that value in one "
@@ -68,12 +75,30 @@ def _bind_from(select: exp.Expr, joins: list[exp.Join], environment: Environment
                 block = _bind_full_join(block, _bind_from(select, joins[:index], environment), join)
             elif isinstance(join.this, exp.Lateral):
                 _bind_lateral_join(block, join)
+            elif series := _find_variable_series(join.this):
+                _bind_series_join(block, join, series)
             else:
                 _bind_join(block, bind_table(block, join.this), join)
         block.order_by = ()
         if was_connected and not block.links.is_connected:
             block.unlinked_join_index = index
     return block
+
+
+def _find_variable_series(table: exp.Expr) -> exp.Expr | None:
+    """Return the call if `table` is a series whose ends read columns."""
+    is_unnest = isinstance(table, exp.Unnest) and len(table.expressions) == 1
+    call: exp.Expr = table.expressions[0] if is_unnest else table.this
+    is_series = get_function_name(call) in ("range", "generate_series")
+    return call if is_series and call.find(exp.Column) else None
+
+
+def _bind_series_join(block: Block, join: exp.Join, series: exp.Expr) -> None:
+    if _get_kind(join) != "inner":
+        raise RefusalError("a series whose ends are columns needs an inner or a comma join")
+    table, is_member = bind_variable_series(block, series)
+    _bind_join(block, name_function_table(table, join.this), join)
+    block.add_filter(is_member)
 
 
 def _get_kind(join: exp.Join) -> str:

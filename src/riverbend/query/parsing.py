@@ -32,6 +32,7 @@ _ALLOWED_ARGUMENTS: dict[type, str] = {
     **dict.fromkeys((exp.Cast, exp.TryCast), "this to safe"),
     **dict.fromkeys((exp.Anonymous, exp.Order), "this expressions"),
     **dict.fromkeys((exp.Tuple, exp.Array, exp.With), "expressions"),
+    **dict.fromkeys((exp.Rollup, exp.Cube, exp.GroupingSets), "expressions"),
     **dict.fromkeys((exp.Values, exp.Unnest), "expressions alias"),
     **dict.fromkeys((exp.Alias, exp.Lateral, exp.Table), "this alias"),
     **dict.fromkeys(
@@ -69,11 +70,9 @@ _ALLOWED_ARGUMENTS: dict[type, str] = {
 }
 
 CLOCK_ADVICE = "the result would depend on when it runs; pass the date as a parameter, like $today"
-_SUBTOTAL_ADVICE = "compute subtotals in an outer SELECT over the cells, such as SUM(n) OVER ()"
 _SAMPLE_ADVICE = "a sample depends on other patients' rows; filter with WHERE instead"
 _ADVICE: dict[type | str, str] = {
     **dict.fromkeys((exp.CurrentDate, exp.CurrentTimestamp, exp.CurrentTime), CLOCK_ADVICE),
-    **dict.fromkeys((exp.Rollup, exp.Cube, exp.GroupingSets, "rollup", "cube"), _SUBTOTAL_ADVICE),
     **dict.fromkeys((exp.TableSample, "sample"), _SAMPLE_ADVICE),
     **dict.fromkeys((exp.Pivot, "pivots"), "write one aggregate with FILTER for each column"),
     **dict.fromkeys(("db", "catalog"), "name the table without a schema or a database"),

@@ -55,10 +55,10 @@ class PatternCheck:
                 "formats, counting each value of a parameter; use LIKE or IN"
             )
         try:
-            is_invalid = bool(new_calls) and None in evaluate_constants(new_calls, {})
+            results = evaluate_constants(new_calls, {}) if new_calls else []
         except InvalidRequestError as error:
             raise RefusalError(f"its pattern or format is invalid ({error}); correct it") from None
-        if is_invalid:
+        if None in results and expression.function != "strptime":
             raise RefusalError("its pattern, format or width is invalid; correct it")
 
 

@@ -155,17 +155,15 @@ def _bind_any(
 
 
 def _find_unnested_list(source: exp.Expr) -> exp.Expr:
-    """Return the list in SELECT unnest(list) or SELECT * FROM unnest(list), or else `source`."""
-    select = source.unnest() if isinstance(source, exp.Subquery) else source
-    clauses = {name for name, value in select.args.items() if value}
-    if isinstance(select, exp.Select) and len(select.expressions) == 1:
-        item = select.expressions[0]
-        if clauses == {"expressions"} and get_function_name(item.unalias()) == "unnest":
-            select = item.unalias()
-        elif clauses == {"expressions", "from_"} and isinstance(item, exp.Star):
-            select = select.args["from_"].this
-    is_unnest = isinstance(select, exp.Unnest) or get_function_name(select) == "unnest"
-    return select.expressions[0] if is_unnest and len(select.expressions) == 1 else source
+    """Return the list in unnest(list) or SELECT * FROM unnest(list), or else `source`."""
+    table = source.unnest() if isinstance(source, exp.Subquery) else source
+    clauses = {name for name, value in table.args.items() if value}
+    if isinstance(table, exp.Select) and clauses == {"expressions", "from_"}:
+        items = [item.unalias() for item in table.expressions]
+        if items in ([exp.Star()], [exp.column("unnest", table="unnest")]):
+            table = table.args["from_"].this
+    is_unnest = isinstance(table, exp.Unnest) or get_function_name(table) == "unnest"
+    return table.expressions[0] if is_unnest and len(table.expressions) == 1 else source
 
 
 def _test_options(

@@ -37,6 +37,9 @@ def locate_refusals(node: exp.Expr) -> Iterator[None]:
 
 def format_node(node: exp.Expr) -> str:
     """Return `node` as one line of SQL of limited length."""
+    if node.args.get("with_"):
+        node = node.copy()
+        node.set("with_", None)
     text = node.sql("duckdb", comments=False, unsupported_level=ErrorLevel.IGNORE)
     text = " ".join(text.split()).removeprefix(", ")
     if len(text) > _MAX_QUOTE_LENGTH:

@@ -12,7 +12,7 @@ from riverbend.query.aggregate_calls import make_sort_key
 from riverbend.query.aggregates import add_row_number
 from riverbend.query.grouping import SelectItem, apply_grouping, find_item, replace_rows
 from riverbend.query.joins import bind_rows
-from riverbend.query.parsing import get_function_name, get_row_items
+from riverbend.query.parsing import get_row_items
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.scopes import Block, BoundQuery, Environment, Field
 from riverbend.query.windows import require_public_count
@@ -20,7 +20,6 @@ from riverbend.query.windows import require_public_count
 
 def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     """Return the rows of `select`."""
-    select = _move_unnest_to_from(select)
     block, items = bind_rows(select, environment)
     apply_grouping(block, select, items)
     block.add_filter(bind_having(block, select))
@@ -46,19 +45,6 @@ def finish_query(block: Block, fields: Sequence[Field]) -> BoundQuery:
     projected = block.project_fields(fields, keeps_constants=True)
     is_correlated = block.level == "patient" and block.links.is_correlated
     return BoundQuery(block.relation, block.level, projected, is_correlated, block.order_by)
-
-
-def _move_unnest_to_from(select: exp.Expr) -> exp.Expr:
-    """Return SELECT unnest(list) AS name in the form SELECT name FROM unnest(list)."""
-    has_call = [get_function_name(item.unalias()) == "unnest" for item in select.expressions]
-    if select.args.get("from_") or has_call.count(True) != 1:
-        return select
-    select = select.copy()
-    call = select.expressions[has_call.index(True)].unalias()
-    name = exp.to_identifier("unnest")
-    call.replace(exp.column(name))
-    select.set("from_", exp.From(this=exp.Table(this=call, alias=exp.TableAlias(this=name))))
-    return select
 
 
 def bind_having(block: Block, select: exp.Expr) -> Expression:

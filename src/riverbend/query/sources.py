@@ -68,11 +68,17 @@ def bind_table(block: Block, node: exp.Expr) -> BoundQuery:
             query = _scan_dataset(compilation)
         else:
             raise RefusalError(_describe_tables(compilation.schema.table))
-        is_function = isinstance(node, exp.Unnest) or bool(get_function_name(node.this))
-        fields = apply_alias(query.fields, node)
-        if is_function and node.alias and not node.alias_column_names:
-            fields += (replace(fields[0], name=node.alias),)
-        return replace(query, fields=fields)
+        if isinstance(node, exp.Unnest) or get_function_name(node.this):
+            return name_function_table(query, node)
+        return replace(query, fields=apply_alias(query.fields, node))
+
+
+def name_function_table(query: BoundQuery, node: exp.Expr) -> BoundQuery:
+    """Return the one-column table `query` under its alias, which can also name the column."""
+    fields = apply_alias(query.fields, node)
+    if node.alias.lower() not in ("", fields[0].name) and not node.alias_column_names:
+        fields += (replace(fields[0], name=node.alias),)
+    return replace(query, fields=fields)
 
 
 def apply_alias(fields: tuple[Field, ...], node: exp.Expr) -> tuple[Field, ...]:

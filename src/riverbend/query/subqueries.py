@@ -24,13 +24,12 @@ from riverbend.protocol.relations import (
 from riverbend.query import builders as build
 from riverbend.query.aggregates import AggregateLowering
 from riverbend.query.constant_tables import (
-    TABLE_FUNCTION_NAMES,
     flatten_constant_table,
     list_constant_rows,
 )
 from riverbend.query.grouping import SelectItem, find_select_aggregates, lower_calls, replace_rows
 from riverbend.query.joins import CELLS_WITH_ROWS, bind_rows
-from riverbend.query.parsing import get_function_name, walk_outside_subqueries
+from riverbend.query.parsing import walk_outside_subqueries
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.scopes import SINGLE_ROW, Block, Environment, Field, open_block
 from riverbend.query.selects import bind_fields, bind_having, bind_order_by, get_limit
@@ -162,10 +161,7 @@ def _has_simple_shape(select: exp.Expr, privacy_unit: str, node: exp.Expr) -> bo
         return False
     roots = [*select.expressions, *filter(None, [select.args.get("order")])]
     parts = [part for root in roots for part in walk_outside_subqueries(root)]
-    if any(
-        isinstance(part, exp.Window) or get_function_name(part) in TABLE_FUNCTION_NAMES
-        for part in parts
-    ):
+    if any(isinstance(part, exp.Window) for part in parts):
         return False
     return limit is None or limit == exp.Literal.number(1)
 
@@ -251,6 +247,8 @@ def bind_scalar_subquery(block: Block, node: exp.Expr) -> Expression:
     subquery = bind_subquery(block, node)
     if len(subquery.fields) != 1:
         raise RefusalError("a subquery that stands for a value must select one column")
+    if subquery.fields[0].expression.type == block.compilation.patient_type:
+        raise RefusalError("it can only be the outer row's patient; test it with EXISTS")
     if (inner := subquery.inner) is not None:
         row_count = block.compilation.cardinalities.count_matches(
             inner.relation, subquery.condition

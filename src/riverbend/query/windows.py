@@ -234,13 +234,14 @@ def _lower_frame_aggregate(window: _Specification, call: AggregateCall) -> Expre
     lowering = AggregateLowering(window.block, None)
     result = lowering.lower_call(call)
     for item in lowering.aggregates:
-        if item.function not in _FRAME_AGGREGATES:
+        is_whole = window.frame == Frame()
+        if item.function not in _FRAME_AGGREGATES and not (item.function == "first" and is_whole):
             raise RefusalError(
                 "this aggregate is not supported with OVER; use first_value with ORDER BY, "
                 "or compute it with GROUP BY in a CTE"
             )
         function: Any = item.function
         framed = WindowFunction(item.output, function, item.argument, item.condition, window.frame)
-        order_by = () if window.frame == Frame() else window.order_by
+        order_by = item.order_by if is_whole else window.order_by
         window.block.add_window(framed, window.partition_by, order_by)
     return result
