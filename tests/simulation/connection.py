@@ -1,0 +1,99 @@
+"""Calls between simulated processes.
+
+As with TCP, a partition delays a frame, and a frame that is lost for good resets its connection.
+Unlike TCP, frames are reordered and duplicated, and they outlive their sender, as they can when a
+hedged call waits in another replica.
+"""
+
+from riverbend.protocol.errors import RiverbendError, UnavailableError
+
+_MEAN_RETRANSMISSION_SECONDS = 0.4
+
+
+class SimulatedConnection:
+    """Both ends of one connection: the client's call and close, and the server's reply."""
+
+    def __init__(self, client, server, identity):
+        self.is_closed = False
+        self._client, self._server, self._identity = client, server, identity
+        self._simulation = client.simulation
+        self._futures = {}
+        self._last_call_id = 0
+        self._last_progress_time = 0.0
+
+    def call(self, body):
+        future = self._client.create_future()
+        if self.is_closed:
+            future.set_exception(UnavailableError("the connection was closed"))
+            return future
+        if not self._futures:
+            self._last_progress_time = self._simulation.now
+        self._last_call_id += 1
+        self._futures[self._last_call_id] = future
+        self._client.call_soon(self._send_call, self._last_call_id, body)
+        return future
+
+    def reply(self, call_id, body):
+        self._server.call_soon(self._send_reply, call_id, body)
+
+    reply_error = reply
+
+    def get_silence_seconds(self):
+        return self._simulation.now - self._last_progress_time if self._futures else 0.0
+
+    def close(self, error=None):
+        self.is_closed = True
+        futures, self._futures = self._futures, {}
+        for future in futures.values():
+            if not future.done():
+                future.set_exception(error or UnavailableError("the connection was closed"))
+
+    def reset(self):
+        """Close the client's end after a random delay."""
+        self._client.call_later(self._simulation.random.random() ** 4, self.close)
+
+    def _send_call(self, call_id, body):
+        if not self._client.is_closed():
+            self._client.observe_call(body)
+            self._transmit(self._client, self._server, self._dispatch_call, call_id, body)
+
+    def _send_reply(self, call_id, body):
+        if not self._server.is_closed():
+            self._server.pass_crash_point("before a reply")
+            self._transmit(self._server, self._client, self._complete_call, call_id, body)
+
+    def _transmit(self, sender, receiver, *callback):
+        simulation = self._simulation
+        network, random = simulation.network, simulation.random
+        if receiver.is_closed():
+            return
+        if (sender.name, receiver.name) in network.blocked_links:
+            delay_seconds = random.expovariate(1 / _MEAN_RETRANSMISSION_SECONDS)
+            simulation.schedule(delay_seconds, self._transmit, sender, receiver, *callback)
+        elif simulation.draw_chance(network.loss_probability / 2):
+            simulation.path_counts["call or reply lost"] += 1
+            self.reset()
+        else:
+            delay_seconds = network.latency_seconds * (0.5 + random.random())
+            if simulation.draw_chance(network.delay_probability):
+                delay_seconds += random.expovariate(1 / network.mean_delay_seconds)
+            receiver.call_later(delay_seconds, *callback)
+            if simulation.draw_chance(network.duplication_probability):
+                simulation.path_counts["call or reply duplicated"] += 1
+                receiver.call_later(delay_seconds + random.expovariate(0.7), *callback)
+
+    def _dispatch_call(self, call_id, body):
+        try:
+            self._server.node.service.dispatch(self._identity, self, call_id, body)
+        except RiverbendError as error:
+            self.reply_error(call_id, error)
+
+    def _complete_call(self, call_id, reply):
+        self._last_progress_time = self._simulation.now
+        future = self._futures.pop(call_id, None)
+        if future is None or future.done():
+            return
+        if isinstance(reply, RiverbendError):
+            future.set_exception(type(reply)(str(reply)))
+        else:
+            future.set_result(reply)

@@ -1,0 +1,115 @@
+"""An independent replay of one hospital's ledger, which checks each record against earlier ones."""
+
+import hashlib
+from dataclasses import dataclass
+
+from riverbend.privacy.accountant import compute_cap
+from riverbend.protocol import ledger
+from riverbend.protocol.documents import DecisionDocument, RequestDocument
+from riverbend.protocol.encoding import decode
+
+
+@dataclass
+class Debit:
+    hold: ledger.HoldEntry
+    is_recovered: bool
+    state: str = "held"
+
+
+def compute_expected_cost(policy, epsilon):
+    return epsilon if policy.accountant == "basic" else -(-(epsilon**2) // 10**6)
+
+
+def compute_limit(policy, epsilon):
+    """Return the cost that epsilon allows, as a share of the policy's budget."""
+    return compute_cap(policy.accountant, policy.budget) * epsilon // max(policy.budget, 1)
+
+
+class LedgerModel:
+    """The ledger of a hospital with one dataset. A restore from a backup starts a new model."""
+
+    def __init__(self):
+        self.position = self.year = 0
+        self.record_hash = ledger.GENESIS_HASH
+        self.record_hashes = set()
+        self.debits = {}
+        self._policies = {}
+        self.blocked_ids, self._approved_ids = set(), set()
+        self._integrated_drafts = {}
+
+    def get_policy(self, year):
+        return self._policies[max(item for item in self._policies if item <= year)]
+
+    def sum_costs(self, year, is_included=lambda debit: debit.state != "voided"):
+        debits = filter(is_included, self.debits.values())
+        return sum(debit.hold.cost for debit in debits if debit.hold.year == year)
+
+    def append_record(self, encoded_record):
+        """Check and apply the next record, and return it decoded."""
+        record = decode(encoded_record, ledger.LedgerRecord)
+        link = (record.position, record.previous_hash)
+        assert link == (self.position + 1, self.record_hash), "the hash chain is broken"
+        self.position, self.record_hash = record.position, hashlib.sha256(encoded_record).digest()
+        self.record_hashes.add(self.record_hash)
+        match entry := record.entry:
+            case ledger.HoldEntry():
+                assert entry.run_id not in self.debits, "a run has two debits"
+                self.debits[entry.run_id] = Debit(entry, record.is_recovered)
+                if not record.is_recovered:
+                    self._check_approval(entry)
+                    self._check_budget(entry)
+            case ledger.SettlementEntry():
+                for state, run_ids in (("settled", entry.settled), ("voided", entry.voided)):
+                    for run_id in run_ids:
+                        assert self.debits[run_id].state == "held", "a debit has two verdicts"
+                        self.debits[run_id].state = state
+            case ledger.DecisionEntry():
+                decision = decode(entry.decision.payload, DecisionDocument)
+                ids = self._approved_ids if decision.kind == "approve" else self.blocked_ids
+                ids.add(decision.request_id)
+            case ledger.IntegrationEntry():
+                request_id = hashlib.sha256(entry.request.payload).hexdigest()
+                assert request_id in self._approved_ids, "an integration lacks the own approval"
+                draft = decode(entry.request.payload, RequestDocument).draft
+                self._integrated_drafts[request_id] = draft
+            case ledger.PolicyEntry():
+                self._policies[entry.year] = policy = entry.policy
+                is_covered = self.sum_costs(entry.year) <= compute_limit(policy, policy.budget)
+                assert is_covered or record.is_recovered, "a budget was set below what is spent"
+            case ledger.YearEntry():
+                assert self.year in (0, entry.year - 1), f"{entry.year} opened after {self.year}"
+                self.year = entry.year
+        return record
+
+    def _check_approval(self, hold):
+        draft = self._integrated_drafts.get(hold.request_id)
+        assert draft, "a hold precedes its integration"
+        assert hold.request_id not in self.blocked_ids, "a hold follows a committed revocation"
+        assert 0 < hold.epsilon <= draft.epsilon, "a hold exceeds the request's epsilon"
+        debit_count = sum(item.hold.request_id == hold.request_id for item in self.debits.values())
+        assert debit_count <= draft.max_runs, "a hold exceeds max_runs"
+
+    def _check_budget(self, hold):
+        assert hold.year == self.year, f"a hold charges {hold.year} in {self.year}"
+        policy = self.get_policy(hold.year)
+        assert hold.cost == compute_expected_cost(policy, hold.epsilon), "a hold has a wrong cost"
+        is_covered = self.sum_costs(hold.year) <= compute_limit(policy, policy.budget)
+        assert is_covered, "the debits exceed the budget"
+        for field, cap in (
+            ("request_id", policy.request_cap),
+            ("researcher", policy.researcher_cap),
+        ):
+            cost = self.sum_costs(
+                hold.year,
+                lambda debit, field=field: (
+                    debit.state != "voided" and getattr(debit.hold, field) == getattr(hold, field)
+                ),
+            )
+            assert cap is None or cost <= compute_limit(policy, cap), f"a {field} exceeds its cap"
+        if hold.is_escrow:
+            allowance = policy.escrow_allowance
+            limit = compute_limit(policy, policy.budget // 10 if allowance is None else allowance)
+            cost = self.sum_costs(
+                hold.year, lambda debit: debit.hold.is_escrow and debit.state != "settled"
+            )
+            assert cost <= limit, "held and voided escrow exceed the allowance"

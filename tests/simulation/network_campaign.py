@@ -1,0 +1,147 @@
+"""Runs a hub, hospitals and their users under random faults for each seed.
+
+Usage: python -m tests.simulation.network_campaign --first-seed 0 --seed-count 10000
+"""
+
+import argparse
+import contextlib
+import multiprocessing
+import sys
+from collections import Counter
+
+from tests.simulation.consensus_campaign import report_seed
+from tests.simulation.deployment import Deployment
+from tests.simulation.fakes import install_fakes
+from tests.simulation.network_faults import NetworkFaultInjector
+from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.scheduler import Simulation
+
+FAULT_DURATION_SECONDS = 8
+PROGRESS_TIMEOUT_SECONDS = 60
+RARE_PATHS = (
+    "answer budget_exhausted",
+    "answer deadline",
+    "answer lost",
+    "answer request_cap",
+    "answer researcher_cap",
+    "answer revoked",
+    "basic hold",
+    "budget set before recovery",
+    "call or reply duplicated",
+    "call or reply lost",
+    "candidate dropped: already_answered",
+    "candidate dropped: budget_exhausted",
+    "candidate dropped: held",
+    "candidate dropped: revoked",
+    "clock jump",
+    "complete result",
+    "crash before a call",
+    "crash before a reply",
+    "crash before a sync",
+    "crash before an apply",
+    "delivering result",
+    "empty disk",
+    "escrow debit voided",
+    "escrow hold",
+    "failed result",
+    "incomplete result",
+    "old disk",
+    "one-way partition",
+    "owner restored",
+    "policy refused",
+    "power loss of the network",
+    "recovered DecisionEntry",
+    "recovered HoldEntry",
+    "recovered PolicyEntry",
+    "recovered YearEntry",
+    "rejection after integration",
+    "report fenced",
+    "report of a deposed leader",
+    "request rejected",
+    "request withdrawn",
+    "run refused with ConflictError",
+    "run refused with OverloadedError",
+    "run submitted again",
+    "snapshot install",
+    "strict debit voided",
+    "strict hold",
+    "unsynced write lost",
+    "verdict after the new year",
+    "worker crash",
+    "zcdp hold",
+)
+
+
+def _wait_until(simulation, is_done, description):
+    """Poll is_done, which is too slow to evaluate after every event."""
+    deadline = simulation.now + PROGRESS_TIMEOUT_SECONDS
+    while not is_done():
+        assert simulation.now < deadline, f"timeout while waiting for {description}"
+        simulation.run_for(0.05)
+
+
+def _check_convergence(deployment, workload):
+    simulation, checker = deployment.simulation, deployment.checker
+    groups = deployment.groups.values()
+    for group in groups:
+        _wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
+    _wait_until(simulation, workload.is_idle, "the replies to earlier calls")
+    _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
+    _wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
+    run_count = None
+    # A delayed submission can admit another run at any time.
+    while run_count != len(checker.answers):
+        run_count = len(checker.answers)
+        _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
+        _wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
+        _wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
+        for group in groups:
+            group.wait_until_converged()
+    checker.check_final_state()
+
+
+def run_seed(seed):
+    """Run one simulation, and return its path counts."""
+    simulation = Simulation(seed)
+    with (
+        report_seed(seed),
+        install_fakes(simulation),
+        contextlib.closing(Deployment(simulation)) as deployment,
+    ):
+        workload, faults = NetworkWorkload(deployment), NetworkFaultInjector(deployment)
+        deployment.start()
+        _wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
+        faults.start()
+        workload.start_task(workload.generate_load())
+        simulation.run_for(FAULT_DURATION_SECONDS)
+        faults.stop()
+        workload.is_running = False
+        _check_convergence(deployment, workload)
+    return simulation.path_counts
+
+
+def _try_seed(seed):
+    try:
+        return run_seed(seed)
+    except Exception as error:
+        print(f"seed {seed} failed: {error!r}\n", end="", flush=True)
+        return Counter({"failed seeds": 1})
+
+
+def run_campaign():
+    """Run seeds in parallel, and exit with status 1 on a failure or a path never reached."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seed-count", type=int, default=1000)
+    parser.add_argument("--process-count", type=int, default=4)
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    with multiprocessing.Pool(arguments.process_count) as pool:
+        path_counts = sum(pool.imap_unordered(_try_seed, seeds, chunksize=5), Counter())
+    for path in sorted({*path_counts, *RARE_PATHS, "failed seeds"}):
+        print(f"{path_counts[path]:12,} {path}")
+    sys.exit(path_counts["failed seeds"] > 0 or not all(map(path_counts.get, RARE_PATHS)))
+
+
+if __name__ == "__main__":
+    run_campaign()

@@ -1,0 +1,329 @@
+"""The network's promises, checked on every committed entry, execution, report and client reply.
+
+The first replica to apply an entry defines the moment of its commit.
+"""
+
+import collections
+import datetime
+import hashlib
+
+from riverbend.aggregator.verification import verify_partial
+from riverbend.hub import commands as hub_commands
+from riverbend.owner import commands as owner_commands
+from riverbend.protocol import hub_calls, ledger
+from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.errors import ConflictError, RiverbendError
+from tests.simulation.fakes import FakeVerifier
+from tests.simulation.ledger_model import LedgerModel, compute_limit
+
+# "lost" is an accepted strict claim whose value a restore has destroyed. It stays charged.
+_ACCEPTED_ANSWERS = ("accepted", "delivered", "lost")
+_REPORT_TAG = encode("Report")
+_PULL_TAG = encode("PullWork")
+
+
+class PromiseChecker:
+    """Raises AssertionError at the first violation."""
+
+    def __init__(self, deployment):
+        self.ledgers = {owner: LedgerModel() for owner in deployment.owners}
+        # Called with an owner at the start of a short window that deserves a fault.
+        self.on_transition = lambda owner: None
+        self.on_session_opened = lambda owner: None
+        # The bounds on a run's duration hold only while the hub and its clocks are healthy.
+        self.is_hub_healthy = self.are_clocks_accurate = True
+        self.restore_counts = collections.Counter()
+        # What users have signed: the drafts by request id, and (request id, dataset) approvals.
+        self.drafts, self.signed_approvals = {}, set()
+        # The (request id, owner) pairs with an acknowledged rejection or revocation.
+        self.acknowledged_blocks = set()
+        self.first_submission_times = {}
+        # The hub's committed state: by request id, and by run id and then owner.
+        self.request_states, self.answers = {}, {}
+        self._deployment = deployment
+        self._simulation = deployment.simulation
+        self._path_counts = deployment.simulation.path_counts
+        self._applied_indexes = collections.Counter()
+        self._deadlines = {}
+        self._unfinished_ids = {}
+        self._receipted_hashes = set()
+        # (record hash, budget) of each committed change of a budget, by owner.
+        self._budget_changes = collections.defaultdict(list)
+        # (owner, budget) of each change that a restored ledger could not compare with its debits.
+        self._unverified_budgets = set()
+        # The owner's restore count when each candidate was drawn, by commitment.
+        self._candidate_restore_counts = {}
+        self._plaintexts = {}
+        # Commitments by (run id, owner).
+        self._receipted_values, self._released_values = {}, {}
+        self._follower_pull_counts = collections.Counter()
+        self._max_clock_times = collections.defaultdict(float)
+
+    # The hub's log
+
+    def observe_hub_apply(self, index, encoded_command, result, state):
+        if index <= self._applied_indexes["hub"]:
+            return
+        self._applied_indexes["hub"] = index
+        command = decode_union(encoded_command, hub_commands.HubCommand)
+        if isinstance(command, hub_commands.AdmitRun) and not isinstance(result, RiverbendError):
+            self._observe_admission(decode(command.run.payload, RunDocument))
+        elif isinstance(command, hub_commands.OpenSession):
+            self.on_session_opened(command.owner)
+        elif isinstance(command, hub_commands.ApplyReport):
+            if isinstance(result, ConflictError):
+                self._path_counts["report fenced"] += 1
+            elif command.report.receipt:
+                self._observe_receipt(command.owner, command.report.receipt)
+        for request_id, request_state in state.store.execute("SELECT id, state FROM requests"):
+            self._observe_request_state(request_id, request_state)
+        for run_id in list(self._unfinished_ids):
+            self._observe_run(state.runs.find_run(run_id))
+
+    def _observe_admission(self, run):
+        run_id = run.compute_id()
+        if run_id in self.answers:
+            self._path_counts["run submitted again"] += 1
+            return
+        assert self.request_states[run.request_id] == "integrated", "an unapproved run is admitted"
+        self.answers[run_id] = dict.fromkeys(map(get_owner, run.datasets), "pending")
+        self._unfinished_ids[run_id] = None
+        self._deadlines[run_id] = self._simulation.now + run.deadline_milliseconds / 1000
+
+    def _observe_receipt(self, owner, signed):
+        for encoded_record in decode(signed.payload, ledger.ReceiptDocument).records:
+            self._receipted_hashes.add(hashlib.sha256(encoded_record).digest())
+            entry = decode(encoded_record, ledger.LedgerRecord).entry
+            if isinstance(entry, ledger.HoldEntry):
+                self._receipted_values.setdefault((entry.run_id, owner), entry.commitment)
+
+    def _observe_request_state(self, request_id, state):
+        previous_state = self.request_states.get(request_id, "pending")
+        self.request_states[request_id] = state
+        if state == previous_state:
+            return
+        assert previous_state == "pending", f"outcome {previous_state} became {state}"
+        self._path_counts[f"request {state}"] += 1
+        for dataset in self.drafts[request_id].datasets if state == "integrated" else ():
+            assert (request_id, dataset) in self.signed_approvals, "integrated without an approval"
+            is_blocked = (request_id, get_owner(dataset)) in self.acknowledged_blocks
+            assert not is_blocked, "integrated after an acknowledged rejection"
+
+    def _observe_run(self, run):
+        answers, now = self.answers[run.id], self._simulation.now
+        for dataset, answer in zip(run.document.datasets, run.answers, strict=True):
+            owner = get_owner(dataset)
+            previous_answer, answers[owner] = answers[owner], answer
+            if answer == previous_answer:
+                continue
+            self._path_counts[f"answer {answer}"] += 1
+            is_final = previous_answer != "pending"
+            is_delivery = previous_answer == "accepted" and answer in _ACCEPTED_ANSWERS
+            assert is_delivery or not is_final, f"answer {previous_answer} became {answer}"
+            assert answer != "lost" or self.restore_counts[owner], "a committed value was lost"
+            if self.is_hub_healthy and not is_final:
+                assert now < self._deadlines[run.id] + 1, "a run outlasted its deadline by 1 s"
+            if answer == "deadline" and self.are_clocks_accurate:
+                seconds = now - self.first_submission_times[run.id]
+                assert seconds * 1000 >= run.document.deadline_milliseconds, "a run closed early"
+            if answer in _ACCEPTED_ANSWERS:
+                self.on_transition(owner)
+        if run.state in hub_calls.FINAL_RUN_STATES:
+            del self._unfinished_ids[run.id]
+
+    # An owner's log
+
+    def observe_restore(self, owner):
+        self.restore_counts[owner] += 1
+        self.ledgers[owner] = LedgerModel()
+        self._applied_indexes[owner] = 0
+
+    def observe_owner_apply(self, owner, index, encoded_command, result, state):
+        if index <= self._applied_indexes[owner]:
+            return
+        self._applied_indexes[owner] = index
+        model = self.ledgers[owner]
+        previous_position = model.position
+        self.observe_owner_state(owner, state)
+        command = decode_union(encoded_command, owner_commands.OwnerCommand)
+        if model.position == previous_position:
+            if isinstance(command, owner_commands.Hold):
+                self._path_counts[f"candidate dropped: {result}"] += 1
+        elif isinstance(command, owner_commands.PublishDataset):
+            self._observe_budget_change(owner, command.budget)
+        elif isinstance(command, owner_commands.SetPolicy) and "budget" in command.changes:
+            self._observe_budget_change(owner, command.changes["budget"])
+
+    def _observe_budget_change(self, owner, budget):
+        change = (self.ledgers[owner].record_hash, budget)
+        if change not in self._budget_changes[owner]:
+            self._budget_changes[owner].append(change)
+        if self._lacks_accepted_debit(owner):
+            self._path_counts["budget set before recovery"] += 1
+            self._unverified_budgets.add((owner, budget))
+
+    def _lacks_accepted_debit(self, owner):
+        return any(
+            answers.get(owner) in _ACCEPTED_ANSWERS and run_id not in self.ledgers[owner].debits
+            for run_id, answers in self.answers.items()
+        )
+
+    def observe_owner_state(self, owner, state):
+        model = self.ledgers[owner]
+        if state.ledger.position <= model.position:
+            return
+        for encoded_record, _ in state.debits.read_ledger(model.position + 1, 2**62):
+            record = model.append_record(encoded_record)
+            if record.is_recovered:
+                self._path_counts[f"recovered {type(record.entry).__name__}"] += 1
+                self.on_transition(owner)
+            elif isinstance(record.entry, ledger.HoldEntry):
+                self._check_hold(owner, record.entry)
+            elif isinstance(record.entry, ledger.SettlementEntry):
+                self._check_settlement(owner, record.entry)
+            elif isinstance(record.entry, ledger.YearEntry):
+                self._check_year(owner, record.entry.year)
+
+    def _check_hold(self, owner, hold):
+        """Check a new debit against what no restore may undo."""
+        if self._candidate_restore_counts[hold.commitment] != self.restore_counts[owner]:
+            return
+        model = self.ledgers[owner]
+        policy = model.get_policy(hold.year)
+        self._path_counts["escrow hold" if hold.is_escrow else "strict hold"] += 1
+        self._path_counts[f"{policy.accountant} hold"] += 1
+        blocked_ids = {key[0] for key in self.acknowledged_blocks if owner in key}
+        assert blocked_ids <= model.blocked_ids, "a restore undid an acknowledged revocation"
+        assert (hold.run_id, owner) not in self._receipted_values, "a run was noised again"
+        assert not self._lacks_accepted_debit(owner), "a hold precedes the recovery of a debit"
+        budgets = [
+            budget
+            for record_hash, budget in self._budget_changes[owner]
+            if record_hash in model.record_hashes or record_hash in self._receipted_hashes
+        ]
+        assert policy.budget <= budgets[-1], "a restore undid the reduction of a budget"
+        self.on_transition(owner)
+
+    def _check_settlement(self, owner, settlement):
+        model = self.ledgers[owner]
+        for run_id in settlement.voided:
+            is_refused = self.answers[run_id][owner] not in ("pending", *_ACCEPTED_ANSWERS)
+            assert is_refused, "a debit was voided without the hub's refusal"
+            mode = "escrow" if model.debits[run_id].hold.is_escrow else "strict"
+            self._path_counts[f"{mode} debit voided"] += 1
+        for run_id in settlement.settled:
+            is_accepted = self.answers[run_id][owner] in _ACCEPTED_ANSWERS
+            assert is_accepted, "a debit was settled without the hub's acceptance"
+        for run_id in (*settlement.settled, *settlement.voided):
+            if model.debits[run_id].hold.year < model.year:
+                self._path_counts["verdict after the new year"] += 1
+
+    def observe_clocks(self):
+        """Note the current clocks. Called before any of them jumps."""
+        for group in self._deployment.groups.values():
+            for name in group.replicas:
+                time = self._deployment.get_unix_time(name)
+                self._max_clock_times[name] = max(self._max_clock_times[name], time)
+
+    def _check_year(self, owner, year):
+        self.observe_clocks()
+        start_time = datetime.datetime(year, 1, 1, tzinfo=datetime.UTC).timestamp()
+        hub_votes, owner_votes = (
+            [self._max_clock_times[name] >= start_time for name in group.replicas]
+            for group in (self._deployment.groups["hub"], self._deployment.groups[owner])
+        )
+        is_agreed = any(hub_votes) and 2 * sum(owner_votes) > len(owner_votes)
+        assert is_agreed, f"{year} opened without a majority of clocks and the hub's"
+
+    # What an owner executes and sends
+
+    def observe_execution(self, request, run, dataset):
+        request_id = hashlib.sha256(request).hexdigest()
+        assert request_id == run.request_id, "a run executed another request's code"
+        assert self.request_states[request_id] == "integrated", "unapproved code was executed"
+        assert dataset in self.drafts[request_id].datasets, "code ran on an unapproved dataset"
+
+    def observe_candidate(self, owner, commitment, plaintext):
+        self._plaintexts[commitment] = plaintext
+        self._candidate_restore_counts[commitment] = self.restore_counts[owner]
+
+    def observe_owner_call(self, owner, replica, body):
+        if replica.is_leader:
+            self._follower_pull_counts[replica.name] = 0
+        elif body.startswith(_PULL_TAG, 1):
+            # Pulls that were queued before the replica stepped down may still leave.
+            self._follower_pull_counts[replica.name] += 1
+            assert self._follower_pull_counts[replica.name] < 4, "a follower has a hub session"
+        if not body.startswith(_REPORT_TAG, 1):
+            return
+        if replica is not self._deployment.groups[owner].find_leader():
+            self._path_counts["report of a deposed leader"] += 1
+        for answer in decode(body, hub_calls.Report).answers:
+            if answer.decline_reason:
+                continue
+            debit = self.ledgers[owner].debits.get(answer.run_id)
+            assert debit, "a claim was sent without a committed debit"
+            if answer.partial:
+                partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
+                assert partial.commitment == debit.hold.commitment, "a second value was sent"
+                is_allowed = debit.hold.is_escrow or debit.state == "settled"
+                assert is_allowed, "a strict partial was sent before its settlement"
+
+    # What clients see
+
+    def check_run_status(self, run_id, status, earlier_answers):
+        """earlier_answers are the hub's committed answers at the start of the call."""
+        document = decode(status.run.payload, RunDocument)
+        owners = [get_owner(dataset) for dataset in document.datasets]
+        assert owners == list(self.answers[run_id]), "a result does not list every owner"
+        for owner, answer in zip(owners, status.answers, strict=True):
+            earlier_answer = earlier_answers.get(owner, "pending")
+            allowed_answers = {earlier_answer, self.answers[run_id][owner]}
+            if earlier_answer == "pending" and allowed_answers & {"delivered", "lost"}:
+                allowed_answers.add("accepted")
+            assert answer in allowed_answers, "a run's status is stale or invented"
+        if status.state == "running":
+            assert not status.partials, "an open run shows partials"
+            return
+        self._path_counts[f"{status.state} result"] += 1
+        is_complete = set(status.answers) == {"delivered"}
+        assert (status.state == "complete") == is_complete, "a result hides an exclusion"
+        for owner, answer, encoded in zip(owners, status.answers, status.partials, strict=True):
+            assert bool(encoded) == (answer == "delivered"), "the partials are not the listed ones"
+            if encoded:
+                partial = verify_partial(FakeVerifier(), decode(encoded, Signed), owner, status.run)
+                commitment = self._released_values.setdefault((run_id, owner), partial.commitment)
+                assert commitment == partial.commitment, "two values were released for one run"
+
+    def check_final_state(self):
+        """Compare what was released with what was charged. Every result has been read."""
+        for owner, model in self.ledgers.items():
+            charged = {
+                run_id: debit.hold.commitment
+                for run_id, debit in model.debits.items()
+                if debit.state != "voided"
+            }
+            released = {key[0]: item for key, item in self._released_values.items() if owner in key}
+            assert released.keys() <= charged.keys(), "a released partial has no debit"
+            for run_id in charged.keys() - released.keys():
+                assert self.answers[run_id][owner] == "lost", "an excluded owner was charged"
+            assert released.items() <= charged.items(), "a debit's value is not the released one"
+            state = self._deployment.get_leader_state(owner)
+            for year in {debit.hold.year for debit in model.debits.values()}:
+                policy, spent = model.get_policy(year), model.sum_costs(year)
+                if (owner, policy.budget) not in self._unverified_budgets:
+                    assert spent <= compute_limit(policy, policy.budget), "the budget is overspent"
+                budget = state.budgets.get_budget(f"{owner}/visits", year)
+                assert (budget.spent, budget.held) == (spent, 0), "the totals contradict the ledger"
+            dump = "\n".join(self._deployment.groups[owner].find_leader().database.iterdump())
+            for run_id in model.debits.keys() - charged.keys():
+                plaintext = self._plaintexts[model.debits[run_id].hold.commitment]
+                assert plaintext.hex().upper() not in dump, "a voided value is still stored"
+
+    def has_only_final_runs(self):
+        return not self._unfinished_ids
+
+    def has_no_held_debit(self):
+        debits = (debit for model in self.ledgers.values() for debit in model.debits.values())
+        return all(debit.state != "held" for debit in debits)

@@ -1,0 +1,135 @@
+"""Deliberate bugs in the release protocol. mutations.py has those of consensus."""
+
+from riverbend.hub import requests
+from riverbend.hub.deadlines import Deadlines
+from riverbend.hub.runs import RunTable
+from riverbend.hub.state import HubState
+from riverbend.hub.user_api import UserApi
+from riverbend.owner import api, release
+from riverbend.owner.budgets import Budgets
+from riverbend.owner.debits import Debits
+from riverbend.owner.holds import HoldQueue
+from riverbend.owner.release import ReleaseRule
+from riverbend.owner.restoration import Restoration
+from riverbend.owner.scheduler import Scheduler
+from riverbend.owner.session import HubSession
+
+_OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
+
+
+def _skip_obstacle(reason):
+    """Leave an obstacle to the scheduler's check, which precedes the proposal."""
+    check = f"if (obstacle := self.find_obstacle(run)) and obstacle != {reason!r}:"
+    return (ReleaseRule, "hold_debit", _OBSTACLE_CHECK, check)
+
+
+# For each bug: a pattern of the violation that it must cause, then mutate_function's arguments
+# for each function that it changes.
+RELEASE_BUGS = {
+    "sending before commit": (
+        "without a committed debit",
+        (
+            HoldQueue,
+            "_propose_hold",
+            "self._node.replica.propose(",
+            "from riverbend.protocol.hub_calls import Answer, Report; "
+            "answer = Answer(hold.terms.run_id, partial=hold.candidate.partial); "
+            "report = Report(self._session._reports._session, answers=[answer]); "
+            "self._session.start_task(self._session.call_hub(report)); "
+            "self._node.replica.propose(",
+        ),
+    ),
+    "checking the budget at proposal": ("exceed the budget", _skip_obstacle("budget_exhausted")),
+    "checking revocation at proposal": ("committed revocation", _skip_obstacle("revoked")),
+    "voiding on a timeout": (
+        "voided without the hub's refusal",
+        (
+            HubSession,
+            "_send_reports",
+            "outcomes = await self.call_hub(report)",
+            "call = self.start_task(self.call_hub(report)); "
+            "done, _ = await asyncio.wait([call], timeout=1); "
+            "outcomes = call.result() if done else [2] * len(report.answers)",
+        ),
+    ),
+    "noising again on retry": (
+        "a second value was sent",
+        (Scheduler, "_try_run", "if obstacle:", "if obstacle and obstacle != release.HELD:"),
+        (
+            ReleaseRule,
+            "hold_debit",
+            "return obstacle",
+            "self._debits._execute('UPDATE outbox SET partial = ? WHERE position = (SELECT "
+            "position FROM debits WHERE run_id = ?)', (hold.candidate.partial, run.run_id)); "
+            "return obstacle",
+        ),
+    ),
+    "local read at the hub": (
+        "a status omits",
+        (UserApi, "_get_request_status", "await self._read_barrier()", "pass"),
+    ),
+    "local read at an owner": (
+        "a read omits|not a listed data owner",
+        (api.OwnerApi, "_begin_read", "await self._node.replica.read_barrier()", "pass"),
+    ),
+    "skipping recovery": (
+        "precedes the recovery",
+        (HubSession, "run_until_error", "await recover_ledger(self, session)", "0"),
+    ),
+    "recovering no revocation": (
+        "acknowledged revocation",
+        (Restoration, "_recover_entry", "self._governance.record_decision(entry)", "pass"),
+    ),
+    "ignoring the session fence": (
+        "precedes the recovery|has no debit|noised again",
+        (HubState, "_apply_report", "row[0] != report.session or", ""),
+    ),
+    "sending a strict partial with its claim": (
+        "before its settlement",
+        (ReleaseRule, "list_claims", 'is_escrow or state == "settled"', "True"),
+    ),
+    "forgetting voided escrow": (
+        "exceed the allowance",
+        (release, "choose_mode", " - budget.escrow_voided", ""),
+    ),
+    "charging a late owner": (
+        "settled without the hub's acceptance",
+        (ReleaseRule, "settle_debits", "outcome == Outcome.REFUSED", "False"),
+    ),
+    "keeping a voided value": (
+        "still stored",
+        (Debits, "void_debit", "DELETE FROM plaintexts", "SELECT 1 FROM plaintexts"),
+    ),
+    "refunding in the new year": (
+        "totals contradict|exceed the budget|malformed",
+        (Debits, "_adjust_budget", "entry.dataset, entry.year", "entry.dataset"),
+    ),
+    "lowering a budget below what is spent": (
+        "set below what is spent",
+        (Budgets, "change_policy", "< budget.spent:", "< 0:"),
+    ),
+    "opening a year on one clock": (
+        "without a majority of clocks",
+        (HubSession, "_check_year", "has_majority and", ""),
+    ),
+    "acknowledging a decision before the hub": (
+        "omits an acknowledged|after an acknowledged",
+        (api.OwnerApi, "_decide_request", "self._state.reported_position >= position", "True"),
+    ),
+    "rejecting an integrated request": (
+        "outcome .* became rejected",
+        (requests, "apply_decision", ' if request_state == "pending" else request_state', ""),
+    ),
+    "integrating without the last approval": (
+        "integrated without an approval|omits an acknowledged decision",
+        (requests, "apply_decision", "missing_approval_count == 1", "missing_approval_count <= 2"),
+    ),
+    "accepting a late claim": (
+        "settled without the hub's acceptance",
+        (RunTable, "apply_answer", "run.answers[index] in _CHARGED_STATES else", "True else"),
+    ),
+    "closing runs late": (
+        "outlasted its deadline",
+        (Deadlines, "track_run", "deadline_milliseconds / 1000", "deadline_milliseconds / 500"),
+    ),
+}
