@@ -33,6 +33,8 @@ class SafetyChecker:
         self._member_names = {}
 
     def observe_start(self, replica):
+        is_stale = replica.node.core.standing is Standing.STALE
+        assert replica.has_lost_disk or not is_stale, f"the intact disk of {replica.name} is stale"
         self._commit_indexes[replica.name] = 0
         self._last_indexes[replica.name] = replica.node.core.log.last_index
 

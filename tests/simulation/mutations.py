@@ -9,6 +9,7 @@ from riverbend.consensus import core
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import Election
 from riverbend.consensus.leadership import Leadership
+from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.requests import RequestTracker
 
 
@@ -116,6 +117,7 @@ CONSENSUS_BUGS = {
         "progress.epoch += 1; "
         "progress.match_index = min(message.last_position.index, log.last_index)",
     ),
+    "compacting the witnessed record": (ConsensusNode, "can_compact_log", "> 0", ">= 0"),
     "changing membership before the first commit": (
         Leadership,
         "_can_change_membership",

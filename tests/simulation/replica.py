@@ -255,6 +255,8 @@ class SimulatedReplica:
         self.disk.snapshot = node.describe_snapshot()
         self.disk.database_image = self.database.serialize()
         self.pass_crash_point("before a compaction", 20)
+        if not node.can_compact_log():
+            return
         last_index = self.disk.compact(node.get_needed_index(node.applied_index))
         if last_index > node.core.log.base.index:
             node.core.log.compact(last_index)

@@ -401,7 +401,23 @@ def test_spare_follower_replaces_a_stalled_one_after_one_deferral():
         assert scenario.is_acknowledged(key)
 
 
+def test_compaction_keeps_the_record_that_the_witness_names():
+    scenario = Scenario(3, snapshot_interval=1)
+    leader, second, _ = scenario.replicas
+    second.sync_seconds = 1
+    scenario.commit_write(leader)
+    scenario.wait_until(lambda: second.disk.unsynced_batch)
+    second.crash()
+    second.start()
+    second.schedule(0, second.write_checkpoint)
+    scenario.run_for(0.1)
+    second.crash()
+    second.start()
+    assert second.is_active
+
+
 SCENARIOS_BY_BUG = {
+    "compacting the witnessed record": test_compaction_keeps_the_record_that_the_witness_names,
     "read without confirming leadership": test_old_confirmations_release_no_stale_read,
     "read before the first commit": test_read_from_a_new_leader_waits_for_its_first_commit,
     "counting a rejection's hint": test_rejection_hint_of_a_divergent_log_commits_nothing,

@@ -116,7 +116,7 @@ class RaftCore:
         self._unwritten_entries: list[Entry] = []
         self._batch_in_flight: WriteBatch | None = None
         self._in_flight_index = 0
-        self._synced_batch_count = 0
+        self.synced_batch_count = 0
         # The batch count and the term at which each deferred action may run.
         self._deferred_actions: deque[tuple[int, int, Callable[[], None]]] = deque()
         self.restore_snapshot(stored.snapshot)
@@ -173,8 +173,8 @@ class RaftCore:
         self.standing = self._batch_in_flight.hard_state.standing
         self.synced_index = self._in_flight_index
         self._batch_in_flight = None
-        self._synced_batch_count += 1
-        while self._deferred_actions and self._deferred_actions[0][0] <= self._synced_batch_count:
+        self.synced_batch_count += 1
+        while self._deferred_actions and self._deferred_actions[0][0] <= self.synced_batch_count:
             _, term, action = self._deferred_actions.popleft()
             if term == self.term:
                 action()
@@ -183,7 +183,7 @@ class RaftCore:
         """Run action once all changes so far are durable, unless the term has changed by then."""
         pending_batch_count = bool(self._batch_in_flight) + self._is_dirty
         if pending_batch_count:
-            batch_count = self._synced_batch_count + pending_batch_count
+            batch_count = self.synced_batch_count + pending_batch_count
             self._deferred_actions.append((batch_count, self.term, action))
         else:
             action()

@@ -181,6 +181,13 @@ class ConsensusNode:
             limit = min(limit, core.leadership.get_slowest_match_index())
         return min(limit, core.synced_index)
 
+    def can_compact_log(self) -> bool:
+        """Return whether the witness names the last record, which compaction never deletes.
+
+        Until this process has synced a batch, the witness may name the record before it.
+        """
+        return self.core.synced_batch_count > 0
+
     def describe_snapshot(self) -> SnapshotInfo:
         """Return the description of a snapshot of the state that is applied now."""
         log = self.core.log

@@ -117,7 +117,8 @@ class SnapshotManager:
             self._state.truncate_wal()
             self._is_apply_suspended = False
             self._on_progress()
-            await self._compact_log()
+            if self._node.can_compact_log():
+                await self._compact_log()
 
     async def _compact_log(self) -> None:
         core = self._node.core
