@@ -9,7 +9,6 @@ import msgspec
 import typer
 
 from riverbend import connect
-from riverbend.cli.group import describe_group
 from riverbend.cli.options import (
     CaCertificateOption,
     CertificateOption,
@@ -21,7 +20,9 @@ from riverbend.cli.options import (
     get_identity_files,
     require_confirmation,
 )
-from riverbend.cli.output import format_value, print_rows, print_text, show_progress
+from riverbend.cli.output import print_rows, print_text, show_progress
+from riverbend.client.formatting import format_value
+from riverbend.client.group_status import describe_group
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.configuration import create_node_config, parse_member
 from riverbend.deploy.diagnostics import check_node
@@ -127,7 +128,11 @@ def vouch_for_node(
     """Declare a recovering replica's disk current, when its group cannot recover by itself."""
     with connect(profile) as client:
         with show_progress("Asking the replicas"):
-            rows = [row for row in describe_group(client) if name in (row["name"], row["address"])]
+            rows = [
+                row
+                for row in describe_group(client.get_group_status())
+                if name in (row["name"], row["address"])
+            ]
         if not rows:
             raise NotFoundError(f"the group has no replica {name!r}; see `riverbend group status`")
         question = f"Vouch for {name}, and lose whatever only other disks hold?"

@@ -10,7 +10,6 @@ import msgspec
 from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
 from riverbend.cli.output import (
     OutputFormat,
-    format_value,
     print_json,
     print_note,
     print_record,
@@ -18,6 +17,7 @@ from riverbend.cli.output import (
     print_text,
 )
 from riverbend.cli.results import print_estimates
+from riverbend.client.formatting import format_value
 from riverbend.client.models import Dataset, Request
 from riverbend.client.request_text import list_declarations
 from riverbend.protocol.text import escape_for_terminal

@@ -21,13 +21,13 @@ from riverbend.cli.options import (
 from riverbend.cli.output import (
     SHORT_ID_LENGTH,
     OutputFormat,
-    format_value,
     print_note,
     print_record,
     print_rows,
     show_progress,
 )
 from riverbend.cli.results import print_result
+from riverbend.client.formatting import format_value
 from riverbend.client.models import Run
 from riverbend.client.researcher import DEFAULT_DEADLINE_SECONDS
 from riverbend.client.result import Result

@@ -150,6 +150,11 @@ def _read_toml(path: Path) -> Mapping[str, object]:
         ) from None
     except (OSError, ValueError) as error:
         raise InvalidRequestError(f"cannot read the request file: {error}") from None
+    return parse_request_text(text)
+
+
+def parse_request_text(text: str) -> Mapping[str, object]:
+    """Return the content of a request file as the mapping that load_request_draft takes."""
     if len(text) > MAX_REQUEST_BYTES:
         raise InvalidRequestError(f"the file is larger than the limit of {MAX_REQUEST_BYTES} bytes")
     if match := _LONG_DOTTED_KEY_PATTERN.search(text):

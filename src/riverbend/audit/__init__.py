@@ -1,0 +1,1 @@
+"""Exports of ledgers and results, and their offline verification."""

@@ -1,0 +1,95 @@
+"""Writing a hospital's ledger, or a researcher's result, as JSON lines."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import AsyncGenerator, Callable, Iterator
+from pathlib import Path
+from typing import TextIO
+
+from riverbend.audit.ledger_lines import LEDGER_FORMAT, write_record
+from riverbend.audit.lines import FORMAT_VERSION, Codec
+from riverbend.audit.results import RESULT_FORMAT, list_result_lines
+from riverbend.client.base import BaseClient
+from riverbend.client.result import Result
+from riverbend.client.synchronous import Client
+from riverbend.protocol import owner_calls
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.errors import InvalidRequestError, UnavailableError
+from riverbend.protocol.ledger import LedgerRecord, compute_record_hash
+
+# Receives the number of entries written, and their total.
+ProgressCallback = Callable[[int, int], None]
+
+
+async def stream_ledger(
+    client: BaseClient, on_progress: ProgressCallback | None = None
+) -> AsyncGenerator[str, None]:
+    """Yield the export of a data owner's hospital, one page of entries at a time."""
+    codec = Codec(client.credentials.verifier)
+    signed_head = await client.call_hospital(owner_calls.GetLedgerHead())
+    last_position = decode(signed_head.payload, owner_calls.LedgerHeadDocument).position
+    head_line = {"type": "head", "head": codec.write_field("head", signed_head)}
+    yield _format_header(codec, LEDGER_FORMAT) + "".join(codec.format_lines([head_line]))
+    position = 0
+    while position < last_position:
+        page = await client.call_hospital(owner_calls.ReadLedger(position + 1, last_position))
+        if not page:
+            raise UnavailableError(f"the ledger no longer has position {position + 1}")
+        lines = (
+            write_record(codec, decode(record, LedgerRecord), compute_record_hash(record), values)
+            for record, values in page
+        )
+        yield "".join(codec.format_lines(lines))
+        position += len(page)
+        if on_progress:
+            on_progress(position, last_position)
+
+
+def format_result(result: Result) -> str:
+    """Return the export of a result, with its signed request, run and partials."""
+    codec = Codec(result.verifier)
+    lines = codec.format_lines(list_result_lines(codec, result))
+    return _format_header(codec, RESULT_FORMAT) + "".join(lines)
+
+
+def export_ledger(
+    client: Client, path: str | os.PathLike[str], on_progress: ProgressCallback | None = None
+) -> None:
+    """Write the whole ledger of a data owner's hospital to path."""
+
+    async def write_pages(file: TextIO) -> None:
+        async for text in stream_ledger(client.asynchronous, on_progress):
+            file.write(text)
+
+    with _open_export(Path(path)) as file:
+        client.run_coroutine(write_pages(file))
+
+
+def export_result(result: Result, path: str | os.PathLike[str]) -> None:
+    """Write a result to path, with the evidence that lets anyone verify it."""
+    with _open_export(Path(path)) as file:
+        file.write(format_result(result))
+
+
+def _format_header(codec: Codec, format_name: str) -> str:
+    return "".join(codec.format_lines([{"format": format_name, "version": FORMAT_VERSION}]))
+
+
+@contextlib.contextmanager
+def _open_export(path: Path) -> Iterator[TextIO]:
+    """Yield a file of mode 0600 that replaces path only once it is complete."""
+    if path.exists() and not path.is_file():
+        raise InvalidRequestError(f"cannot write {path}: it is not a regular file")
+    try:
+        descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    except OSError as error:
+        raise InvalidRequestError(f"cannot write {path}: {error.strerror}") from None
+    try:
+        with open(descriptor, "w", encoding="ascii", newline="\n") as file:
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_name, path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)

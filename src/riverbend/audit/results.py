@@ -1,0 +1,180 @@
+"""The lines of a result export, and their verification by combining the partials again."""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from riverbend.aggregator.combine import CombinedTable, combine_partials
+from riverbend.aggregator.verification import verify_partial
+from riverbend.audit.lines import (
+    MALFORMED_ERRORS,
+    Codec,
+    Line,
+    VerificationError,
+    ViolationError,
+    check_rendering,
+    describe_error,
+    parse_line,
+    read_plaintext,
+    require_condition,
+    write_plaintext,
+)
+from riverbend.audit.reports import ResultReport
+from riverbend.client.result import Result
+from riverbend.protocol.documents import (
+    RequestDocument,
+    RunDocument,
+    RunLimits,
+    compute_request_id,
+    get_owner,
+)
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.envelope import read_values
+from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.errors import RiverbendError
+
+RESULT_FORMAT = "riverbend-result"
+# Floating-point results may differ in their last digits between processors.
+_RELATIVE_TOLERANCE = 1e-9
+
+
+def list_result_lines(codec: Codec, result: Result) -> Iterator[Line]:
+    """Yield the request, the run, one line for each hospital, and then the rows."""
+    yield _write_document(codec, "request", result.signed_request)
+    yield _write_document(codec, "run", result.signed_run)
+    for owner in result.run.owners:
+        if owner in result.openings:
+            yield _write_partial(codec, *result.openings[owner])
+        else:
+            yield _write_exclusion(owner, result.excluded[owner])
+    yield from map(_write_row, result.rows, result.intervals)
+
+
+def _write_document(codec: Codec, kind: str, signed: Signed) -> Line:
+    return {"type": kind, kind: codec.write_field(kind, signed)}
+
+
+def _write_partial(codec: Codec, signed: Signed, plaintext: bytes) -> Line:
+    return _write_document(codec, "partial", signed) | write_plaintext(plaintext)
+
+
+def _write_exclusion(owner: str, reason: str) -> Line:
+    return {"type": "exclusion", "owner": owner, "reason": reason}
+
+
+def _write_row(row: dict[str, Any], intervals: dict[str, Any]) -> Line:
+    """An unbounded end of an interval becomes null, since JSON has no infinity."""
+    line = {"type": "row", "values": row, "intervals": intervals}
+    return msgspec.json.decode(msgspec.json.encode(line), type=Line)
+
+
+def _is_close(value: Any, expected: Any) -> bool:
+    if isinstance(expected, float) and type(value) in (int, float):
+        return math.isclose(value, expected, rel_tol=_RELATIVE_TOLERANCE, abs_tol=1e-12)
+    if type(value) is not type(expected):
+        return False
+    if isinstance(expected, dict):
+        return value.keys() == expected.keys() and all(
+            _is_close(value[name], item) for name, item in expected.items()
+        )
+    if isinstance(expected, list):
+        return len(value) == len(expected) and all(map(_is_close, value, expected))
+    return bool(value == expected)
+
+
+class ResultVerification:
+    """One pass over the lines after the header."""
+
+    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]]) -> None:
+        self._codec = codec
+        self._lines = lines
+        self._line_number = 1
+
+    def verify_result(self) -> ResultReport:
+        """Return the report, or raise VerificationError for the first line at fault."""
+        try:
+            return self._verify_lines()
+        except (RiverbendError, *MALFORMED_ERRORS) as error:
+            raise VerificationError(describe_error(error), self._line_number) from None
+
+    def _read_line(self, subject: str, *types: str) -> Line:
+        for line_number, text in self._lines:
+            self._line_number = line_number
+            line = parse_line(text)
+            if line["type"] != "certificate":
+                require_condition(line["type"] in types, f"{subject} was removed or moved")
+                return line
+            self._codec.read_certificate(line)
+        self._line_number += 1
+        raise ViolationError(f"the export is truncated before {subject}")
+
+    def _read_document(self, kind: str) -> Signed:
+        line = self._read_line(f"the {kind}", kind)
+        signed: Signed = self._codec.read_field(kind, line[kind])
+        check_rendering(line, _write_document(self._codec, kind, signed))
+        return signed
+
+    def _verify_lines(self) -> ResultReport:
+        verifier = self._codec.verifier
+        signed_request = self._read_document("request")
+        request = decode(signed_request.payload, RequestDocument)
+        signer = verifier.verify("request", signed_request)
+        require_condition(signer.name == request.author, f"{request.author} did not sign it")
+        signed_run = self._read_document("run")
+        run = decode(signed_run.payload, RunDocument)
+        signer = verifier.verify("run", signed_run)
+        require_condition(signer.name == run.researcher, f"{run.researcher} did not sign it")
+        request_id = compute_request_id(signed_request.payload)
+        require_condition(run.request_id == request_id, "the run is of another request")
+        parameters = RunLimits(request).check_run(run)
+        partials, excluded = self._verify_answers(run, signed_run)
+        table = CombinedTable([column.name for column in request.release.columns], [], [])
+        if partials:
+            values = list(partials.values())
+            table = combine_partials(request.release, values, run.epsilon, parameters)
+        self._verify_rows(table)
+        note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
+        return ResultReport(
+            run_id=run.compute_id(),
+            request_id=request_id,
+            title=request.draft.title,
+            researcher=run.researcher,
+            epsilon=to_decimal(run.epsilon),
+            parameters=run.parameters,
+            contributors=list(partials),
+            excluded=excluded,
+            notes=[note] if excluded else [],
+            **msgspec.structs.asdict(table),
+        )
+
+    def _verify_answers(
+        self, run: RunDocument, signed_run: Signed
+    ) -> tuple[dict[str, list[int]], dict[str, str]]:
+        partials, excluded = {}, {}
+        for owner in map(get_owner, run.datasets):
+            subject = f"the answer of {owner}"
+            line = self._read_line(subject, "partial", "exclusion")
+            found_owner = line.get("partial", line)["owner"]
+            require_condition(found_owner == owner, f"{subject} was removed or moved")
+            if line["type"] == "exclusion":
+                excluded[owner] = str(line["reason"])
+                check_rendering(line, _write_exclusion(owner, excluded[owner]))
+                continue
+            signed = self._codec.read_field("partial", line["partial"])
+            partial = verify_partial(self._codec.verifier, signed, owner, signed_run)
+            plaintext = read_plaintext(line)
+            partials[owner] = read_values(plaintext, partial.commitment)
+            check_rendering(line, _write_partial(self._codec, signed, plaintext))
+        return partials, excluded
+
+    def _verify_rows(self, table: CombinedTable) -> None:
+        for number, expected in enumerate(map(_write_row, table.rows, table.intervals), 1):
+            require_condition(
+                _is_close(self._read_line(f"row {number}", "row"), expected),
+                f"row {number} is not what the signed partials combine to",
+            )
+        if extra_line := next(self._lines, None):
+            self._line_number = extra_line[0]
+            raise ViolationError("the line was added after the result's last row")

@@ -1,0 +1,332 @@
+"""A replay of a hospital's ledger that checks each entry against the ones before it.
+
+It shares no state or decision with the hospital's state machine, only the arithmetic of costs.
+"""
+
+import collections
+import dataclasses
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.audit.lines import ViolationError, require_condition
+from riverbend.owner.budgets import compute_share
+from riverbend.privacy.accountant import compute_cap, compute_cost
+from riverbend.protocol import ledger
+from riverbend.protocol.documents import DecisionDocument, compute_request_id, get_owner
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.envelope import read_values
+from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.statistic import ParameterDomain, decode_parameters
+from riverbend.transport.approvals import verify_integration
+from riverbend.transport.identity import Verifier
+
+
+class _Terms(NamedTuple):
+    """What an integrated request allows. The document itself is not kept."""
+
+    researchers: frozenset[str]
+    parameters: dict[str, ParameterDomain]
+    epsilon: int
+    max_runs: int
+    value_count: int
+
+
+@dataclasses.dataclass
+class _Standing:
+    """A request on one dataset."""
+
+    is_approved: bool = False
+    block_position: int = 0
+    terms: _Terms | None = None
+    debit_count: int = 0
+    # Recovered debits that precede the integration, which receipts do not carry.
+    unchecked_debits: list[ledger.HoldEntry] = dataclasses.field(default_factory=list)
+
+
+class _HeldDebit(NamedTuple):
+    entry: ledger.HoldEntry
+    is_recovered: bool
+    has_values: bool
+
+
+class MissingValuesError(ViolationError):
+    """The debit at position was settled, but its line has no values."""
+
+    def __init__(self, run_id: str, position: int) -> None:
+        super().__init__(f"the released values of run {run_id} were removed")
+        self.position = position
+
+
+class LedgerRules:
+    """counts has the number of "integration", "release", "voided" and "recovered" events."""
+
+    def __init__(self, verifier: Verifier, hospital: str) -> None:
+        self._verifier = verifier
+        self._hospital = hospital
+        self._year = 0
+        self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
+        self._snapshots: set[tuple[str, str]] = set()
+        self._standings: dict[tuple[str, str], _Standing] = collections.defaultdict(_Standing)
+        self._debit_positions: dict[str, int] = {}
+        self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
+        self._recovered_positions: list[int] = []
+        self._excess_positions: dict[str, int] = {}
+        self._notes: list[str] = []
+        self.held_debits: dict[str, _HeldDebit] = {}
+        self.budgets: dict[tuple[str, int], BudgetStatus] = {}
+        self.counts: collections.Counter[str] = collections.Counter()
+
+    def check_record(self, record: ledger.LedgerRecord, plaintext: bytes | None) -> None:
+        """Apply the next record, or raise a RiverbendError with the rule that it breaks."""
+        if record.is_recovered:
+            is_reported = isinstance(record.entry, ledger.REPORTED_ENTRY_TYPES)
+            require_condition(is_reported, "no receipt carries this kind of entry")
+            self._recovered_positions.append(record.position)
+        match entry := record.entry:
+            case ledger.DataOwnerEntry():
+                self._data_owners[entry.name] = entry
+            case ledger.DatasetEntry():
+                self._snapshots.add((entry.dataset, entry.snapshot_id))
+            case ledger.YearEntry():
+                require_condition(
+                    self._year in (0, entry.year - 1), f"{entry.year} does not follow {self._year}"
+                )
+                self._year = entry.year
+            case ledger.PolicyEntry():
+                self._check_policy(entry, record.is_recovered)
+            case ledger.DecisionEntry():
+                self._check_decision(entry, record)
+            case ledger.IntegrationEntry():
+                self._check_integration(entry)
+            case ledger.HoldEntry():
+                self._check_debit(entry, record, plaintext)
+            case ledger.SettlementEntry():
+                self._check_settlement(entry)
+            case ledger.RecoveryEntry():
+                self._check_recovery(entry)
+
+    def list_notes(self) -> list[str]:
+        """Return what the replay could check only in part."""
+        notes = self._notes + [
+            f"Recovered debits exceed the {limit} from position {position}, counting those that "
+            "were refunded before the restore."
+            for limit, position in self._excess_positions.items()
+        ]
+        if positions := self._recovered_positions:
+            notes.append(
+                f"Positions {positions[0]} to {positions[-1]} were recovered after a restore, and "
+                "the recovery had not finished."
+            )
+        if count := sum(len(standing.unchecked_debits) for standing in self._standings.values()):
+            notes.append(
+                f"For {count:,} recovered debits the ledger has this hospital's decision, but the "
+                "integration with the other hospitals' approvals was lost in the restore."
+            )
+        return notes
+
+    def _find_budget(self, dataset: str, year: int) -> BudgetStatus | None:
+        """A year without a policy of its own continues the previous one."""
+        if budget := self.budgets.get((dataset, year)):
+            return budget
+        years = [key[1] for key in self.budgets if key[0] == dataset and key[1] < year]
+        if not years:
+            return None
+        return BudgetStatus(dataset, year, self.budgets[dataset, max(years)].policy)
+
+    def _get_listed_key(self, name: str, dataset: str) -> bytes:
+        entry = self._data_owners.get(name)
+        if entry is None or not entry.public_key or dataset not in (entry.datasets or [dataset]):
+            raise ViolationError(f"{name} was not a listed data owner of {dataset}")
+        return entry.public_key
+
+    def _check_policy(self, entry: ledger.PolicyEntry, is_recovered: bool) -> None:
+        budget, policy = self._find_budget(entry.dataset, entry.year), entry.policy
+        # The operator who publishes a dataset sets its first policy.
+        if budget and not is_recovered:
+            self._get_listed_key(entry.author, entry.dataset)
+            require_condition(entry.year == self._year, f"{entry.year} was not the open year")
+            require_condition(
+                policy.accountant == budget.policy.accountant or not budget.debit_count,
+                "the accountant changed after the year's first debit",
+            )
+            require_condition(
+                compute_cap(policy.accountant, policy.budget) >= budget.spent,
+                "the budget was set below what was spent",
+            )
+        budget = budget or BudgetStatus(entry.dataset, entry.year, policy)
+        self.budgets[entry.dataset, entry.year] = replace(budget, policy=policy)
+
+    def _check_decision(self, entry: ledger.DecisionEntry, record: ledger.LedgerRecord) -> None:
+        signer = self._verifier.verify("decision", entry.decision)
+        decision = decode(entry.decision.payload, DecisionDocument)
+        require_condition(
+            signer.name == entry.data_owner
+            and signer.group == get_owner(decision.dataset) == self._hospital,
+            f"the decision is signed by {signer.name} of {signer.group}",
+        )
+        # A change made after a restore can supersede the listing that a recovered decision had.
+        if not record.is_recovered:
+            require_condition(
+                self._get_listed_key(signer.name, decision.dataset) == signer.public_key,
+                f"the decision is not signed with the listed key of {signer.name}",
+            )
+        standing = self._standings[decision.request_id, decision.dataset]
+        if decision.kind == "approve":
+            standing.is_approved = True
+        else:
+            standing.block_position = standing.block_position or record.position
+
+    def _check_integration(self, entry: ledger.IntegrationEntry) -> None:
+        request = verify_integration(self._verifier, entry)
+        request_id, draft = compute_request_id(entry.request.payload), request.draft
+        dataset = next((name for name in draft.datasets if get_owner(name) == self._hospital), "")
+        standing = self._standings[request_id, dataset]
+        require_condition(standing.is_approved, f"no earlier entry approves request {request_id}")
+        standing.terms = _Terms(
+            frozenset((request.author, *draft.collaborators)),
+            draft.statistic.parameters,
+            draft.epsilon,
+            draft.max_runs,
+            request.release.value_count,
+        )
+        while standing.unchecked_debits:
+            _check_terms(standing.unchecked_debits.pop(), standing.terms, standing.debit_count)
+        self.counts["integration"] += 1
+
+    def _check_debit(
+        self, entry: ledger.HoldEntry, record: ledger.LedgerRecord, plaintext: bytes | None
+    ) -> None:
+        earlier_position = self._debit_positions.setdefault(entry.run_id, record.position)
+        require_condition(
+            earlier_position == record.position,
+            f"run {entry.run_id} already has a debit, at position {earlier_position}",
+        )
+        standing = self._standings[entry.request_id, entry.dataset]
+        standing.debit_count += 1
+        if record.is_recovered:
+            # A revocation made after the restore precedes the debit, and hides the approval.
+            is_decided = standing.is_approved or standing.block_position
+            require_condition(is_decided, f"no earlier entry approves request {entry.request_id}")
+            require_condition(plaintext is None, "a recovered debit has no values")
+            self.counts["recovered"] += 1
+        else:
+            self._check_permission(entry, standing)
+        if standing.terms is None:
+            standing.unchecked_debits.append(entry)
+        else:
+            _check_terms(entry, standing.terms, standing.debit_count)
+            if plaintext is not None:
+                value_count = len(read_values(plaintext, entry.commitment))
+                require_condition(
+                    value_count == standing.terms.value_count,
+                    f"{value_count} values were released, not {standing.terms.value_count}",
+                )
+        self._charge_budget(entry, record)
+        has_values = plaintext is not None
+        self.held_debits[entry.run_id] = _HeldDebit(entry, record.is_recovered, has_values)
+
+    def _check_permission(self, entry: ledger.HoldEntry, standing: _Standing) -> None:
+        request = f"request {entry.request_id}"
+        require_condition(standing.terms, f"no earlier entry integrates {request}")
+        require_condition(
+            not standing.block_position,
+            f"{request} was rejected or revoked at position {standing.block_position}",
+        )
+        require_condition(entry.year == self._year, f"{entry.year} was not the open year")
+        require_condition(
+            (entry.dataset, entry.snapshot_id) in self._snapshots,
+            f"snapshot {entry.snapshot_id} was never published as {entry.dataset}",
+        )
+
+    def _charge_budget(self, entry: ledger.HoldEntry, record: ledger.LedgerRecord) -> None:
+        budget = self._find_budget(entry.dataset, entry.year)
+        if budget is None:
+            raise ViolationError(f"{entry.dataset} had no budget in {entry.year}")
+        cost = compute_cost(budget.policy.accountant, entry.epsilon)
+        require_condition(entry.cost == cost, f"the cost is {entry.cost}, and should be {cost}")
+        self.budgets[entry.dataset, entry.year] = replace(
+            budget, debit_count=budget.debit_count + 1
+        )
+        self._adjust_totals(entry, spent=cost, held=cost, voided=0)
+        if limit := self._find_exceeded_limit(entry, record.is_recovered):
+            # Receipts do not carry refunds, and the policy may have changed since the restore.
+            require_condition(record.is_recovered, f"the debit exceeds the {limit}")
+            self._excess_positions.setdefault(limit, record.position)
+
+    def _find_exceeded_limit(self, entry: ledger.HoldEntry, is_recovered: bool) -> str | None:
+        budget = self.budgets[entry.dataset, entry.year]
+        policy = budget.policy
+        if budget.spent > compute_cap(policy.accountant, policy.budget):
+            return f"budget of {entry.dataset}"
+        for scope, key, cap in (
+            ("request", entry.request_id, policy.request_cap),
+            ("researcher", entry.researcher, policy.researcher_cap),
+        ):
+            spent = self._spending[entry.dataset, entry.year, scope, key]
+            if cap is not None and spent > compute_share(policy, cap):
+                return f"{scope} cap"
+        allowance = compute_share(policy, policy.get_escrow_allowance())
+        # A recovery holds all of its debits at once, although they had settled one by one.
+        is_new_escrow = entry.is_escrow and not is_recovered
+        if is_new_escrow and budget.escrow_held + budget.escrow_voided > allowance:
+            return "escrow allowance"
+        return None
+
+    def _adjust_totals(self, entry: ledger.HoldEntry, spent: int, held: int, voided: int) -> None:
+        budget = self.budgets[entry.dataset, entry.year]
+        self.budgets[entry.dataset, entry.year] = replace(
+            budget,
+            spent=budget.spent + spent,
+            held=budget.held + held,
+            escrow_held=budget.escrow_held + held * entry.is_escrow,
+            escrow_voided=budget.escrow_voided + voided * entry.is_escrow,
+        )
+        self._spending[entry.dataset, entry.year, "request", entry.request_id] += spent
+        self._spending[entry.dataset, entry.year, "researcher", entry.researcher] += spent
+
+    def _check_settlement(self, entry: ledger.SettlementEntry) -> None:
+        for run_id in entry.settled:
+            debit = self._pop_held_debit(run_id)
+            if not debit.has_values and not debit.is_recovered:
+                raise MissingValuesError(run_id, self._debit_positions[run_id])
+            self._adjust_totals(debit.entry, spent=0, held=-debit.entry.cost, voided=0)
+            self.counts["release"] += debit.has_values
+        for run_id in entry.voided:
+            debit = self._pop_held_debit(run_id)
+            require_condition(not debit.has_values, f"run {run_id} is refunded, but has values")
+            cost = debit.entry.cost
+            self._adjust_totals(debit.entry, spent=-cost, held=-cost, voided=cost)
+            self.counts["voided"] += 1
+
+    def _pop_held_debit(self, run_id: str) -> _HeldDebit:
+        require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")
+        return self.held_debits.pop(run_id)
+
+    def _check_recovery(self, entry: ledger.RecoveryEntry) -> None:
+        signer = self._verifier.verify("receipt", entry.receipt)
+        require_condition(signer.group == self._hospital, f"the receipt is of {signer.group}")
+        for encoded_record in decode(entry.receipt.payload, ledger.ReceiptDocument).records:
+            reported = decode(encoded_record, ledger.LedgerRecord).entry
+            if isinstance(reported, ledger.HoldEntry):
+                require_condition(
+                    reported.run_id in self._debit_positions,
+                    f"the receipt has a debit of run {reported.run_id} that was not recovered",
+                )
+        if positions := self._recovered_positions:
+            self._notes.append(
+                f"{len(positions):,} entries from position {positions[0]} to {positions[-1]} were "
+                "recovered from receipts after a restore. Their debits have no values."
+            )
+        self._recovered_positions = []
+
+
+def _check_terms(entry: ledger.HoldEntry, terms: _Terms, debit_count: int) -> None:
+    run = f"run {entry.run_id}"
+    require_condition(
+        entry.researcher in terms.researchers,
+        f"{entry.researcher}, who submitted {run}, is not an author or a collaborator",
+    )
+    require_condition(0 < entry.epsilon <= terms.epsilon, f"{run} exceeds the approved epsilon")
+    require_condition(debit_count <= terms.max_runs, f"{run} exceeds the approved max_runs")
+    decode_parameters(terms.parameters, entry.parameters)

@@ -1,0 +1,1 @@
+"""The web console that a user serves for herself on loopback."""

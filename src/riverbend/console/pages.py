@@ -1,0 +1,186 @@
+"""What every page shares: templates, navigation, query arguments and notices."""
+
+import datetime
+import math
+import re
+import secrets
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import Any, Literal, NamedTuple, TypeVar
+from urllib.parse import urlencode
+
+import jinja2
+from aiohttp import web
+from markupsafe import Markup, escape
+
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.formatting import describe_exclusion, format_value, is_number
+from riverbend.protocol import errors
+from riverbend.protocol.text import escape_for_terminal, quote_value
+
+T = TypeVar("T")
+
+PAGE_SIZE = 100
+_MAX_NOTICE_COUNT = 100
+_COMMON_LINKS = [("requests", "Requests"), ("datasets", "Datasets")]
+_NAVIGATION = {
+    "data_owner": [
+        ("inbox", "Inbox"),
+        ("requests", "All requests"),
+        ("budget", "Budget"),
+        ("ledger", "Ledger"),
+        ("datasets", "Datasets"),
+    ],
+    "researcher": [*_COMMON_LINKS, ("new", "New request"), ("runs", "Runs")],
+}
+_ERROR_STATUSES = {
+    errors.NotFoundError: 404,
+    errors.PermissionDeniedError: 403,
+    errors.ConflictError: 409,
+    errors.UnavailableError: 503,
+}
+
+
+class Notice(NamedTuple):
+    """The outcome of an action, which the next page shows."""
+
+    kind: Literal["success", "warning", "failure"]
+    text: str
+    details: Sequence[str] = ()
+
+
+class Console:
+    """One profile's console. root is the secret that starts every path."""
+
+    def __init__(self, client: AsyncClient, root: str) -> None:
+        self.client = client
+        self.root = root
+        self.navigation = _NAVIGATION.get(client.role, [("replicas", "Replicas"), *_COMMON_LINKS])
+        self.notices: dict[str, Notice] = {}
+        self.templates = jinja2.Environment(
+            loader=jinja2.PackageLoader("riverbend.console"),
+            autoescape=True,
+            finalize=_finalize_value,
+            undefined=jinja2.StrictUndefined,
+            auto_reload=False,
+            trim_blocks=True,
+            lstrip_blocks=True,
+        )
+        self.templates.filters.update(
+            amount=_format_amount,
+            code=_mark_non_ascii,
+            count=_format_count,
+            exclusion=describe_exclusion,
+            sentence=_format_sentence,
+            time=_format_time,
+        )
+        self.templates.tests.update(
+            numeric=is_number, numeric_in=lambda rows, name: any(is_number(r[name]) for r in rows)
+        )
+        self.templates.globals.update(root=root, user=client, navigation=self.navigation)
+
+
+CONSOLE = web.AppKey("console", Console)
+
+
+class Page:
+    """One HTTP request to the console."""
+
+    def __init__(self, request: web.Request) -> None:
+        self.request = request
+        self.console = request.app[CONSOLE]
+        self.client = self.console.client
+
+    def get_text(self, name: str) -> str | None:
+        """Return a query argument, or None if it is absent or blank."""
+        return self.request.query.get(name, "").strip() or None
+
+    def get_number(self, name: str) -> int | None:
+        """Return a query argument that is a positive integer."""
+        text = self.get_text(name)
+        if text and not re.fullmatch(r"[1-9][0-9]{0,14}", text):
+            raise errors.InvalidRequestError(
+                f"{name} must be a positive integer, got {quote_value(text)}"
+            )
+        return int(text) if text else None
+
+    def build_link(self, **changes: object) -> str:
+        """Return this page's path with some query arguments changed. None removes one."""
+        arguments = {**self.request.query, "notice": None, **changes}
+        query = urlencode({name: value for name, value in arguments.items() if value})
+        return f"{self.request.path}?{query}"
+
+    def slice_rows(self, rows: Sequence[T]) -> tuple[Sequence[T], int, int]:
+        """Return the rows that the "page" argument selects, its number, and the page count."""
+        page_count = max(math.ceil(len(rows) / PAGE_SIZE), 1)
+        number = min(self.get_number("page") or 1, page_count)
+        return rows[(number - 1) * PAGE_SIZE : number * PAGE_SIZE], number, page_count
+
+    def render(self, template: str, *, status: int = 200, **values: Any) -> web.Response:
+        """Return a page. Every value in it is escaped."""
+        notice = self.console.notices.pop(self.request.query.get("notice", ""), None)
+        text = self.console.templates.get_template(f"{template}.html").render(
+            {"page": self, "notice": notice, "status": status} | values
+        )
+        return web.Response(text=text, status=status, content_type="text/html")
+
+    def redirect(self, path: str, notice: Notice | None = None) -> web.Response:
+        """Send the browser to path, so that reloading repeats no action."""
+        location, notices = f"{self.console.root}/{path}", self.console.notices
+        if notice:
+            if len(notices) >= _MAX_NOTICE_COUNT:
+                del notices[next(iter(notices))]
+            notices[key := secrets.token_hex(4)] = notice
+            location += f"?notice={key}"
+        return web.Response(status=303, headers={"Location": location})
+
+
+def get_error_status(error: errors.RiverbendError) -> int:
+    """Return the HTTP status for an error."""
+    return next((code for cls, code in _ERROR_STATUSES.items() if isinstance(error, cls)), 400)
+
+
+def get_download_headers(file_name: str, content_type: str) -> dict[str, str]:
+    """Return the headers of a download. file_name holds no user's text."""
+    return {
+        "Content-Disposition": f'attachment; filename="{file_name}"',
+        "Content-Type": f"{content_type}; charset=utf-8",
+    }
+
+
+def _finalize_value(value: object) -> object:
+    """Spell out invisible characters, as the terminal does."""
+    if isinstance(value, Markup):
+        return value
+    return escape_for_terminal(format_value(value), multiline=True)
+
+
+def _mark_non_ascii(code: str) -> Markup:
+    """Highlight each character that could pass for an ASCII one."""
+    parts = re.split(r"([^\x00-\x7f])", escape_for_terminal(code, multiline=True))
+    mark = Markup('<mark title="U+{:04X}">{}</mark>')
+    return Markup().join(
+        mark.format(ord(part), part) if index % 2 else escape(part)
+        for index, part in enumerate(parts)
+    )
+
+
+def _format_amount(amount: Decimal) -> str:
+    return f"{amount.normalize():,f}"
+
+
+def _format_count(count: int, noun: str = "") -> str:
+    return f"{count:,} {noun}{'s' if noun and count != 1 else ''}".rstrip()
+
+
+def _format_sentence(message: str) -> str:
+    """Capitalize an error message, unless it starts with a name or a key."""
+    if re.match(r"(an?|the|no|only|cannot|invalid|unknown|parameter|several|this) ", message):
+        message = message[0].upper() + message[1:]
+    return message if message.endswith(".") or "\n" in message else f"{message}."
+
+
+def _format_time(time: datetime.datetime) -> str:
+    """The console runs on the user's machine, so its time zone is hers."""
+    local_time = time.astimezone()
+    return f"{local_time.day} {local_time:%b %Y, %H:%M}"
