@@ -1,3 +1,4 @@
+import shutil
 import socket
 import tarfile
 import time
@@ -7,6 +8,7 @@ import pytest
 
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.protocol.config import split_address
+from tests.deploy.waiting import wait_until
 
 
 @pytest.fixture
@@ -121,3 +123,19 @@ def test_vouch_needs_confirmation_and_a_replica_that_cannot_recover(cli, cluster
     assert "already recovered" in cli.read_error(6, "node", "vouch", "hospital-02-1", "-y", profile)
     assert "no replica" in cli.read_error(4, "node", "vouch", "hospital-01-1", "-y", profile)
     assert cli.read_json("profile", "show", profile)["group"] == "hospital-02"
+
+
+def test_rebooted_group_recovers_from_one_backup_without_vouching(cli, cluster, tmp_path):
+    config_path, backup_path = cluster.get_config_path("hospital-02-1"), tmp_path / "backup.tar"
+    cli.run("node", "backup", config_path, backup_path)
+    with cluster.connect("hospital-02-owner-1") as data_owner:
+        data_owner.set_policy("hospital-02/visits", budget=3)
+    with cluster.connect("rika") as rika:
+        wait_until(lambda: rika.list_datasets(["hospital-02/visits"])[0].budget.limit == 3)
+    cluster.down()
+    for node in cluster.get_status(cluster.get_node_names("hospital-02")):
+        shutil.rmtree(Path(node.data_directory, "consensus"))
+    cli.run("node", "restore", config_path, backup_path)
+    cluster.up()
+    with cluster.connect("hospital-02-owner-1") as data_owner:
+        wait_until(lambda: data_owner.get_budget("hospital-02/visits").limit == 3)

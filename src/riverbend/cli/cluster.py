@@ -57,36 +57,40 @@ def start_cluster(
         "schema": load_schema(schema) if schema else None,
     }
     fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
-    with show_progress("Creating keys and configurations") as on_progress:
-        if LocalCluster.exists(directory):
-            cluster = LocalCluster(directory)
-            if names := [
-                name for name in fields if fields[name] != getattr(cluster.settings, name)
-            ]:
-                print_note(f"{directory} exists, so it keeps its own {', '.join(names)}.")
-        else:
-            if from_files:
-                fields.setdefault("hospital_count", len(fields["data_files"]))
-            cluster = LocalCluster.provision(directory, ClusterSettings(**fields))
-            try:
-                cluster.load_data(on_progress=on_progress)
-            except BaseException:
-                # Otherwise the corrected command would find a cluster and ignore its options.
-                cluster.delete()
-                raise
-        was_down = not any(map(cluster.get_pid, cluster.get_node_names()))
-        try:
+    if LocalCluster.exists(directory):
+        cluster = LocalCluster(directory)
+        if names := [name for name in fields if fields[name] != getattr(cluster.settings, name)]:
+            print_note(f"{directory} exists, so it keeps its own {', '.join(names)}.")
+        # After a failure the nodes stay up, since a group may be waiting for `node vouch`.
+        with show_progress("Starting nodes") as on_progress:
             cluster.up(on_progress)
-        except BaseException:
-            if was_down:
-                cluster.down()
-            raise
+    else:
+        if from_files:
+            fields.setdefault("hospital_count", len(fields["data_files"]))
+        cluster = _create_cluster(directory, ClusterSettings(**fields))
     print_text(
         f"{len(cluster.hospitals)} hospitals and the hub are ready, on "
         f"{len(cluster.get_node_names())} nodes. Try:\n"
         f"  riverbend dataset list --profile {directory / 'profiles' / 'rika.toml'}\n"
         f"  riverbend cluster down {directory}"
     )
+
+
+def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
+    with show_progress("Creating keys and configurations") as on_progress:
+        cluster = LocalCluster.provision(directory, settings)
+        try:
+            cluster.load_data(on_progress=on_progress)
+        except BaseException:
+            # Otherwise the corrected command would find a cluster and ignore its options.
+            cluster.delete()
+            raise
+        try:
+            cluster.up(on_progress)
+        except BaseException:
+            cluster.down(force=True)
+            raise
+    return cluster
 
 
 @app.command("status")

@@ -7,6 +7,7 @@ replica is just a replica with an old disk, so it takes no part in a majority un
 import contextlib
 import datetime
 import fcntl
+import hashlib
 import os
 import shutil
 import tarfile
@@ -42,6 +43,8 @@ class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
     group: str
     created_at: datetime.datetime
     last_index: int
+    # By file name. A replica would take a damaged last record for a torn write and drop it.
+    sha256: dict[str, str]
 
 
 def is_node_running(config: NodeConfig) -> bool:
@@ -74,6 +77,7 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
                     group=config.group,
                     created_at=datetime.datetime.now(datetime.UTC).replace(microsecond=0),
                     last_index=last_index,
+                    sha256=_hash_files(copy),
                 )
                 (copy / _DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
                 _write_archive(copy, backup_path)
@@ -97,7 +101,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
             raise InvalidRequestError(
                 f"{backup_path} is a backup of {description.name!r}, not of {config.name!r}"
             )
-        if _verify_copy(copy) != description.last_index:
+        if _hash_files(copy) != description.sha256:
             raise InvalidRequestError(f"{backup_path} is damaged")
         for path in (*copy.iterdir(), copy):
             sync_path(path)
@@ -139,6 +143,14 @@ def _verify_copy(directory: Path) -> int | None:
     with contextlib.closing(storage):
         stored = storage.load()
         return None if stored.is_damaged else stored.log.last_index
+
+
+def _hash_files(directory: Path) -> dict[str, str]:
+    digests = {}
+    for path in directory.iterdir():
+        with path.open("rb") as file:
+            digests[path.name] = hashlib.file_digest(file, "sha256").hexdigest()
+    return digests
 
 
 def _write_archive(directory: Path, backup_path: Path) -> None:
