@@ -11,6 +11,7 @@ import functools
 import http
 import http.server
 import socket
+import ssl
 import sys
 import threading
 
@@ -18,7 +19,6 @@ import msgspec
 
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.protocol.config import HUB_GROUP, split_address
-from riverbend.transport.identity import Credentials
 from tests.faults.history import HistoryWriter
 from tests.faults.tap import Tap
 
@@ -92,6 +92,15 @@ class _ConnectServer(http.server.ThreadingHTTPServer):
         request.close()
 
 
+def _create_tls_context(files, protocol):
+    context = ssl.SSLContext(protocol)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_cert_chain(files.certificate, files.private_key)
+    context.load_verify_locations(files.ca_certificate)
+    return context
+
+
 class Proxy:
     def __init__(self, cluster_directory, address, history_path):
         cluster = LocalCluster(cluster_directory)
@@ -103,7 +112,9 @@ class Proxy:
         self.loop = asyncio.get_running_loop()
         self._writer = HistoryWriter(history_path)
         self._writer.flush()
-        self._get_credentials = functools.cache(lambda name: Credentials(self.configs[name]))
+        self._get_context = functools.cache(
+            lambda name, protocol: _create_tls_context(self.configs[name], protocol)
+        )
         server = _ConnectServer(split_address(address), _ConnectHandler)
         server.proxy = self
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -120,9 +131,9 @@ class Proxy:
         tap, upstream_options, downstream_options = None, {}, {}
         if self.configs[target].group == HUB_GROUP != source_group:
             tap = Tap(self._writer, source_group, source)
-            client_context = self._get_credentials(source).client_context
+            client_context = self._get_context(source, ssl.PROTOCOL_TLS_CLIENT)
             upstream_options = {"ssl": client_context, "server_hostname": ""}
-            downstream_options = {"ssl": self._get_credentials(target).server_context}
+            downstream_options = {"ssl": self._get_context(target, ssl.PROTOCOL_TLS_SERVER)}
         source_end = _TunnelEnd(self, (source, target), tap and tap.observe_owner)
         target_end = _TunnelEnd(self, (target, source), tap and tap.observe_hub)
         source_end.other_end, target_end.other_end = target_end, source_end

@@ -31,18 +31,18 @@ def build_request_source(title, datasets, epsilon, max_runs, collaborators=()):
     }
 
 
-def compute_run_id(researcher, request_id, idempotency_key):
-    """Return the id under which a submission takes effect, even if it is never acknowledged."""
+def build_run_document(researcher, request_id, idempotency_key, datasets):
+    """Return a valid run without the client's checks. The first three arguments give its id."""
     return RunDocument(
         researcher=researcher,
         request_id=request_id,
         idempotency_key=idempotency_key,
-        parameters={},
-        datasets=(),
-        epsilon=0,
-        deadline_milliseconds=0,
-        partial_key=b"",
-    ).compute_id()
+        parameters={"minimum_age": "0"},
+        datasets=tuple(datasets),
+        epsilon=1,
+        deadline_milliseconds=1000,
+        partial_key=bytes(range(32)),
+    )
 
 
 def _convert_request(request):

@@ -218,6 +218,7 @@ BAD_HISTORIES = [
     ("one_debit_per_run", add_second_debit),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.epsilon", EPSILON // 2)),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.run_id", "unknown run")),
+    ("refused_runs_spend_nothing", set_field("run.error", "ConflictError")),
     ("holds_are_resolved", set_field("late_ledger.entries.4.voided", [])),
     ("ledgers_are_recorded", set_field("late_ledger", None)),
     ("excluded_owners_are_not_charged", lambda history: settle_late_hold(history.late_ledger)),

@@ -39,3 +39,18 @@ async def test_rejections_race_integration_while_leaders_are_killed_and_cut_off(
     assert outcomes.count({"integrated"}) + outcomes.count({"rejected"}) == RACE_COUNT
     assert {"integrated"} in outcomes and {"rejected"} in outcomes
     assert not scenario.report.counts["Exclusion deadline"]
+
+
+async def test_a_refused_run_is_not_admitted_by_a_delayed_copy_of_its_submission(tmp_path):
+    async with run_scenario(tmp_path, hospital_count=1) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        # The client tries one of the replicas first, and repeats its call at another after 1 s.
+        for name in faults.list_nodes("hub"):
+            request_id = await workload.submit_request(workload.build_source())
+            run = workload.plan_run(request_id, researcher=workload.author)
+            faults.pause(name)
+            assert (await workload.submit_run(run)).error == "ConflictError"
+            await workload.approve_request(request_id, scenario.datasets)
+            await faults.repair_all()
+            await scenario.complete_runs(request_id, 1)
+    assert scenario.report.counts["Debit settled"] == 3

@@ -11,7 +11,7 @@ import msgspec
 
 from riverbend.protocol.epsilon import to_decimal
 from tests.faults.ledgers import record_ledger
-from tests.faults.recorder import MINIMUM_AGES, build_request_source, compute_run_id
+from tests.faults.recorder import MINIMUM_AGES, build_request_source, build_run_document
 
 MAX_RUNS = 1_000_000
 _RETRY_DELAY_SECONDS = 0.1
@@ -118,11 +118,11 @@ class Workload:
         read = functools.partial(self.recorder.read_request, self.author, request_id)
         return await asyncio.gather(*map(read, self.recorder.hub_addresses))
 
-    def plan_run(self, request_id, datasets=None, deadline_seconds=None):
-        researcher = self.random.choice([self.author, *self._collaborators])
+    def plan_run(self, request_id, datasets=None, deadline_seconds=None, researcher=None):
+        researcher = researcher or self.random.choice([self.author, *self._collaborators])
         key = secrets.token_hex(8)
         return RunPlan(
-            id=compute_run_id(researcher, request_id, key),
+            id=build_run_document(researcher, request_id, key, ()).compute_id(),
             researcher=researcher,
             request_id=request_id,
             idempotency_key=key,

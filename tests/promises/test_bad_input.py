@@ -5,12 +5,12 @@ import sys
 
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 import riverbend
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, encode
-from tests.faults.recorder import build_request_source
+from tests.faults.recorder import build_request_source, build_run_document
 
 DATASET = "hospital-01/visits"
 SOURCE = build_request_source("Bad input", [DATASET], 0.5, max_runs=5)
@@ -91,18 +91,9 @@ def test_a_bad_run_is_refused(cluster, request_id, options, expected_parts):
 async def test_the_hub_refuses_a_bad_run_that_skips_the_client_checks(
     cluster, request_id, changes, message
 ):
-    fields = {
-        "researcher": "rika",
-        "request_id": request_id,
-        "idempotency_key": "key",
-        "parameters": {"minimum_age": "1"},
-        "datasets": (DATASET,),
-        "epsilon": 1,
-        "deadline_milliseconds": 1000,
-        "partial_key": bytes(range(32)),
-    }
+    run = replace(build_run_document("rika", request_id, "key", [DATASET]), **changes)
     async with riverbend.connect_async(cluster.get_profile_path("rika")) as rika:
-        signed = rika.credentials.sign("run", encode(RunDocument(**fields | changes)))
+        signed = rika.credentials.sign("run", encode(run))
         with pytest.raises(riverbend.InvalidRequestError, match=message):
             await rika.call_hub(hub_calls.SubmitRun(signed))
 

@@ -6,12 +6,24 @@ import pytest
 
 from riverbend import ConflictError, PermissionDeniedError
 from riverbend.protocol import hub_calls
-from riverbend.protocol.encoding import Signed
+from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.epsilon import parse_epsilon
+from tests.faults.recorder import build_run_document
 from tests.faults.scenario import run_scenario
 
 RACE_COUNT = 300
 CONCURRENT_RACE_COUNT = 10
+
+
+async def assert_run_is_refused(scenario, request_id, datasets):
+    """Submit a run through the client, and then directly to the hub."""
+    workload = scenario.workload
+    operation = await workload.submit_run(workload.plan_run(request_id, datasets))
+    assert operation.error == "ConflictError"
+    client = scenario.recorder.get_client(workload.author)
+    document = build_run_document(client.name, request_id, operation.run_id, datasets)
+    with pytest.raises(ConflictError, match="pending"):
+        await client.call_hub(hub_calls.SubmitRun(client.credentials.sign("run", encode(document))))
 
 
 async def test_only_the_exact_code_that_every_dataset_approved_runs(tmp_path):
@@ -22,14 +34,13 @@ async def test_only_the_exact_code_that_every_dataset_approved_runs(tmp_path):
         for approved_datasets in ([], [first]):
             await workload.approve_request(request_id, approved_datasets)
             for datasets in ([first], [first, second]):
-                operation = await workload.submit_run(workload.plan_run(request_id, datasets))
-                assert operation.error == "ConflictError"
+                await assert_run_is_refused(scenario, request_id, datasets)
         await workload.approve_request(request_id, [second])
 
         changed_sql = source["sql"].replace(">=", "<=")
         changed_id = await workload.submit_request(source | {"sql": changed_sql})
         assert changed_id != request_id
-        assert (await workload.submit_run(workload.plan_run(changed_id))).error == "ConflictError"
+        await assert_run_is_refused(scenario, changed_id, scenario.datasets)
 
         # The changed code under the original's signature is not even stored.
         client = scenario.recorder.get_client(workload.author)

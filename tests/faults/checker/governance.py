@@ -86,13 +86,14 @@ def check_request_reads(index):
 def check_run_admission(index):
     for request_id, request in index.requests.items():
         submitted_times = sorted(run.submitted_at for run in request.runs)
+        unrefused_times = sorted(run.submitted_at for run in request.runs if not run.is_refused)
         admitted_times = sorted(run.first_seen_at for run in request.runs)
         max_runs = request.submission.max_runs
         if (admitted_count := bisect.bisect_left(admitted_times, math.inf)) > max_runs:
             yield Violation("max_runs_is_enforced", request_id, (admitted_count, max_runs))
         for operation in request.observations:
             minimum = bisect.bisect_left(admitted_times, operation.invoked_at)
-            maximum = bisect.bisect_left(submitted_times, operation.completed_at)
+            maximum = bisect.bisect_left(unrefused_times, operation.completed_at)
             if not minimum <= operation.view.run_count <= maximum:
                 yield Violation("run_count_is_current", request_id, (minimum, maximum, operation))
         earliest_integration = request.get_earliest_integration()

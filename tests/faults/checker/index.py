@@ -83,6 +83,9 @@ class RunLog(OperationLog):
         super().__init__(operations, history.RunSubmission)
         self.id = self.submission.run_id
         results = [item for item in self.observations if item.view.result]
+        self.is_refused = all(
+            item.error not in ("", *history.INDEFINITE_ERRORS) for item in self.submissions
+        )
         self.results = sorted(results, key=lambda item: item.completed_at)
         self.result = self.results[0].view.result if results else None
 

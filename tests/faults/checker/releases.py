@@ -28,9 +28,10 @@ def check_debits(index):
                 (hold.request_id, hold.epsilon)
                 != (run.submission.request_id, run.submission.epsilon)
                 or log.dataset not in run.submission.datasets
-                or not run.observations
             ):
                 yield Violation("debits_match_admitted_runs", log.dataset, hold)
+            elif run.is_refused or not run.observations:
+                yield Violation("refused_runs_spend_nothing", log.dataset, (hold, run.submissions))
             if log.get_state(hold.run_id) == "held":
                 yield Violation("holds_are_resolved", log.dataset, hold)
 
