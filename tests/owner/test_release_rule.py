@@ -175,7 +175,7 @@ def test_changes_since_a_restore_apply_on_top_of_the_recovered_policy(owner):
         record_hash=owner.state.ledger.record_hash,
         records=records,
     )
-    for changes, expected_budget in [({}, 2 * UNIT), ({"budget": 1}, UNIT)]:
+    for changes, expected_budget in [({}, 2 * UNIT), ({"budget": 1}, 1)]:
         copy = restored.copy()
         assert copy.set_policy(request_cap=3, accountant="zcdp", **changes) is None
         for _ in range(2):

@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 
 _MAX_RUNS_PER_PULL = 512
 _MAX_RECEIPTS_PER_PAGE = 10_000
+# An owner uses this replica if it has pulled from it this recently.
+_ATTACHMENT_SECONDS = 1.0
+_MAX_GATHER_SECONDS = 0.01
 
 
 class OwnerApi:
@@ -23,6 +26,8 @@ class OwnerApi:
 
     def __init__(self, node: "HubNode") -> None:
         self._node = node
+        self._pull_times: dict[str, float] = {}
+        self._reporting_owners: set[str] = set()
         register = node.service.register
         register(hub_calls.OpenSession, ["owner"], self._open_session)
         register(hub_calls.ListReceipts, ["owner"], self._list_receipts)
@@ -55,7 +60,7 @@ class OwnerApi:
     async def _pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
         node, owner = self._node, caller.group
         loop = asyncio.get_running_loop()
-        started_at = loop.time()
+        started_at = self._pull_times[owner] = loop.time()
         runs = self._list_open_runs(owner, call.run_sequence) if node.replica.is_active else []
         if not runs:
             # The barrier on an idle pull makes an owner leave a replica that is cut off.
@@ -90,6 +95,14 @@ class OwnerApi:
         return hub_calls.Integration(document, catalog.list_endorsements(sequence))
 
     async def _apply_report(self, caller: Identity, call: hub_calls.Report) -> object:
+        try:
+            if call.answers:
+                await self._gather_reports(caller.group)
+            return await self._commit_report(caller, call)
+        finally:
+            self._reporting_owners.discard(caller.group)
+
+    async def _commit_report(self, caller: Identity, call: hub_calls.Report) -> object:
         closures = []
         for answer in call.answers:
             remaining_seconds = self._node.deadlines.get_remaining_seconds(answer.run_id)
@@ -99,3 +112,15 @@ class OwnerApi:
             # A late answer must not overtake the closure, as it could after an outage.
             await asyncio.gather(*closures)
         return await self._node.commit_command(commands.ApplyReport(caller.group, call))
+
+    async def _gather_reports(self, owner: str) -> None:
+        """Wait briefly for the other owners that use this replica, so as to share one commit."""
+        loop, inboxes = asyncio.get_running_loop(), self._node.state.runs.inboxes
+        oldest_time = loop.time() - _ATTACHMENT_SECONDS
+        self._reporting_owners.add(owner)
+        if any(
+            inboxes[other] and other not in self._reporting_owners and pull_time > oldest_time
+            for other, pull_time in self._pull_times.items()
+        ):
+            await self._node.waiters.wait_for_key("reports", _MAX_GATHER_SECONDS)
+        self._node.waiters.notify_key("reports")

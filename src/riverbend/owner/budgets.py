@@ -1,8 +1,6 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
-import bisect
 import datetime
-from functools import partial
 
 import msgspec
 
@@ -106,17 +104,11 @@ class Budgets:
         self.record_policy(PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes))))
 
     def repeat_change(self, entry: PolicyEntry) -> None:
-        """Apply an entry's changed fields over a recovered policy, as far as the debits allow."""
+        """Apply an entry's changed fields over a recovered policy. A lowered budget stands."""
         budget = self.get_budget(entry.dataset)
         changes = {name: getattr(entry.policy, name) for name in entry.changed_fields}
         if budget.debit_count:
             changes.pop("accountant", None)
-        if "budget" in changes:
-            accountant = budget.policy.accountant
-            least_budget = bisect.bisect_left(
-                range(budget.policy.budget), budget.spent, key=partial(compute_cap, accountant)
-            )
-            changes["budget"] = max(changes["budget"], least_budget)
         if changes:
             policy = msgspec.structs.replace(budget.policy, **changes)
             self.record_policy(

@@ -60,7 +60,6 @@ class Dispatcher:
         self._snapshots = snapshots
         self._loop = asyncio.get_running_loop()
         self._queue: list[_QueuedTask] = []
-        self._queued_seconds = 0.0
         self._worker_count = 1
         self._sequence = itertools.count()
         # The key None is this replica.
@@ -78,9 +77,10 @@ class Dispatcher:
         """Tell whether nothing is queued or being computed."""
         return not self._queue and not any(load.task_count for load in self._loads.values())
 
-    def get_backlog_seconds(self) -> float:
-        """Return about how long the queue keeps every worker busy."""
-        return self._queued_seconds / self._worker_count if self._queue else 0.0
+    def is_saturated(self) -> bool:
+        """Tell whether a new task would have to wait for a worker."""
+        task_count = len(self._queue) + sum(load.task_count for load in self._loads.values())
+        return task_count >= self._worker_count
 
     async def compute_partial(self, task: tasks.ComputePartial, researcher: str) -> Candidate:
         """Return the candidate for a run."""
@@ -150,29 +150,20 @@ class Dispatcher:
     def _queue_task(self, task: tasks.ComputePartial, start_tag: float) -> "asyncio.Future[bytes]":
         future: asyncio.Future[bytes] = self._loop.create_future()
         queued = _QueuedTask(start_tag, next(self._sequence), self._loop.time(), task, future)
-        self._push_task(queued)
+        heapq.heappush(self._queue, queued)
         self.dispatch_tasks()
         return future
-
-    def _push_task(self, queued: _QueuedTask) -> None:
-        self._queued_seconds += queued.task.estimated_seconds
-        heapq.heappush(self._queue, queued)
-
-    def _pop_task(self) -> _QueuedTask:
-        queued = heapq.heappop(self._queue)
-        self._queued_seconds -= queued.task.estimated_seconds
-        return queued
 
     def dispatch_tasks(self) -> None:
         """Start queued tasks while any replica has room."""
         while self._queue:
             queued = self._queue[0]
             if queued.future.done():
-                self._pop_task()
+                heapq.heappop(self._queue)
                 continue
             replicas = self._list_replicas(queued.task.snapshot_id)
             if not replicas:
-                self._pop_task()
+                heapq.heappop(self._queue)
                 queued.future.set_exception(UnavailableError("no replica has the snapshot ready"))
                 continue
             backlogs = {
@@ -183,7 +174,7 @@ class Dispatcher:
             }
             if not backlogs:
                 return
-            self._start_task(min(backlogs, key=backlogs.__getitem__), self._pop_task())
+            self._start_task(min(backlogs, key=backlogs.__getitem__), heapq.heappop(self._queue))
 
     def _start_task(self, peer: Peer | None, queued: _QueuedTask) -> None:
         load, task = self._loads[peer], queued.task
@@ -201,7 +192,7 @@ class Dispatcher:
         error = UnavailableError("cancelled") if reply.cancelled() else reply.exception()
         if peer and isinstance(error, UnavailableError):
             peer.status = None
-            self._push_task(queued)
+            heapq.heappush(self._queue, queued)
         elif queued.future.done():
             pass
         elif error:

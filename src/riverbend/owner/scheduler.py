@@ -29,7 +29,8 @@ class Scheduler:
         self._session = session
         self._node = session.node
         self._loop = asyncio.get_running_loop()
-        self._run_ids: set[str] = set()
+        # When each run was pulled, oldest first.
+        self._pull_times: dict[str, float] = {}
         self._integrations: dict[str, asyncio.Task[bool | None]] = {}
 
     def add_run(self, signed: Signed, deadline: float) -> None:
@@ -43,12 +44,17 @@ class Scheduler:
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == group]
         run_id = run.compute_id()
         deadline -= min(_DEADLINE_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
-        if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._loop.time():
-            self._run_ids.add(run_id)
+        if len(datasets) == 1 and run_id not in self._pull_times and deadline > self._loop.time():
+            self._pull_times[run_id] = self._loop.time()
             terms = commands.RunTerms(
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon
             )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
+
+    def get_oldest_age_seconds(self) -> float:
+        """Return how long the oldest run without a hold has been here."""
+        now = self._loop.time()
+        return now - next(iter(self._pull_times.values()), now)
 
     def prefetch_integrations(self, request_ids: list[str]) -> None:
         """Integrate requests ahead of their first run."""
@@ -76,7 +82,7 @@ class Scheduler:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = "failed" if isinstance(error, tasks.ExecutionError) else "invalid_run"
         finally:
-            self._run_ids.discard(terms.run_id)
+            del self._pull_times[terms.run_id]
         self._node.run_results[result] += 1
         # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
         if result not in (release.HELD, "deadline"):

@@ -126,11 +126,10 @@ class HubSession:
                 self._scheduler.add_run(open_run.run, answered_at + open_run.remaining_seconds)
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
-            # While the workers have a backlog, runs may as well collect at the hub.
-            if delay_seconds := min(
-                node.dispatcher.get_backlog_seconds() / 2, _MAX_PULL_DELAY_SECONDS
-            ):
-                await asyncio.sleep(delay_seconds)
+            # While every worker is busy, runs may as well collect at the hub.
+            if node.dispatcher.is_saturated():
+                age_seconds = self._scheduler.get_oldest_age_seconds()
+                await asyncio.sleep(min(age_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)

@@ -6,7 +6,6 @@ keeps a signature for one kind of document from being valid for another, or for 
 """
 
 import functools
-import ssl
 import time
 from pathlib import Path
 from typing import Literal, get_args
@@ -17,10 +16,12 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import NameOID
+from OpenSSL import SSL
 
 from riverbend.protocol.config import IdentityFiles
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.transport.tls import create_context
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)
@@ -153,35 +154,17 @@ class Credentials:
         self.identity = read_identity(certificate)
         self.certificate = certificate.public_bytes(serialization.Encoding.DER)
         self._private_key = key
-        self.__dict__.pop("client_context", None)
-        if "server_context" in self.__dict__:
-            self.server_context.load_cert_chain(files.certificate, files.private_key)
+        self.__dict__.pop("tls_context", None)
 
     def sign(self, kind: DocumentKind, payload: bytes) -> Signed:
         """Sign an encoded document of the given kind."""
         return Signed(payload, self.certificate, self._private_key.sign(_CONTEXTS[kind] + payload))
 
     @functools.cached_property
-    def client_context(self) -> ssl.SSLContext:
-        """The context for outgoing connections."""
-        return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
-
-    @functools.cached_property
-    def server_context(self) -> ssl.SSLContext:
-        """The context for incoming connections."""
-        context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
-        context.num_tickets = 0
-        return context
-
-    def _create_context(self, protocol: int) -> ssl.SSLContext:
-        context = ssl.SSLContext(protocol)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        # The peer's role and group are checked in place of a host name.
-        context.check_hostname = False
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.load_cert_chain(self._files.certificate, self._files.private_key)
-        context.load_verify_locations(self._files.ca_certificate)
-        return context
+    def tls_context(self) -> SSL.Context:
+        """The context for new connections."""
+        certificate = x509.load_der_x509_certificate(self.certificate)
+        return create_context(self._files.ca_certificate, certificate, self._private_key)
 
 
 @functools.lru_cache(maxsize=16)

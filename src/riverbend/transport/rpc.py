@@ -12,7 +12,6 @@ from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
-from cryptography import x509
 
 from riverbend.protocol import errors
 from riverbend.protocol.encoding import decode, encode
@@ -173,8 +172,8 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._queue_frame(0, FrameKind.HELLO, encode(_Hello(WIRE_VERSION, SOFTWARE_VERSION)))
         try:
-            if tls := transport.get_extra_info("ssl_object"):
-                self.peer = read_identity(x509.load_der_x509_certificate(tls.getpeercert(True)))
+            if certificate := transport.get_extra_info("peer_certificate"):
+                self.peer = read_identity(certificate)
             if self._on_open:
                 self._on_open(self)
         except RiverbendError as error:

@@ -2,15 +2,16 @@
 
 import asyncio
 import socket
-import ssl
 from collections.abc import Callable
 
 from riverbend.protocol.config import split_address
 from riverbend.protocol.errors import InvalidRequestError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
+from riverbend.transport.tls import TlsStream
 
 CONNECT_TIMEOUT_SECONDS = 10.0
+_ACCEPT_TIMEOUT_SECONDS = 30.0
 _BACKLOG = 4096
 
 
@@ -34,32 +35,29 @@ async def listen(
         credentials.revocations.check_identity(connection.peer)
         on_open(connection)
 
-    return await asyncio.get_running_loop().create_server(
-        lambda: Connection(check_peer),
-        sock=listener,
-        backlog=_BACKLOG,
-        ssl=credentials.server_context,
-        ssl_handshake_timeout=3 * CONNECT_TIMEOUT_SECONDS,
-    )
+    def create_stream() -> TlsStream:
+        connection = Connection(check_peer)
+        return TlsStream(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
+
+    loop = asyncio.get_running_loop()
+    return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 
 async def dial(address: str, credentials: Credentials, group: str, proxy: str = "") -> Connection:
     """Connect to a node of the given group, or raise UnavailableError."""
     host, port = split_address(address)
     loop = asyncio.get_running_loop()
-    context = credentials.client_context
+    connection = Connection()
+    stream = TlsStream(credentials.tls_context, connection, False, CONNECT_TIMEOUT_SECONDS)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if proxy:
                 tunnel = await asyncio.to_thread(_open_tunnel, proxy, host, port)
-                _, connection = await loop.create_connection(
-                    Connection, sock=tunnel, ssl=context, server_hostname=""
-                )
+                await loop.create_connection(lambda: stream, sock=tunnel)
             else:
-                _, connection = await loop.create_connection(
-                    Connection, host, port, ssl=context, server_hostname=""
-                )
-    except (OSError, ssl.SSLError) as error:
+                await loop.create_connection(lambda: stream, host, port)
+            await stream.handshake
+    except OSError as error:
         cause = str(error) or type(error).__name__
         raise UnavailableError(f"cannot connect to {address}: {cause}") from None
     if (

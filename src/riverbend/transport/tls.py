@@ -1,0 +1,159 @@
+"""Mutual TLS 1.3 between an asyncio transport and a protocol, by pyOpenSSL.
+
+The standard library links the system's OpenSSL, whose 3.0 series needs four times the CPU for a
+connection. pyOpenSSL uses the current one that cryptography bundles. See journal/tls.md.
+"""
+
+import asyncio
+import contextlib
+from typing import Any, cast
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from OpenSSL import SSL
+
+# SSL_MODE_NO_AUTO_CHAIN: the CA certificate is not sent, since every peer has it.
+_MODE_NO_AUTO_CHAIN = 0x8
+_MAX_RECORD_BYTES = 2**14
+_CIPHERTEXT_OVERHEAD_BYTES = 2**14
+
+
+def create_context(
+    ca_certificate_path: str, certificate: x509.Certificate, private_key: Ed25519PrivateKey
+) -> SSL.Context:
+    """Return a context for both directions that requires a certificate issued by the CA itself.
+
+    No host name is checked: callers check the peer's role and group instead.
+    """
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    context.set_verify_depth(0)
+    context.load_verify_locations(ca_certificate_path)
+    context.use_certificate(certificate)
+    context.use_privatekey(private_key)
+    context.set_mode(_MODE_NO_AUTO_CHAIN)
+    context.set_options(SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    return context
+
+
+def _describe_error(error: SSL.Error) -> ConnectionError:
+    reasons = error.args[0] if error.args and isinstance(error.args[0], list) else []
+    return ConnectionError("TLS: " + ("; ".join(item[-1] for item in reasons) or "closed"))
+
+
+class TlsStream(asyncio.Protocol, asyncio.Transport):
+    """The protocol of a socket, and after the handshake the transport of inner.
+
+    handshake resolves when inner has been connected, or fails with ConnectionError.
+    """
+
+    def __init__(
+        self, context: SSL.Context, inner: asyncio.Protocol, is_server: bool, timeout_seconds: float
+    ) -> None:
+        super().__init__()
+        self._tls = SSL.Connection(context)
+        if is_server:
+            self._tls.set_accept_state()
+        else:
+            self._tls.set_connect_state()
+        self._inner = inner
+        self._socket: asyncio.Transport
+        self._is_established = False
+        self._error: ConnectionError | None = None
+        self._timeout_seconds = timeout_seconds
+        self.handshake: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = cast(asyncio.Transport, transport)
+        timer = asyncio.get_running_loop().call_later(self._timeout_seconds, self.abort)
+
+        def finish_handshake(handshake: "asyncio.Future[None]") -> None:
+            timer.cancel()
+            if handshake.cancelled():
+                self.abort()
+
+        self.handshake.add_done_callback(finish_handshake)
+        self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        chunks = []
+        try:
+            if data:
+                self._tls.bio_write(data)
+            if not self._is_established:
+                self._continue_handshake()
+            while True:
+                chunks.append(self._tls.recv(_MAX_RECORD_BYTES))
+        except SSL.WantReadError:
+            pass
+        except SSL.Error as error:
+            self._error = _describe_error(error)
+        if chunks:
+            self._inner.data_received(b"".join(chunks))
+        if self._error:
+            # The alert tells the peer why.
+            self._send_ciphertext(0)
+            self._socket.close()
+
+    def _continue_handshake(self) -> None:
+        try:
+            self._tls.do_handshake()
+        finally:
+            self._send_ciphertext(0)
+        self._is_established = True
+        self._inner.connection_made(self)
+        if not self.handshake.done():
+            self.handshake.set_result(None)
+
+    def _send_ciphertext(self, plaintext_length: int) -> None:
+        capacity = plaintext_length + plaintext_length // 64 + _CIPHERTEXT_OVERHEAD_BYTES
+        with contextlib.suppress(SSL.WantReadError):
+            while not self._socket.is_closing():
+                ciphertext = self._tls.bio_read(capacity)
+                self._socket.write(ciphertext)
+                if len(ciphertext) < capacity:
+                    return
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        error = self._error or exc
+        if self._is_established:
+            self._inner.connection_lost(error)
+        elif not self.handshake.done():
+            self.handshake.set_exception(error or ConnectionError("the TLS handshake was cut off"))
+            # A server does not await its handshakes.
+            self.handshake.exception()
+
+    def pause_writing(self) -> None:
+        if self._is_established:
+            self._inner.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._is_established:
+            self._inner.resume_writing()
+
+    def write(self, data: Any) -> None:
+        self._tls.sendall(data)
+        self._send_ciphertext(len(data))
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        """Add "peer_certificate", the verified certificate of the peer."""
+        if name == "peer_certificate":
+            return self._tls.get_peer_certificate(as_cryptography=True)
+        return self._socket.get_extra_info(name, default)
+
+    def is_closing(self) -> bool:
+        return self._error is not None or self._socket.is_closing()
+
+    def abort(self) -> None:
+        self._socket.abort()
+
+    def get_write_buffer_size(self) -> int:
+        return self._socket.get_write_buffer_size()
+
+    def pause_reading(self) -> None:
+        self._socket.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._socket.resume_reading()
