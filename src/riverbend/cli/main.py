@@ -5,6 +5,7 @@ command line is imported, so a module may import what it needs at its top.
 """
 
 import importlib
+import os
 import signal
 import sys
 from typing import Annotated
@@ -97,4 +98,6 @@ def main() -> None:
     """Run the process's command line."""
     # An exception lets a command delete its temporary files and stop what it has started.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     run_command(sys.argv[1:])
