@@ -3,12 +3,9 @@
 Usage: python -m tests.simulation.network_campaign --first-seed 0 --seed-count 10000
 """
 
-import argparse
 import contextlib
-import multiprocessing
-import sys
-from collections import Counter
 
+from tests.simulation.campaign import run_campaign
 from tests.simulation.consensus_campaign import report_seed
 from tests.simulation.deployment import Deployment
 from tests.simulation.fakes import install_fakes
@@ -89,8 +86,8 @@ def _check_convergence(deployment, workload):
     _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
     _wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
     run_count = None
-    # A delayed submission can admit another run at any time.
-    while run_count != len(checker.answers):
+    # A delayed submission or proposal can add a run or a hold at any time.
+    while run_count != len(checker.answers) or not checker.has_no_held_debit():
         run_count = len(checker.answers)
         _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
         _wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
@@ -120,28 +117,5 @@ def run_seed(seed):
     return simulation.path_counts
 
 
-def _try_seed(seed):
-    try:
-        return run_seed(seed)
-    except Exception as error:
-        print(f"seed {seed} failed: {error!r}\n", end="", flush=True)
-        return Counter({"failed seeds": 1})
-
-
-def run_campaign():
-    """Run seeds in parallel, and exit with status 1 on a failure or a path never reached."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--seed-count", type=int, default=1000)
-    parser.add_argument("--process-count", type=int, default=4)
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    with multiprocessing.Pool(arguments.process_count) as pool:
-        path_counts = sum(pool.imap_unordered(_try_seed, seeds, chunksize=5), Counter())
-    for path in sorted({*path_counts, *RARE_PATHS, "failed seeds"}):
-        print(f"{path_counts[path]:12,} {path}")
-    sys.exit(path_counts["failed seeds"] > 0 or not all(map(path_counts.get, RARE_PATHS)))
-
-
 if __name__ == "__main__":
-    run_campaign()
+    run_campaign(__doc__, run_seed, RARE_PATHS)
