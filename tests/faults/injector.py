@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import re
 import secrets
 import shutil
 import signal
@@ -21,6 +22,7 @@ from tests.faults.disk_faults import FaultyDisk, compile_library
 RECOVERY_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
+_DISK_ERROR_PATTERN = re.compile(r"Errno (5|28)\]|disk is full|disk I/O error")
 
 
 async def wait_until(condition, description, timeout_seconds=RECOVERY_TIMEOUT_SECONDS):
@@ -51,6 +53,19 @@ class FaultyCluster(LocalCluster):
     def start(self, name):
         self.environment = self.disks[name].environment
         return super().start(name)
+
+    def list_crashes(self):
+        """Return the log lines of crashes that no injected disk error explains.
+
+        A restart would otherwise hide them.
+        """
+        return [
+            f"{name}: {line}"
+            for name, disk in self.disks.items()
+            for line in self.get_config_path(name).with_name("node.log").read_text().splitlines()
+            if line.startswith(("Traceback", "Fatal Python error")) or '"level":"critical"' in line
+            if not (disk.get_injected_error_count() and _DISK_ERROR_PATTERN.search(line))
+        ]
 
 
 class FaultInjector:

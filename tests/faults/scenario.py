@@ -45,7 +45,10 @@ class Scenario:
 
     async def complete_runs(self, request_id, run_count=5, datasets=None):
         """Execute new runs, and assert that every owner contributes to them."""
-        runs = [self.workload.plan_run(request_id, datasets) for _ in range(run_count)]
+        runs = [
+            self.workload.plan_run(request_id, datasets, LONG_DEADLINE_SECONDS)
+            for _ in range(run_count)
+        ]
         async with asyncio.timeout(LONG_DEADLINE_SECONDS + RECOVERY_TIMEOUT_SECONDS):
             for operation in await asyncio.gather(*map(self.workload.execute_run, runs)):
                 assert operation.view and operation.view.state == "complete", operation
@@ -173,3 +176,4 @@ async def run_scenario(
     scenario.report = Report(history.load_events(paths), deadline_slack_seconds)
     assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
     assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
+    assert not cluster.list_crashes(), f"see {directory}\n{cluster.list_crashes()[0]}"

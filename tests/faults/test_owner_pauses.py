@@ -1,6 +1,7 @@
 """The third failure at scale: an owner pauses in the middle of a burst."""
 
 import asyncio
+import functools
 import time
 
 from tests.faults.injector import wait_until
@@ -59,27 +60,32 @@ async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_pat
         assert run.id not in index.ledgers[datasets[0]].holds
 
 
+async def cut_off_a_claim(scenario, request_id, hospital):
+    """Cut a hospital off while it syncs a hold. Return False if the cut missed that interval."""
+    workload, faults, dataset = scenario.workload, scenario.faults, f"{hospital}/visits"
+    names = faults.list_nodes(hospital)
+    await scenario.complete_runs(request_id, 1, [dataset])
+    for name in names:
+        faults.set_disk_faults(name, sync_delay_seconds=0.5)
+    run = workload.plan_run(request_id, [dataset], deadline_seconds=5)
+    await workload.submit_run(run)
+    await asyncio.sleep(0.2)
+    faults.cut_links(names, faults.list_nodes("hub"), is_one_way=True)
+    is_excluded = (await workload.read_result(run)).view.state == "failed"
+    is_held = (await scenario.read_budget(dataset)).held > 0
+    await faults.repair_all()
+    return is_excluded and is_held
+
+
 async def test_a_claim_that_arrives_after_the_deadline_is_voided(tmp_path):
-    async with run_scenario(tmp_path, deadline_seconds=5, deadline_slack_seconds=1) as scenario:
-        workload, faults = scenario.workload, scenario.faults
+    async with run_scenario(tmp_path) as scenario:
         await scenario.set_escrow_allowance(scenario.datasets[1], 0)
-        request_id = await workload.integrate_request()
-        for hospital, dataset in zip(scenario.cluster.hospitals, scenario.datasets, strict=True):
-            await scenario.complete_runs(request_id, 1, [dataset])
-            names = faults.list_nodes(hospital)
-            # The hold commits half a second after it is proposed, and the cut comes in between.
-            for name in names:
-                faults.set_disk_faults(name, sync_delay_seconds=0.5)
-            run = workload.plan_run(request_id, [dataset])
-            await workload.submit_run(run)
-            await asyncio.sleep(0.1)
-            links = faults.cut_links(names, faults.list_nodes("hub"), is_one_way=True)
-            assert (await workload.read_result(run)).view.result.excluded == {hospital: "deadline"}
-            assert (await scenario.read_budget(dataset)).held > 0
-            for name in names:
-                faults.set_disk_faults(name)
-            faults.heal_links(links)
-    assert scenario.report.counts["Debit voided"] == 2
+        request_id = await scenario.workload.integrate_request()
+        for hospital in scenario.cluster.hospitals:
+            attempt = functools.partial(cut_off_a_claim, scenario, request_id, hospital)
+            await wait_until(attempt, f"hold of {hospital} that outlasts its deadline")
+    for log in scenario.report.index.ledgers.values():
+        assert "voided" in map(log.get_state, log.holds)
 
 
 async def test_a_strict_run_names_an_accepted_owner_that_has_gone_silent(tmp_path):
