@@ -41,7 +41,13 @@ VISIT_COLUMNS = {
 }
 KINDS = ("integer", "integer", "decimal", "date", "text", "boolean", "double")
 # A random query can exceed a limit or need a declaration. Any other refusal is a bug.
-EXPECTED_REFUSALS = ("over the limit", "no known range", "keys cannot come from", "exceeds 1e15")
+EXPECTED_REFUSALS = (
+    "over the limit",
+    "no known range",
+    "keys cannot come from",
+    "exceeds 1e15",
+    "no value",
+)
 
 
 class GeneratedCase(NamedTuple):

@@ -89,9 +89,19 @@ def test_a_failing_expression_is_null_for_that_row_only(write_visits, value):
     assert execute_plan(plan, write_visits({"age": 49}, {"age": 50})) == [1, 2]
 
 
-def test_one_patients_overflowing_sum_is_null(write_visits):
-    sql = """SELECT count(total), count(*) FROM
-        (SELECT sum(age * 184467440737095516) AS total FROM visits GROUP BY patient_id)"""
+@pytest.mark.parametrize(
+    "total",
+    [
+        "sum(age * 184467440737095516)",
+        "sum(5000000000000000000)",
+        "count(*) * 3000000000 * 3000000000",
+        "count(*) * 1e308",
+        "count(*) + 9223372036854775806",
+    ],
+)
+def test_one_patients_overflowing_total_is_null(write_visits, total):
+    sql = f"""SELECT count(total), count(*) FROM
+        (SELECT {total} AS total FROM visits GROUP BY patient_id)"""
     snapshot = write_visits({"patient_id": 1}, {"patient_id": 1}, {"patient_id": 2})
     assert execute_plan(compile_sql(sql), snapshot) == [1, 2]
 

@@ -7,10 +7,13 @@ import numpy as np
 import pytest
 
 from riverbend.engine.reference import create_cache_file, prepare_statistic
+from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.release import MAX_SENSITIVITY
-from tests.query.generator import generate_case, generate_rows, write_rows
+from tests.query.generated_expressions import PARAMETER_DOMAINS
+from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import (
     assert_same_rows,
+    compile_sql,
     load_plain_database,
     remove_bound,
     run_noiseless,
@@ -95,6 +98,28 @@ def test_components_are_sums_over_any_split_of_the_patients(first_seed, tmp_path
         total = first.execute(parameters) + sum(second.execute(parameters, i, 2) for i in (0, 1))
         expected = prepare_statistic(plan, whole).execute(parameters)
         assert total.tolist() == expected.tolist(), f"seed {seed}:\n{statistic.sql}"
+
+
+def test_inferred_domains_drop_no_row(first_seed, tmp_path):
+    """Also for expressions that overflow or fail, which plain DuckDB cannot evaluate."""
+    snapshot = write_rows(generate_rows(first_seed), tmp_path)
+    for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
+        generator = QueryGenerator(seed, is_portable=False)
+        generator.add_group()
+        table = generator.choose(*generator.tables)
+        value = generator.generate_value(generator.choose("integer", "double"), table.columns, 3)
+        sql = f"""WITH {generator.ctes[0]}, t AS (SELECT {value} AS x FROM {table.name})
+            SELECT count(x) AS present, count_if(x IS NOT NULL) AS expected, count(*) AS total,
+                   (SELECT sum(n) FROM (SELECT count(*) AS n FROM t GROUP BY sign(x))) AS grouped
+            FROM t"""
+        domains = {name: item for name, item in PARAMETER_DOMAINS.items() if f"${name}" in sql}
+        try:
+            plan = remove_bound(compile_sql(sql, parameters=domains))
+        except InvalidRequestError as error:
+            assert "leave this key no value" in str(error)  # The filters contradict each other.
+            continue
+        (row,) = run_noiseless(plan, snapshot, generator.generate_parameters()).rows
+        assert (row["present"], row["grouped"]) == (row["expected"], row["total"]), sql
 
 
 def test_generated_statistics_equal_plain_duckdb(first_seed, tmp_path):

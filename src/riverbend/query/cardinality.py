@@ -167,8 +167,9 @@ class CardinalityAnalysis:
         for column in get_columns(relation.input):
             if column.name in rows.partition_counts:
                 domain = self._inference.infer_domain(column, relation)
-                if domain.is_bounded and domain.high - domain.low < _MAX_SMALL_DOMAIN:
-                    kept_count = max(1, int(domain.high - domain.low + 1))
+                numbers = domain.list_values(column.type)
+                if numbers is not None and len(numbers) <= _MAX_SMALL_DOMAIN:
+                    kept_count = max(1, len(numbers))
                     row_count = min(row_count, kept_count * rows.partition_counts[column.name])
                     if kept_count == 1:
                         unique_keys = tuple(key - {column.name} for key in unique_keys)

@@ -112,9 +112,11 @@ class CellTableBuilder:
             values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
         else:
             domain = self._infer_domain(key.expression, None)
-            values = list(domain.list_values(value_type) or ())
-            has_null = has_null or domain.is_nullable
-            if not values:
+            inferred = domain.list_values(value_type)
+            values, has_null = list(inferred or ()), has_null or domain.is_nullable
+            if inferred == () and not has_null:
+                raise RefusalError("the filters leave this key no value; check their literals")
+            if inferred is None:
                 example = '["a", "b"]' if value_type.kind == "text" else "[...]"
                 raise RefusalError(
                     "group keys cannot come from the data, and this key's values do not follow "

@@ -25,6 +25,7 @@ from riverbend.query.builders import MAX_INTEGER, replace_arguments, substitute_
 from riverbend.query.evaluation import evaluate_expression
 
 MAX_ENUMERATED_VALUES = 20_000
+_HUGE_MAGNITUDE = 10**12
 _MONOTONE_OPERATORS = ("cast", "floor", "ceil", "round", "sqrt", "ln", "exp", "year")
 _DATE_PART_RANGES = {"month": (1, 12), "day": (1, 31)}
 _PARTIAL_FUNCTION_PREFIXES = (
@@ -56,6 +57,11 @@ class Domain:
     def is_bounded(self) -> bool:
         """Whether both ends of the range are finite."""
         return self.low != -math.inf and self.high != math.inf
+
+    @property
+    def has_huge_end(self) -> bool:
+        """Whether a finite end of the range is so large that a sum may overflow."""
+        return any(_HUGE_MAGNITUDE < abs(end) < math.inf for end in (self.low, self.high))
 
     def list_values(self, value_type: ValueType) -> tuple[Value, ...] | None:
         """Return the non-NULL values, or None if they are unknown or too many."""
@@ -161,10 +167,17 @@ def derive_range(expression: Operation | Call, arguments: Sequence[Domain]) -> D
     low, high = {"date": (MIN_DATE, MAX_DATE), "double": (-1e308, 1e308)}.get(
         expression.type.kind, (-MAX_INTEGER, MAX_INTEGER)
     )
-    # An unbounded range comes from a count or a sum of one patient's rows, which does not overflow.
-    can_overflow = -math.inf < result.low < low or high < result.high < math.inf
-    is_nullable = is_nullable or result.is_nullable or can_overflow
-    return (result.restrict_range(low, high) if can_overflow else result).allow_null(is_nullable)
+    if all(argument.is_bounded for argument in arguments):
+        if result.low < low or result.high > high:
+            # Keep a range that overflows altogether, or a result that is unknown, unbounded.
+            kept_low = max(result.low, low) if -math.inf < result.low <= high else -math.inf
+            kept_high = min(result.high, high) if low <= result.high < math.inf else math.inf
+            return Domain(kept_low, kept_high)
+    elif operator == "multiply" or any(argument.has_huge_end for argument in arguments):
+        # Otherwise the range comes from counts and sums of one patient's rows, which stay small.
+        is_valid = result.low < math.inf and result.high > -math.inf
+        return result.allow_null() if is_valid else Domain()
+    return result.allow_null(is_nullable or result.is_nullable)
 
 
 def _derive_selection(operation: Operation, arguments: Sequence[Domain]) -> Domain:

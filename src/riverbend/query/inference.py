@@ -179,7 +179,7 @@ class DomainInference:
             case "sum":
                 low = argument.low if argument.low >= 0 else -math.inf
                 high = argument.high if argument.high <= 0 else math.inf
-                return Domain(low, high, is_nullable=is_nullable)
+                return Domain(low, high, is_nullable=is_nullable or argument.has_huge_end)
             case "quantile_cont":
                 return Domain(argument.low, argument.high, is_nullable=is_nullable)
             case "product":
