@@ -50,6 +50,12 @@ lowering stamped by a slow clock was skipped, and changing a cap after the resto
 higher budget with it. Now recovered records replay in receipt order, and then only the fields that were
 changed since the restore are applied again.
 
+**A refusal must outlast delayed copies.** A soak found 3 runs in 40,000 that were refused as "the request is
+pending" and then admitted: the client had repeated the call at a second replica, and the first copy applied
+after integration. A refusal that time can reverse is unsafe once a copy is in flight. The client now sends a
+run only after it has seen the request integrated, reports overload only for a sole attempt, and an owner
+remembers the nonce of a refused change.
+
 **Commitments are salted.** The chain hash reaches the hub in receipts, and the other fields of a record are
 guessable. A plain hash of a settled count would let the hub find it by brute force. The plaintext starts
 with 16 random bytes, and its hash is in both the debit and the signed partial. So a researcher can also

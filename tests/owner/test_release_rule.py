@@ -141,6 +141,13 @@ def test_a_repeated_policy_change_does_not_undo_a_later_one(owner):
     assert owner.get_budget().policy.budget == 5 * UNIT
 
 
+def test_a_delayed_copy_of_a_refused_policy_change_is_refused(owner):
+    owner.hold("run", UNIT)
+    assert isinstance(owner.set_policy(nonce=bytes(16), budget=1), ConflictError)
+    owner.answer_claims(Outcome.REFUSED)
+    assert isinstance(owner.set_policy(nonce=bytes(16), budget=1), ConflictError)
+
+
 def test_zcdp_admits_218_runs_at_a_tenth():
     owner = OwnerHarness()
     owner.integrate(max_runs=1000)

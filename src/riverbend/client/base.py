@@ -51,6 +51,7 @@ class BaseClient:
             GroupClient(owner_addresses, self.credentials, self.group) if owner_addresses else None
         )
         self._requests: dict[str, tuple[Signed, RunLimits]] = {}
+        self._integrated_request_ids: set[str] = set()
         self._fetches: dict[str, asyncio.Future[Signed]] = {}
 
     async def __aenter__(self) -> Self:
@@ -147,6 +148,8 @@ class BaseClient:
         _, limits = await self._load_request(request_id)
         call = hub_calls.GetRequestStatus(request_id, wait)
         status = await self.call_hub(call, WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
+        if status.state == "integrated":
+            self._integrated_request_ids.add(request_id)
         return models.build_request(request_id, limits.request, status)
 
     async def wait_for_request(

@@ -19,7 +19,12 @@ from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.protocol.errors import (
+    ConflictError,
+    InvalidRequestError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from riverbend.protocol.request_file import RequestDraft, RequestSource, load_request_draft
 from riverbend.protocol.schema import Schema
 from riverbend.protocol.statistic import check_count, encode_parameters
@@ -157,6 +162,17 @@ class ResearcherClient(BaseClient):
         limits.check_run(run)
         return run
 
+    async def _check_integrated(self, request_id: str) -> None:
+        """A run is never sent earlier: a delayed copy of a refused one could still be admitted."""
+        if request_id in self._integrated_request_ids:
+            return
+        state, _ = await asyncio.gather(
+            self.call_hub(hub_calls.GetRequestState(request_id)), self._load_request(request_id)
+        )
+        if state != "integrated":
+            raise ConflictError(f"the request is {state}, and only an integrated request can run")
+        self._integrated_request_ids.add(request_id)
+
     async def submit_run(
         self,
         request_id: str,
@@ -167,6 +183,9 @@ class ResearcherClient(BaseClient):
         idempotency_key: str | None = None,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing."""
+        self._require_role("run requests", "researcher")
+        request_id = await self.resolve_id("request", request_id)
+        await self._check_integrated(request_id)
         document = await self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )

@@ -33,10 +33,11 @@ class Catalog:
         self.load_document = functools.lru_cache(maxsize=512)(self._load_document)
         self.load_run_limits = functools.lru_cache(maxsize=512)(self._load_run_limits)
 
-    def has_request(self, request_id: str) -> bool:
-        """Tell whether this replica has applied the request."""
-        query = "SELECT 1 FROM requests WHERE id = ?"
-        return self._state.store.execute(query, (request_id,)).fetchone() is not None
+    def find_request_state(self, request_id: str) -> hub_calls.RequestState | None:
+        """Return the state of a request, or None if this replica has not applied it."""
+        query = "SELECT state FROM requests WHERE id = ?"
+        row = self._state.store.execute(query, (request_id,)).fetchone()
+        return row[0] if row else None
 
     def find_request(self, caller: Identity, request_id: str) -> int:
         """Return the sequence of a request that the caller may see."""

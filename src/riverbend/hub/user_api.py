@@ -36,6 +36,7 @@ class UserApi:
         register(hub_calls.WithdrawRequest, ["researcher"], self._withdraw_request)
         register(hub_calls.GetRequestDocument, _USER_ROLES, self._get_request_document)
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
+        register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
         register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
@@ -46,7 +47,7 @@ class UserApi:
         register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
 
     async def _find_request(self, caller: Identity, request_id: str) -> int:
-        if not self._node.replica.is_active or not self._catalog.has_request(request_id):
+        if not self._node.replica.is_active or not self._catalog.find_request_state(request_id):
             await self._read_barrier()
         return self._catalog.find_request(caller, request_id)
 
@@ -74,6 +75,12 @@ class UserApi:
         if call.wait and self._catalog.get_request_status(sequence).state == "pending":
             await self._node.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
         return self._catalog.get_request_status(sequence)
+
+    async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
+        await self._find_request(caller, call.request_id)
+        if self._catalog.find_request_state(call.request_id) == "pending":
+            await self._read_barrier()
+        return self._catalog.find_request_state(call.request_id)
 
     async def _list_requests(
         self, caller: Identity, call: hub_calls.ListRequests

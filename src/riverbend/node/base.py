@@ -172,6 +172,7 @@ class Node(abc.ABC):
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})
         exit_code = await self._exit_code
+        self.service.stop()
         self.stop_serving()
         await self.replica.stop()
         return exit_code

@@ -38,6 +38,7 @@ class Service:
         self._credentials = credentials
         self._handlers: dict[type, tuple[_Handler, Collection[Role]]] = {}
         self._call_union: Any = None
+        self._is_stopped = False
         self._tasks: set[asyncio.Task[None]] = set()
         self._call_counts: dict[str, int] = {}
 
@@ -51,8 +52,16 @@ class Service:
         self._handlers[call_type] = (handler, roles)
         self._call_union = functools.reduce(operator.or_, self._handlers)
 
+    def stop(self) -> None:
+        """Fail the outstanding calls and all later ones, so that callers use another replica."""
+        self._is_stopped = True
+        for task in self._tasks:
+            task.cancel()
+
     def dispatch(self, caller: Identity, connection: Connection, call_id: int, body: bytes) -> None:
         """Start answering one call."""
+        if self._is_stopped:
+            raise UnavailableError("the node is stopping")
         self._credentials.revocations.check_identity(caller)
         call = decode_union(body, self._call_union)
         handler, roles = self._handlers[type(call)]
@@ -81,6 +90,9 @@ class Service:
             connection.reply(call_id, encode(await handler(caller, call)))
         except RiverbendError as error:
             connection.reply_error(call_id, error)
+        except asyncio.CancelledError:
+            connection.reply_error(call_id, UnavailableError("the node is stopping"))
+            raise
         except Exception:
             _logger.exception("a call failed", extra={"call": type(call).__name__})
             connection.reply_error(call_id, UnavailableError("internal error; see the node's log"))

@@ -1,4 +1,4 @@
-"""An owner's replicated state machine. It reads no clock, and a refusal changes nothing."""
+"""An owner's replicated state machine. It reads no clock, and a refusal has no effect."""
 
 import sqlite3
 
@@ -6,9 +6,9 @@ from riverbend.node.store import Store, StoreRevocations
 from riverbend.owner import budgets, commands, debits, governance, ledger, restoration
 from riverbend.owner.release import ReleaseRule
 from riverbend.protocol.encoding import decode_union
-from riverbend.protocol.errors import RiverbendError
+from riverbend.protocol.errors import ConflictError, RiverbendError
 
-_TABLES = "CREATE TABLE nonces (nonce BLOB PRIMARY KEY) WITHOUT ROWID;"
+_TABLES = "CREATE TABLE nonces (nonce BLOB PRIMARY KEY, refusal TEXT) WITHOUT ROWID;"
 
 
 class OwnerState:
@@ -65,8 +65,22 @@ class OwnerState:
         return None
 
     def _apply_change(self, command: commands.Change) -> None:
-        if self.store.execute("SELECT 1 FROM nonces WHERE nonce = ?", (command.nonce,)).fetchone():
+        """Apply a change once. A refusal is final too, so that a delayed copy cannot apply."""
+        query = "SELECT refusal FROM nonces WHERE nonce = ?"
+        if row := self.store.execute(query, (command.nonce,)).fetchone():
+            if row[0]:
+                raise ConflictError(row[0])
             return
+        refusal = None
+        try:
+            self._make_change(command)
+        except RiverbendError as error:
+            refusal = str(error)
+            raise
+        finally:
+            self.store.execute("INSERT INTO nonces VALUES (?, ?)", (command.nonce, refusal))
+
+    def _make_change(self, command: commands.Change) -> None:
         match command:
             case commands.SetDataOwner():
                 self.governance.set_data_owner(command.entry)
@@ -76,4 +90,3 @@ class OwnerState:
                 name, dataset = command.data_owner, command.dataset
                 self.governance.check_data_owner(name, command.public_key, dataset)
                 self.budgets.change_policy(name, dataset, command.changes)
-        self.store.execute("INSERT INTO nonces VALUES (?)", (command.nonce,))

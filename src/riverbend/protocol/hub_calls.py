@@ -124,6 +124,12 @@ class GetRequestStatus(Call[RequestStatus], frozen=True):
     wait: bool = False
 
 
+class GetRequestState(Call[RequestState], frozen=True):
+    """Read only the state. A final state needs no read barrier."""
+
+    request_id: Name
+
+
 class ListRequests(Call[list[RequestRow]], frozen=True):
     """List the requests that the caller may see, newest first."""
 

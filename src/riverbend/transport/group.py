@@ -119,9 +119,10 @@ class GroupClient:
                 for attempt in done:
                     attempt_index = attempts.pop(attempt)
                     error = attempt.exception()
-                    if isinstance(error, OverloadedError) or not isinstance(
-                        error, UnavailableError
-                    ):
+                    # OverloadedError promises no effect, which another attempt could still have.
+                    is_only_attempt = len(attempts) + failure_count == 0
+                    is_refusal = isinstance(error, OverloadedError) and is_only_attempt
+                    if is_refusal or not isinstance(error, UnavailableError):
                         self._current_index = attempt_index
                         return call.decode_reply(attempt.result())
                     cause = str(error)

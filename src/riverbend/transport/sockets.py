@@ -81,8 +81,8 @@ async def attach_socket(
 
 
 def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
-    import base64
-    import http.client
+    from base64 import b64encode
+    from http.client import HTTPConnection, HTTPException
     from urllib.parse import unquote, urlsplit
 
     url = urlsplit(proxy)
@@ -91,12 +91,12 @@ def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
     headers = {}
     if url.username:
         secret = f"{unquote(url.username)}:{unquote(url.password or '')}"
-        headers["Proxy-Authorization"] = "Basic " + base64.b64encode(secret.encode()).decode()
-    client = http.client.HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
+        headers["Proxy-Authorization"] = "Basic " + b64encode(secret.encode()).decode()
+    client = HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
     client.set_tunnel(host, port, headers)
     try:
         client.connect()
-    except http.client.HTTPException as error:
+    except HTTPException as error:
         client.close()
         raise OSError(f"malformed reply from the proxy: {error!r}") from None
     tunnel: socket.socket = client.sock
