@@ -114,7 +114,9 @@ class UserApi:
             run: Run = await self._node.commit_command(command)
         finally:
             self._admission_counts.subtract((caller.name, None))
-        return self._node.state.runs.get_status(run)
+        # The run may have changed since its admission was applied.
+        runs = self._node.state.runs
+        return runs.get_status(runs.find_run(run.id) or run)
 
     def _find_overload(self, run: RunDocument) -> str | None:
         config, runs = self._node.config, self._node.state.runs
