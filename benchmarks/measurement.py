@@ -67,13 +67,16 @@ def measure_burst(
     runs: Sequence[PlannedRun],
     fault_plan: FaultPlan | None = None,
     allows_refusals: bool = False,
+    start_time: float | None = None,
 ) -> BurstRecord:
     """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
     marks = asyncio.run(renew_budgets(cluster, runs))
     generator.prepare_runs(runs)
     fault = fault_plan and Fault(cluster, fault_plan, runs)
     before = sample_processes(cluster)
-    start_time = time.time() + _START_DELAY_SECONDS
+    if start_time and start_time < time.time():
+        raise TimeoutError(f"the burst was ready {time.time() - start_time:.1f} s after --start-at")
+    start_time = start_time or time.time() + _START_DELAY_SECONDS
     generator.start_runs(start_time)
     faulted_processes = fault.inject_fault(start_time) if fault else {}
     client_seconds = generator.wait_for_runs()

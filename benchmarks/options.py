@@ -82,6 +82,13 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--epsilon", type=Decimal, nargs=2, metavar=("MIN", "MAX"))
     parser.add_argument("--deadline", type=float, default=30.0, help="seconds")
     parser.add_argument("--all-hospitals-share", type=float, help="share of runs that read all")
+    parser.add_argument(
+        "--start-at",
+        type=float,
+        nargs="+",
+        metavar="UNIX_TIME",
+        help="start one burst at each time, so that other machines can time their faults",
+    )
     parser.add_argument("--traffic-seed", type=int, default=0)
     parser.add_argument(
         "--rate-multiplier",

@@ -36,10 +36,11 @@ def run_bursts(
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
         statistics = asyncio.run(approve_examples(cluster, arguments.statistics))
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
-        for index in range(first_index, first_index + arguments.bursts):
+        start_times = arguments.start_at or [None] * arguments.bursts
+        for index, start_time in enumerate(start_times, first_index):
             runs = plan_burst(traffic, statistics, row_counts, index)
             record = measure_burst(
-                cluster, generator, runs, fault_plan, arguments.rate_multiplier > 1
+                cluster, generator, runs, fault_plan, arguments.rate_multiplier > 1, start_time
             )
             print_burst(f"burst {index + 1}", cluster, record)
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
