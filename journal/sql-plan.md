@@ -70,7 +70,7 @@ of keys, bounds and row counts, can give a wrong answer but not a larger sensiti
 | Examples against plain DuckDB | 41 | nothing |
 | Generated statistics: against plain DuckDB, removing a patient, splitting the patients | 3,000 seeds each | no privacy fault. Earlier runs: two crashes on empty ranges, `AND FALSE` hiding a join condition, a parameter of an unused CTE refused |
 | Valid queries with mutated tokens: refused or executed | 50,000 | no crash |
-| Further spellings in the style of studies | 58 | no wrong answer; 28 refusals, of which 12 became features (subtotals, regressions, formats, prefixes as keys, series per row) |
+| Further spellings in the style of studies | 54 | no wrong answer; 29 refusals, of which 11 are now accepted (subtotals, regressions, formats, prefixes as keys, series per row) |
 
 One difference was DuckDB's: `greatest(12.25, s)` gives 12.3 when `s` is a `DECIMAL(38,1)` sum.
 
