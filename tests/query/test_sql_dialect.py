@@ -219,6 +219,8 @@ SELECT coalesce(sex, 'total') AS sex, grouping(sex, visit_type), visit_type, cou
 WITH t AS (FROM visits) SELECT sex, visit_type, age > 50, count(*) FROM t GROUP BY 3, GROUPING SETS ((sex), (visit_type), ())
 SELECT y, count(*) FROM (SELECT year(min(admit_date)) AS s, year(max(admit_date)) AS e FROM visits GROUP BY patient_id), generate_series(s, e) g(y) GROUP BY y
 SELECT day, count(*) FROM (SELECT unnest(range(length_of_stay)) AS day FROM {INPATIENT}) GROUP BY 1
+SELECT avg(m), avg(s), avg(q) FROM (SELECT avg(hba1c) AS m, stddev(systolic_bp) AS s, median(age) AS q FROM visits GROUP BY patient_id)
+SELECT floor(m / 20), count(*) FROM (SELECT avg(systolic_bp) OVER (PARTITION BY patient_id) AS m FROM visits) GROUP BY 1
 SELECT EXISTS (SELECT 1 {LATER}) AS returned, count(*) FROM visits a GROUP BY 1
 SELECT least(n, 4), count(*) FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id) GROUP BY 1
 SELECT count(*), sum(a) FROM (SELECT * EXCLUDE (sex) REPLACE (age // 2 AS age) FROM visits) t(p, v, d, t, l, a)

@@ -1,5 +1,6 @@
 """Lowers the SQL aggregates of one patient's rows, or of cells, to the plan's few aggregates."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
@@ -136,11 +137,35 @@ class AggregateLowering:
             return total
         count = self._count_values(value, condition)
         if name == "avg":
-            return build.make_divide(total, count)
+            mean = build.make_divide(total, count)
+            self._record_range(mean, call, value, lambda low, high: (low, high))
+            return mean
         variance = self._lower_covariance(name, value, value, condition)
+        self._record_range(
+            variance, call, value, lambda low, high: (0, (high - low) * (high - low) / 2)
+        )
         return (
             variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
         )
+
+    def _record_range(
+        self,
+        result: Expression,
+        call: AggregateCall,
+        value: Expression,
+        derive_range: Callable[[float, float], tuple[float, float]],
+    ) -> None:
+        """Tell the inference how the range of `result` follows from that of the rows' `value`."""
+        inference, relation = self._block.compilation.inference, self._block.relation
+
+        def infer_range() -> tuple[float, float]:
+            domain, unit = (
+                inference.infer_domain(value, relation, call.condition),
+                10**value.type.scale,
+            )
+            return derive_range(domain.low / unit, domain.high / unit)
+
+        inference.known_ranges[result] = infer_range
 
     def _lower_covariance(
         self, name: str, first: Expression, second: Expression, condition: Expression | None

@@ -73,6 +73,8 @@ class DomainInference:
     def __init__(self, parameter_domains: Mapping[str, Domain]) -> None:
         # The binder adds an entry for each column of a Scan that it creates.
         self.scan_domains: dict[str, Domain] = {}
+        # Ranges that the arithmetic of an expression hides, such as that of a sum over a count.
+        self.known_ranges: dict[Expression, Callable[[], tuple[float, float]]] = {}
         self._parameter_domains = parameter_domains
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
         self._list_nodes = functools.cache(lambda root: dict.fromkeys(walk_expression(root)))
@@ -191,6 +193,8 @@ class DomainInference:
         if (expression, is_narrowed) not in facts.cache:
             self._charge_steps(1 + len(facts.conditions) // 8)
             domain = self._infer_structure(expression, facts, is_narrowed)
+            if expression in self.known_ranges:
+                domain = domain.restrict_range(*self.known_ranges[expression]())
             if is_narrowed and not isinstance(expression, Constant | Parameter):
                 for condition in facts.conditions:
                     domain = self._narrow(expression, domain, condition, facts)
