@@ -3,16 +3,13 @@
 Usage: python -m tests.simulation.consensus_campaign --first-seed 0 --seed-count 20000
 """
 
-import argparse
 import contextlib
-import multiprocessing
-import sys
-from collections import Counter
 from functools import partial
 from unittest import mock
 
 from riverbend.consensus import leadership
 from tests.consensus.key_value import KeyValueStore, encode_put
+from tests.simulation.campaign import run_campaign
 from tests.simulation.faults import FaultInjector, randomize_network
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.scheduler import Simulation
@@ -142,28 +139,5 @@ def run_seed(seed):
     return simulation.path_counts
 
 
-def _try_seed(seed):
-    try:
-        return run_seed(seed)
-    except Exception as error:
-        print(f"seed {seed} failed: {error!r}", flush=True)
-        return Counter({"failed seeds": 1})
-
-
-def run_campaign():
-    """Run seeds in parallel, and exit with status 1 on a failure or a path never reached."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--seed-count", type=int, default=1000)
-    parser.add_argument("--process-count", type=int, default=4)
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    with multiprocessing.Pool(arguments.process_count) as pool:
-        path_counts = sum(pool.imap_unordered(_try_seed, seeds, chunksize=10), Counter())
-    for path in (*RARE_PATHS, "failed seeds"):
-        print(f"{path_counts[path]:12,} {path}")
-    sys.exit(path_counts["failed seeds"] > 0 or not all(map(path_counts.get, RARE_PATHS)))
-
-
 if __name__ == "__main__":
-    run_campaign()
+    run_campaign(__doc__, run_seed, RARE_PATHS)
