@@ -1,6 +1,7 @@
 """Writing a hospital's ledger, or a researcher's result, as JSON lines."""
 
 import contextlib
+import json
 import os
 import tempfile
 from collections.abc import AsyncGenerator, Callable, Iterator
@@ -30,7 +31,7 @@ async def stream_ledger(
     signed_head = await client.call_hospital(owner_calls.GetLedgerHead())
     last_position = decode(signed_head.payload, owner_calls.LedgerHeadDocument).position
     head_line = {"type": "head", "head": codec.write_field("head", signed_head)}
-    yield _format_header(codec, LEDGER_FORMAT) + "".join(codec.format_lines([head_line]))
+    yield _format_header(LEDGER_FORMAT) + "".join(codec.format_lines([head_line]))
     position = 0
     while position < last_position:
         page = await client.call_hospital(owner_calls.ReadLedger(position + 1, last_position))
@@ -50,7 +51,7 @@ def format_result(result: Result) -> str:
     """Return the export of a result, with its signed request, run and partials."""
     codec = Codec(result.verifier)
     lines = codec.format_lines(list_result_lines(codec, result))
-    return _format_header(codec, RESULT_FORMAT) + "".join(lines)
+    return _format_header(RESULT_FORMAT) + "".join(lines)
 
 
 def export_ledger(
@@ -72,8 +73,8 @@ def export_result(result: Result, path: str | os.PathLike[str]) -> None:
         file.write(format_result(result))
 
 
-def _format_header(codec: Codec, format_name: str) -> str:
-    return "".join(codec.format_lines([{"format": format_name, "version": FORMAT_VERSION}]))
+def _format_header(format_name: str) -> str:
+    return json.dumps({"format": format_name, "version": FORMAT_VERSION}) + "\n"
 
 
 @contextlib.contextmanager

@@ -91,7 +91,7 @@ def build_chart(column: str, rows: Rows, intervals: Rows) -> Chart:
     }
     panels, y_range, is_clipped = _clip_intervals(panels)
     if is_clipped:
-        notes.append("An interval that reaches the edge continues beyond it.")
+        notes.append("The widest intervals are shortened; the table has their ends.")
     return Chart(
         column=escape_for_terminal(column),
         x_name=escape_for_terminal(x_name),

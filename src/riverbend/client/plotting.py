@@ -93,8 +93,9 @@ def _draw_panel(axes: Axes, chart: Chart, points: list[Point]) -> None:
             else:
                 offset = 0.7 * ((series_index + 0.5) / series_count - 0.5)
                 positions = [x_index + offset for x_index in x_indexes]
-                axes.vlines(positions, lows, highs, color=color, alpha=0.6)
-                axes.plot(positions, values, "o", color=color, markersize=5)
+                axes.bar(positions, values, 0.63 / series_count, color=color, alpha=0.2)
+                axes.vlines(positions, lows, highs, color=color)
+                axes.plot(positions, values, "o", color=color, markersize=4)
     label_count = len(chart.x_labels)
     step = math.ceil(label_count / _MAX_LINE_TICK_COUNT) if chart.is_line else 1
     labels = chart.x_labels[::step]

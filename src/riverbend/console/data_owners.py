@@ -108,15 +108,11 @@ async def decide_requests(request: web.Request) -> web.Response:
     decided, failures = await _apply_decisions(methods[action], request_ids)
     outcome = _OUTCOMES[action]
     if failures:
-        text = f"{len(decided)} of {len(request_ids)} {outcome}."
-        notice = Notice("failure", text, failures)
-    elif len(decided) == 1:
-        notice = Notice("success", f"You {outcome} “{decided[0].title}”.")
-    else:
-        notice = Notice("success", f"You {outcome} {len(decided)} requests.")
-    # The next page may be unavailable too, and would then hide what was decided.
-    if failures:
-        return page.render("outcome", notice=notice, status=409)
+        # No redirect: the next page may be unavailable too, and would hide what was decided.
+        summary = f"{len(decided)} of {len(request_ids)} {outcome}."
+        return page.render("outcome", summary=summary, failures=failures, status=409)
+    subject = f"“{decided[0].title}”" if len(decided) == 1 else f"{len(decided)} requests"
+    notice = Notice("success", f"You {outcome} {subject}.")
     return page.redirect("requests" if action == "revoke" else "inbox", notice)
 
 

@@ -12,7 +12,8 @@ _PLOT_HEIGHT = 230
 _TOP = 12
 _RIGHT_MARGIN = 30
 _CHARACTER_WIDTH = 7
-_MAX_LINE_TICK_COUNT = 7
+_WIDTH_PER_LINE_TICK = 120
+_MAX_BAR_WIDTH = 0.08
 _FULL_WIDTH, _PANEL_WIDTH = 1000, 490
 
 
@@ -31,7 +32,7 @@ class Drawing:
     def __init__(self, title: str, width: int, y_range: tuple[float, float]) -> None:
         self.title, self.width = title, width
         ticks = _choose_ticks(*y_range)
-        self._low, self._high = y_range
+        self._low, self._high = ticks[0][0], ticks[-1][0]
         self.left = 14 + _CHARACTER_WIDTH * max(len(label) for _, label in ticks)
         self.right, self.bottom = width - _RIGHT_MARGIN, _TOP + _PLOT_HEIGHT + 8
         self.height = self.bottom + 26
@@ -64,12 +65,12 @@ class Drawing:
 def draw_chart(chart: Chart) -> list[Drawing]:
     """Return one drawing for each panel of a result's chart."""
     label_count = len(chart.x_labels)
-    step = math.ceil(label_count / _MAX_LINE_TICK_COUNT) if chart.is_line else 1
+    width = _FULL_WIDTH if len(chart.panels) == 1 and label_count > 1 else _PANEL_WIDTH
+    step = math.ceil(label_count / (width // _WIDTH_PER_LINE_TICK)) if chart.is_line else 1
     ticks = [((i + 0.5) / label_count, chart.x_labels[i]) for i in range(0, label_count, step)]
-    is_wide = len(chart.panels) == 1 and label_count > 1
     drawings = []
     for title, points in chart.panels.items():
-        drawing = Drawing(title, _FULL_WIDTH if is_wide else _PANEL_WIDTH, chart.y_range)
+        drawing = Drawing(title, width, chart.y_range)
         drawing.set_x_ticks(ticks)
         for series_index in range(len(chart.series_labels)):
             for segment in split_segments(points, series_index):
@@ -90,11 +91,15 @@ def _draw_line(drawing: Drawing, chart: Chart, points: list[Point]) -> None:
 
 
 def _draw_points(drawing: Drawing, chart: Chart, points: list[Point]) -> None:
+    half_width = min(0.7 / len(chart.series_labels) / len(chart.x_labels), _MAX_BAR_WIDTH) * 0.45
     for x_index, series_index, value, low, high in points:
-        offset = 0.6 * ((series_index + 0.5) / len(chart.series_labels) - 0.5)
+        offset = 0.7 * ((series_index + 0.5) / len(chart.series_labels) - 0.5)
         x = (x_index + 0.5 + offset) / len(chart.x_labels)
         labels = (chart.x_labels[x_index], chart.series_labels[series_index], f"{value:,.6g}")
         tooltip = "; ".join(filter(None, labels))
+        left, right = x - half_width, x + half_width
+        bar = drawing.format_path([(left, 0), (left, value), (right, value), (right, 0)])
+        drawing.shapes.append(Shape("band", series_index, bar, tooltip))
         for kind, ends in (("interval", (low, high)), ("point", (value, value))):
             path = drawing.format_path((x, y) for y in ends)
             drawing.shapes.append(Shape(kind, series_index, path, tooltip))
@@ -131,9 +136,9 @@ def draw_spending(spending: Spending) -> Drawing:
 
 
 def _choose_ticks(low: float, high: float) -> list[tuple[float, str]]:
-    """Return 3 to 7 round values from low to high, with their labels."""
+    """Return a few round values that span low to high, with their labels."""
     magnitude = 10.0 ** math.floor(math.log10((high - low) / 6))
     step = next(m * magnitude for m in (1, 2, 5, 10) if (high - low) / (m * magnitude) <= 6.01)
     places = max(-math.floor(math.log10(step) + 1e-9), 0)
-    indexes = range(math.ceil(low / step - 1e-9), math.floor(high / step + 1e-9) + 1)
+    indexes = range(math.floor(low / step + 1e-9), math.ceil(high / step - 1e-9) + 1)
     return [(index * step, f"{index * step:z,.{places}f}") for index in indexes]

@@ -75,7 +75,9 @@ class Console:
             time=_format_time,
         )
         self.templates.tests.update(
-            numeric=is_number, numeric_in=lambda rows, name: any(is_number(r[name]) for r in rows)
+            incomplete=lambda rows: any(None in row.values() for row in rows),
+            numeric=is_number,
+            numeric_in=lambda rows, name: any(is_number(r[name]) for r in rows),
         )
         self.templates.globals.update(root=root, user=client, navigation=self.navigation)
 

@@ -56,7 +56,8 @@ def _build_template(datasets: list[Dataset]) -> str:
 
 def _build_result_view(page: Page, columns: list[str], rows: Rows, intervals: Rows) -> object:
     """Return the table and the chart of the column that the "chart" argument selects."""
-    view: dict[str, Any] = {"table": tabulate_estimates(columns, rows, intervals), "chart": None}
+    view: dict[str, Any] = {"columns": columns, "chart": None}
+    view["table"] = tabulate_estimates(columns, rows, intervals)
     if chart_columns := list_chart_columns(rows, intervals):
         column = page.request.query.get("chart", "")
         column = column if column in chart_columns else chart_columns[0]
@@ -87,7 +88,11 @@ async def process_draft(request: web.Request) -> web.Response:
             notice = Notice("success", "The request is with the data owners.")
             if submitted.state != "pending":
                 text = f"You have submitted this exact request before, and it is {submitted.state}."
-                notice = Notice("warning", text, ["Add `revision = 1`, or more, to make it new"])
+                notice = Notice(
+                    "warning",
+                    text,
+                    ["To make it new, give it a higher revision, such as revision = 1"],
+                )
             return page.redirect(f"requests/{submitted.id}", notice)
         if form.get("action") == "dry-run":
             dry_run = await client.dry_run(draft)
@@ -156,16 +161,12 @@ async def show_run(request: web.Request) -> web.Response:
     """Show a run's progress, and then its result."""
     page = Page(request)
     run = await page.client.get_run(request.match_info["id"])
+    is_provisional = run.state == "delivering" and page.get_text("provisional")
     view = None
-    if run.state in FINAL_RUN_STATES or (run.state, page.get_text("provisional")) == (
-        "delivering",
-        "yes",
-    ):
+    if run.state in FINAL_RUN_STATES or is_provisional:
         result = await page.client.wait_for_result(run.id, provisional=True)
-        run, view = (
-            result.run,
-            _build_result_view(page, result.columns, result.rows, result.intervals),
-        )
+        run = result.run
+        view = _build_result_view(page, result.columns, result.rows, result.intervals)
     return page.render(
         "run", run=run, request=await page.client.get_request(run.request_id), view=view
     )

@@ -1,0 +1,43 @@
+"""Requests for the tests of the console and of audits."""
+
+import itertools
+
+from tests.deploy.waiting import wait_until
+
+_REVISIONS = itertools.count(1)
+
+
+def submit_study(cluster, researcher="rika", **fields):
+    defaults = {
+        "title": "Visits in total",
+        "purpose": "Sizing a study",
+        "datasets": cluster.datasets,
+        "epsilon": "0.1",
+        "max_runs": 5,
+        "max_rows_per_patient": 3,
+        "revision": next(_REVISIONS),
+        "sql": "SELECT COUNT(*) AS visits FROM visits",
+    }
+    with cluster.connect(researcher) as client:
+        return client.submit_request(defaults | fields)
+
+
+def approve_study(cluster, request, hospitals=None):
+    for hospital in hospitals or cluster.hospitals:
+        with cluster.connect(f"{hospital}-owner-1") as data_owner:
+            data_owner.approve_request(request.id)
+    return request
+
+
+def run_study(cluster, request, **arguments):
+    """Return the result, once each contributor has settled its debit."""
+    with cluster.connect(request.author) as client:
+        result = client.wait_for_result(client.submit_run(request.id, **arguments).id)
+    for hospital in result.contributors:
+        wait_for_settlement(cluster, hospital)
+    return result
+
+
+def wait_for_settlement(cluster, hospital):
+    with cluster.connect(f"{hospital}-owner-1") as data_owner:
+        wait_until(lambda: data_owner.get_budget(f"{hospital}/visits").held == 0)

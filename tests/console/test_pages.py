@@ -1,0 +1,93 @@
+"""Pages of every example, and of states that last too briefly for a browser to catch."""
+
+import asyncio
+import tomllib
+from pathlib import Path
+
+import aiohttp
+from msgspec.structs import replace
+
+from riverbend.audit.export import export_ledger, export_result
+from riverbend.audit.verify import verify_export
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.console.server import serve_console
+from tests.console.studies import approve_study, run_study, submit_study
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def fetch_pages(cluster, profile, paths):
+    async def fetch_all():
+        texts = []
+        async with serve_console(cluster.get_profile_path(profile)) as url:
+            for path in paths:
+                async with aiohttp.request("GET", url + path, raise_for_status=True) as response:
+                    texts.append(await response.text())
+        return texts
+
+    return asyncio.run(fetch_all())
+
+
+def choose_parameters(request):
+    domains = request.document.draft.statistic.parameters
+    return {name: (item.values or [item.minimum])[0] for name, item in domains.items()}
+
+
+def test_every_example_is_shown_exported_and_verified(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1, budget=100_000)
+    ca_path, export_path = cluster.directory / "authority/ca.pem", tmp_path / "export.jsonl"
+    results = []
+    for path in sorted(EXAMPLES.glob("*/*.toml")):
+        fields = tomllib.loads(path.read_text()) | {"datasets": cluster.datasets, "epsilon": 20}
+        request = approve_study(cluster, submit_study(cluster, **fields))
+        results.append(run_study(cluster, request, parameters=choose_parameters(request)))
+        export_result(results[-1], export_path)
+        assert verify_export(export_path, ca_path).rows == results[-1].rows, path
+    pages = fetch_pages(cluster, "rika", [f"runs/{result.run.id}" for result in results])
+    assert all("1 of 1 hospital contributed" in page for page in pages)
+    with cluster.connect("hospital-01-owner-1") as owner:
+        export_ledger(owner, export_path)
+        debits = owner.list_debits(cluster.datasets[0])
+    assert verify_export(export_path, ca_path).release_count == len(results)
+    assert '"payload"' not in export_path.read_text()
+    paths = [f"ledger/{debit.position}" for debit in debits]
+    paths += [f"requests/{debit.request_id}" for debit in debits]
+    pages = fetch_pages(cluster, "hospital-01-owner-1", paths)
+    assert sum("Exactly what left" in page for page in pages) == len(results)
+
+
+def test_delivering_run_offers_a_provisional_answer(cluster, monkeypatch):
+    run_id = run_study(cluster, approve_study(cluster, submit_study(cluster))).run.id
+    call_hub = AsyncClient.call_hub
+
+    async def withhold_last_partial(*arguments):
+        reply = await call_hub(*arguments)
+        if not hasattr(reply, "partials"):
+            return reply
+        answers, partials = [*reply.answers[:-1], "accepted"], [*reply.partials[:-1], None]
+        return replace(reply, state="delivering", answers=answers, partials=partials)
+
+    monkeypatch.setattr(AsyncClient, "call_hub", withhold_last_partial)
+    paths = [f"runs/{run_id}", f"runs/{run_id}?provisional=yes"]
+    waiting, provisional = fetch_pages(cluster, "rika", paths)
+    assert "hospital-03: delivering" in waiting and "95% interval" not in waiting
+    assert "This answer is provisional" in provisional and "95% interval" in provisional
+
+
+def test_debit_without_values_says_why(cluster, monkeypatch):
+    run_study(cluster, approve_study(cluster, submit_study(cluster)))
+    with cluster.connect("hospital-01-owner-1") as owner:
+        debit = owner.list_debits(cluster.datasets[0])[-1]
+    for state, label, cause in (
+        ("held", "Awaiting the hub", "not yet accepted"),
+        ("voided", "Refunded", "values were erased"),
+        ("settled", "Lost in a restore", "stays charged"),
+    ):
+
+        async def list_debits(*_, state=state, **_options):
+            return [replace(debit, state=state, partial=None)]
+
+        monkeypatch.setattr(AsyncClient, "list_debits", list_debits)
+        paths = ["ledger", f"ledger/{debit.position}"]
+        ledger, entry = fetch_pages(cluster, "hospital-01-owner-1", paths)
+        assert label in ledger and cause in entry
