@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import math
 import statistics
 import time
@@ -19,6 +20,7 @@ from benchmarks.workload import CATEGORY_SHARES, PlannedRun
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
+from riverbend.protocol.errors import UnavailableError
 
 _START_DELAY_SECONDS = 0.1
 _MAX_PRINTED_PROBLEMS = 8
@@ -68,6 +70,7 @@ def measure_burst(
     fault_plan: FaultPlan | None = None,
     allows_refusals: bool = False,
     start_time: float | None = None,
+    outage_hospital: str | None = None,
 ) -> BurstRecord:
     """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
     marks = asyncio.run(renew_budgets(cluster, runs))
@@ -84,13 +87,17 @@ def measure_burst(
     outcomes = generator.get_outcomes()
     if fault:
         fault.restore_cluster()
+    while outage_hospital:
+        with contextlib.suppress(UnavailableError):
+            cluster.wait_until_ready(cluster.get_node_names(outage_hospital), are_local=False)
+            break
     debits, problems = asyncio.run(reconcile_ledgers(cluster, marks, outcomes))
     return BurstRecord(
         outcomes=outcomes,
         debits=debits,
         ledger_problems=problems,
         cpu_seconds=cpu_seconds | {"clients": client_seconds},
-        unhealthy_hospital=fault.unhealthy_hospital if fault else None,
+        unhealthy_hospital=fault.unhealthy_hospital if fault else outage_hospital,
         allows_refusals=allows_refusals,
     )
 

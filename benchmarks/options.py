@@ -89,6 +89,12 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
         metavar="UNIX_TIME",
         help="start one burst at each time, so that other machines can time their faults",
     )
+    parser.add_argument(
+        "--outage",
+        metavar="HOSPITAL",
+        help="a hospital that is taken out from elsewhere: runs may exclude it, and its ledger is "
+        "read when it is back",
+    )
     parser.add_argument("--traffic-seed", type=int, default=0)
     parser.add_argument(
         "--rate-multiplier",

@@ -40,7 +40,13 @@ def run_bursts(
         for index, start_time in enumerate(start_times, first_index):
             runs = plan_burst(traffic, statistics, row_counts, index)
             record = measure_burst(
-                cluster, generator, runs, fault_plan, arguments.rate_multiplier > 1, start_time
+                cluster,
+                generator,
+                runs,
+                fault_plan,
+                arguments.rate_multiplier > 1,
+                start_time,
+                arguments.outage,
             )
             print_burst(f"burst {index + 1}", cluster, record)
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
