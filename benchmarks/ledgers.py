@@ -10,7 +10,7 @@ import msgspec
 
 from benchmarks.deployment import connect_data_owner
 from benchmarks.load import Outcome
-from benchmarks.workload import PlannedRun
+from benchmarks.workload import ALL_RESEARCHERS, PlannedRun, Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
@@ -27,6 +27,8 @@ class LedgerMark(msgspec.Struct, frozen=True):
 
     spent: Decimal
     position: int
+    # The runs of the burst that read the dataset.
+    run_count: int
 
 
 async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> dict[str, LedgerMark]:
@@ -36,22 +38,25 @@ async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> di
     """
 
     async def renew_budget(dataset: str) -> tuple[str, LedgerMark]:
-        cost = sum(run.epsilon for run in runs if dataset in run.datasets)
+        epsilons = [run.epsilon for run in runs if dataset in run.datasets]
         async with connect_data_owner(cluster, get_owner(dataset)) as owner:
             budget = await owner.get_budget(dataset)
             await owner.set_policy(
                 dataset,
-                budget=budget.spent + max(_BUDGET, cost),
+                budget=budget.spent + max(_BUDGET, sum(epsilons)),
                 escrow_allowance=budget.escrow_used + _ESCROW_ALLOWANCE,
             )
             debits = await owner.list_debits(dataset, limit=1)
-        return dataset, LedgerMark(budget.spent, debits[0].position if debits else 0)
+        return dataset, LedgerMark(budget.spent, debits[0].position if debits else 0, len(epsilons))
 
     return dict(await asyncio.gather(*map(renew_budget, cluster.datasets)))
 
 
 async def reconcile_ledgers(
-    cluster: LocalCluster, marks: dict[str, LedgerMark], outcomes: Sequence[Outcome]
+    cluster: LocalCluster,
+    marks: dict[str, LedgerMark],
+    outcomes: Sequence[Outcome],
+    shard: Shard = ALL_RESEARCHERS,
 ) -> tuple[dict[str, list[Debit]], list[str]]:
     """Return each hospital's settled debits since its mark, and every discrepancy."""
     settled_debits: dict[str, list[Debit]] = {}
@@ -65,9 +70,10 @@ async def reconcile_ledgers(
             while (budget := await owner.get_budget(dataset)).held and time.monotonic() < deadline:
                 await asyncio.sleep(_POLL_SECONDS)
             # One more than the runs can explain, so that a surplus debit is seen.
-            debits = await owner.list_debits(dataset, limit=len(own_outcomes) + 1)
+            debits = await owner.list_debits(dataset, limit=mark.run_count + 1)
         debits = [debit for debit in debits if debit.position > mark.position]
-        problems.extend(compare_debits(hospital, debits, own_outcomes))
+        own_debits = [debit for debit in debits if shard.has_researcher(debit.researcher)]
+        problems.extend(compare_debits(hospital, own_debits, own_outcomes))
         settled_debits[hospital] = [debit for debit in debits if debit.state == "settled"]
         expected_spent = mark.spent + sum(debit.epsilon for debit in settled_debits[hospital])
         if budget.spent != expected_spent or budget.spent > budget.limit:

@@ -16,7 +16,7 @@ from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
-from benchmarks.workload import CATEGORY_SHARES, PlannedRun
+from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, PlannedRun, Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
@@ -71,10 +71,11 @@ def measure_burst(
     allows_refusals: bool = False,
     start_time: float | None = None,
     outage_hospital: str | None = None,
+    shard: Shard = ALL_RESEARCHERS,
 ) -> BurstRecord:
     """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
     marks = asyncio.run(renew_budgets(cluster, runs))
-    generator.prepare_runs(runs)
+    generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
     fault = fault_plan and Fault(cluster, fault_plan, runs)
     before = sample_processes(cluster)
     if start_time and start_time < time.time():
@@ -91,7 +92,12 @@ def measure_burst(
         with contextlib.suppress(UnavailableError):
             cluster.wait_until_ready(cluster.get_node_names(outage_hospital), are_local=False)
             break
-    debits, problems = asyncio.run(reconcile_ledgers(cluster, marks, outcomes))
+    if shard.count > 1:
+        # The other machines' runs have ended by their deadline.
+        time.sleep(
+            max(0, start_time + runs[-1].offset_seconds + runs[-1].deadline_seconds - time.time())
+        )
+    debits, problems = asyncio.run(reconcile_ledgers(cluster, marks, outcomes, shard))
     return BurstRecord(
         outcomes=outcomes,
         debits=debits,

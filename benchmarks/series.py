@@ -14,7 +14,7 @@ from benchmarks.machine import describe_hardware, describe_memory
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
-from benchmarks.workload import plan_burst
+from benchmarks.workload import Shard, plan_burst, select_datasets
 from riverbend.deploy.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
@@ -32,13 +32,14 @@ def run_bursts(
     output_directory.mkdir(exist_ok=True)
     first_index = len(list(output_directory.iterdir()))
     traffic, row_counts = build_traffic(arguments), get_row_counts(cluster)
+    active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
         statistics = asyncio.run(approve_examples(cluster, arguments.statistics))
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
         start_times = arguments.start_at or [None] * arguments.bursts
         for index, start_time in enumerate(start_times, first_index):
-            runs = plan_burst(traffic, statistics, row_counts, index)
+            runs = plan_burst(traffic, statistics, active_row_counts, index)
             record = measure_burst(
                 cluster,
                 generator,
@@ -47,6 +48,7 @@ def run_bursts(
                 arguments.rate_multiplier > 1,
                 start_time,
                 arguments.outage,
+                Shard(*arguments.shard),
             )
             print_burst(f"burst {index + 1}", cluster, record)
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]

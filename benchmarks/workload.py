@@ -4,6 +4,7 @@ import datetime
 import fnmatch
 import itertools
 import random
+import zlib
 from collections.abc import Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -57,6 +58,28 @@ class PlannedRun(msgspec.Struct, frozen=True, kw_only=True):
     datasets: list[str]
     epsilon: Decimal
     deadline_seconds: float
+
+
+class Shard(msgspec.Struct, frozen=True):
+    """One load machine's share of the researchers."""
+
+    index: int = 0
+    count: int = 1
+
+    def has_researcher(self, name: str) -> bool:
+        """Tell whether this machine submits the researcher's runs."""
+        return zlib.crc32(name.encode()) % self.count == self.index
+
+
+ALL_RESEARCHERS = Shard()
+
+
+def select_datasets(row_counts: dict[str, int], count: int | None) -> dict[str, int]:
+    """Return count of the datasets, evenly spaced by size, or all of them."""
+    names = sorted(row_counts, key=row_counts.__getitem__)
+    count = min(count or len(names), len(names))
+    selected = {names[(2 * index + 1) * len(names) // (2 * count)] for index in range(count)}
+    return {name: rows for name, rows in row_counts.items() if name in selected}
 
 
 def find_request_files(patterns: Sequence[str]) -> list[Path]:

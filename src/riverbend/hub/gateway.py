@@ -19,6 +19,7 @@ from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import MAX_RUN_BYTES, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.protocol.release import validate_release
 from riverbend.protocol.request_file import validate_draft
 from riverbend.protocol.statistic import check_count
 from riverbend.transport.identity import Credentials, DocumentKind, Identity
@@ -72,6 +73,7 @@ class _Gateway:
         document = decode(request.payload, RequestDocument)
         self._check_signer(caller, "request", request, document.author)
         validate_draft(document.draft)
+        validate_release(document.release)
         if encode(document) != request.payload:
             raise InvalidRequestError("the request is not in canonical encoding")
 
