@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from riverbend.protocol import statistic
+from riverbend.protocol import release, statistic
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
@@ -52,4 +52,5 @@ def test_each_limit_is_listed():
         getattr(limits, name) for name in dir(limits) if name.isupper() and name not in internal
     ]
     values += [statistic.MAX_SQL_LENGTH, statistic.MAX_CELLS, statistic.MAX_ROWS_PER_PATIENT]
+    values += [release.MAX_CELL_TABLES, release.MAX_COMPONENTS, release.MAX_PARTIAL_VALUES]
     assert listed >= {*values, *limits.MAX_WORK_FACTORS[1:]}

@@ -126,6 +126,9 @@ class SnapshotStore:
             staging_path.mkdir(exist_ok=True)
             descriptor = os.open(staging_path / file_name, os.O_WRONLY | os.O_CREAT, 0o600)
             with open(descriptor, "wb") as file:
+                # Without holes, verifying a file takes no more time or memory than its upload.
+                if offset > (size := file.seek(0, os.SEEK_END)):
+                    raise OSError(f"offset {offset} is past the {size} bytes of {file_name}")
                 file.seek(offset)
                 file.write(data)
 

@@ -105,6 +105,15 @@ def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> 
 def split_address(address: str) -> tuple[str, int]:
     """Return the host and port of a host:port address."""
     host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise InvalidRequestError(f"address {address!r} is not of the form host:port")
-    return host.strip("[]"), int(port)
+    host = host.strip("[]")
+    if not _is_valid_host(host) or not port.isdecimal() or len(port) > 5 or int(port) > 65535:
+        raise InvalidRequestError(f"address {address[:300]!r} is not of the form host:port")
+    return host, int(port)
+
+
+def _is_valid_host(host: str) -> bool:
+    """The resolver raises UnicodeError, not OSError, for an empty or overlong label."""
+    try:
+        return 0 < len(host) <= 253 and host.isprintable() and b" " not in host.encode("idna")
+    except UnicodeError:
+        return False

@@ -34,7 +34,7 @@ def decode_union(data: bytes, value_type: Any) -> Any:
     try:
         return _get_decoder(value_type).decode(data)
     except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"malformed message: {error}") from None
+        raise InvalidRequestError(f"malformed message: {error!s:.1000}") from None
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):

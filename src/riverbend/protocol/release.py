@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.expressions import Column, Value, ValueType
 from riverbend.protocol.relations import Relation, SortKey
 
@@ -18,6 +19,11 @@ from riverbend.protocol.relations import Relation, SortKey
 # any dataset of at most MAX_PATIENT_COUNT patients.
 MAX_SENSITIVITY = 2**36 - 1
 MAX_PATIENT_COUNT = 2**27
+MAX_BOUND_MAGNITUDE = 2**30
+MAX_CELL_TABLES = 32
+MAX_COMPONENTS = 128
+MAX_PARTIAL_VALUES = 100_000
+_MAX_SCALE_MAGNITUDE = 30
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -43,8 +49,8 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     centered_square  y*y // divisor - w*w // divisor // 2
     histogram        1 in bin (x - lower) // divisor
 
-    `lower` is less than `upper`, and both are at most 2**30 in magnitude. `scale` may be negative.
-    `label` is SQL text for people to read.
+    `lower` is less than `upper`, and both are within MAX_BOUND_MAGNITUDE. `scale` may be
+    negative. `label` is SQL text for people to read.
     """
 
     kind: Literal["count", "patient_count", "sum", "centered_sum", "centered_square", "histogram"]
@@ -141,3 +147,39 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     def value_count(self) -> int:
         """The number of integers in a partial."""
         return sum(table.value_count for table in self.tables)
+
+
+def validate_release(release: ReleaseSpec) -> None:
+    """Raise InvalidRequestError unless a researcher's release is safe to describe to a data owner.
+
+    Whether it follows from the SQL is checked by each owner, before it integrates the request.
+    """
+    components = [component for table in release.tables for component in table.components]
+    if not (
+        len(components) <= MAX_COMPONENTS
+        and 1 <= len(release.tables) <= MAX_CELL_TABLES
+        and all(map(_is_valid_component, components))
+        and all(map(_is_valid_table, release.tables))
+        and release.value_count <= MAX_PARTIAL_VALUES
+    ):
+        raise InvalidRequestError("the request's release is not one that any SQL compiles to")
+
+
+def _is_valid_component(component: Component) -> bool:
+    return (
+        -MAX_BOUND_MAGNITUDE <= component.lower < component.upper <= MAX_BOUND_MAGNITUDE
+        and abs(component.scale) <= _MAX_SCALE_MAGNITUDE
+        and component.divisor >= 1
+        and component.max_contributions >= 1
+        and 1 <= component.max_contributions * component.max_magnitude <= MAX_SENSITIVITY
+    )
+
+
+def _is_valid_table(table: CellTable) -> bool:
+    indexes = range(len(table.components))
+    return table.value_count >= 1 and all(
+        0 <= measure.fraction <= 1
+        and measure.component_indexes
+        and all(index in indexes for index in measure.component_indexes)
+        for measure in table.measures
+    )

@@ -4,6 +4,7 @@ A bound is one integer, in which ROW_COUNT stands for the number n of the patien
 large that the integer reads as a polynomial in n: 3 * ROW_COUNT**2 means 3 n squared.
 """
 
+import bisect
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
@@ -36,6 +37,8 @@ from riverbend.query.refusals import RefusalError
 ROW_COUNT = 10**30
 # A key with more values than this, such as a date, counts as having one value per row.
 _MAX_SMALL_DOMAIN = 400
+# These aggregates keep one value per group. The others keep their input rows.
+_STREAMING_AGGREGATES = ("count", "sum", "min", "max")
 
 # A set of rows that determines a column's value, as a distinguishing name and a row bound.
 _Origin = tuple[str, int]
@@ -61,6 +64,13 @@ class Cardinality:
         names = [column.name for column in columns]
         origins = frozenset((name, self.row_count) for name in names[:1])
         return replace(self, origins={**self.origins, **dict.fromkeys(names, origins)})
+
+
+def _evaluate_bound(bound: int, patient_row_count: int) -> int:
+    higher_terms, constant = divmod(bound, ROW_COUNT)
+    if not higher_terms:
+        return constant
+    return _evaluate_bound(higher_terms, patient_row_count) * patient_row_count + constant
 
 
 class CardinalityAnalysis:
@@ -198,14 +208,32 @@ class CardinalityAnalysis:
             rows = Cardinality(row_count, {})
         return replace(rows, origins={**left.origins, **origins})
 
+    def _count_pairs(self, join: Join) -> int:
+        left = self.get_cardinality(join.left)
+        return left.row_count * self.count_matches(join.right, join.condition)
+
+    def compute_max_stored_rows(self, relation: Relation) -> int:
+        """Return the largest n for which no operator holds over MAX_PATIENT_RELATION_ROWS rows."""
+        bounds = set()
+        for node in walk_relation(relation):
+            bounds.add(self.get_cardinality(node).row_count)
+            if isinstance(node, Join) and any(
+                item.function not in _STREAMING_AGGREGATES for item in node.aggregates
+            ):
+                bounds.add(self._count_pairs(node))
+        limit = limits.MAX_PATIENT_RELATION_ROWS
+        return bisect.bisect_right(
+            range(1, limit + 1), limit, key=lambda n: max(_evaluate_bound(b, n) for b in bounds)
+        )
+
     def check_patient_work(self, relation: Relation) -> None:
         """Refuse `relation` if its work grows faster than the square of a patient's row count."""
         for node in walk_relation(relation):
             work = self.get_cardinality(node).row_count
             if isinstance(node, Join) and (node.condition is not None or node.aggregates):
-                left, right = self.get_cardinality(node.left), self.get_cardinality(node.right)
-                work = max(work, left.row_count * self.count_matches(node.right, node.condition))
-                work = max(work, right.row_count)
+                work = max(
+                    work, self._count_pairs(node), self.get_cardinality(node.right).row_count
+                )
             degree = 0
             while work >= ROW_COUNT:
                 degree, work = degree + 1, work // ROW_COUNT

@@ -21,7 +21,15 @@ from riverbend.protocol.expressions import (
     encode_value,
 )
 from riverbend.protocol.relations import Scan
-from riverbend.protocol.release import MAX_SENSITIVITY, CellTable, Component, Key, Measure
+from riverbend.protocol.release import (
+    MAX_BOUND_MAGNITUDE,
+    MAX_COMPONENTS,
+    MAX_SENSITIVITY,
+    CellTable,
+    Component,
+    Key,
+    Measure,
+)
 from riverbend.protocol.scalars import Scalar, ScalarType, count_decimal_places, parse_scalar
 from riverbend.protocol.statistic import MAX_CELLS, KeyDomain, expand_key_domain
 from riverbend.protocol.text import quote_value
@@ -34,7 +42,6 @@ from riverbend.query.plan import Aggregation, Contribution
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.query.scopes import Block
 
-_MAX_MAGNITUDE = 2**30
 _DOUBLE_SCALE = 6
 _SCALAR_TYPES: dict[str, ScalarType] = {
     "integer": "decimal",
@@ -224,7 +231,7 @@ class CellTableBuilder:
             )
         if low == high:
             low, high = min(low, Fraction(0)), max(high, Fraction(0)) + (low == 0)
-        largest = min(_MAX_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
+        largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
         if max(-low, high) > 10**15:
             raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
         while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
@@ -249,10 +256,8 @@ class CellTableBuilder:
         """Add `component` unless one differs from it only in its label; return its index."""
         key = (contribution, msgspec.structs.replace(component, label=""))
         self._components.setdefault(key, component)
-        if len(self._components) > limits.MAX_COMPONENTS:
-            raise RefusalError(
-                f"a statistic has at most {limits.MAX_COMPONENTS} components; split it"
-            )
+        if len(self._components) > MAX_COMPONENTS:
+            raise RefusalError(f"a statistic has at most {MAX_COMPONENTS} components; split it")
         return list(self._components).index(key)
 
     def _add_measure(
@@ -324,8 +329,8 @@ def _convert_units(value: Expression, domain: Domain, scale: int) -> Expression:
     if value.type != DOUBLE and value.type.scale == scale:
         return value
     # Saturate first, so that a huge value is clamped instead of overflowing to NULL.
-    limit = build.make_constant(math.ceil(4 * _MAX_MAGNITUDE / 10**scale))
-    if max(-domain.low, domain.high) / 10**value.type.scale > 4 * _MAX_MAGNITUDE / 10**scale:
+    limit = build.make_constant(math.ceil(4 * MAX_BOUND_MAGNITUDE / 10**scale))
+    if max(-domain.low, domain.high) / 10**value.type.scale > 4 * MAX_BOUND_MAGNITUDE / 10**scale:
         lowest = build.make_negation(limit)
         value = build.make_case(
             *(build.make_comparison("greater", value, limit), limit),

@@ -7,7 +7,13 @@ from msgspec.structs import replace
 
 from riverbend.protocol.expressions import Column, get_column_names
 from riverbend.protocol.relations import Relation, Scan, walk_relation
-from riverbend.protocol.release import OutputColumn, ReleaseSpec
+from riverbend.protocol.release import (
+    MAX_CELL_TABLES,
+    MAX_COMPONENTS,
+    MAX_PARTIAL_VALUES,
+    OutputColumn,
+    ReleaseSpec,
+)
 from riverbend.protocol.schema import Schema
 from riverbend.protocol.statistic import Statistic, validate_statistic
 from riverbend.query import limits, optimizer
@@ -69,9 +75,9 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
     tables = [aggregation.table for aggregation in aggregations]
     roots = [output, *(aggregation.input for aggregation in aggregations)]
     counts = (
-        (len(tables), limits.MAX_CELL_TABLES, "aggregations across patients"),
-        (sum(len(t.components) for t in tables), limits.MAX_COMPONENTS, "noised components"),
-        (sum(table.value_count for table in tables), limits.MAX_PARTIAL_VALUES, "noised values"),
+        (len(tables), MAX_CELL_TABLES, "aggregations across patients"),
+        (sum(len(t.components) for t in tables), MAX_COMPONENTS, "noised components"),
+        (sum(table.value_count for table in tables), MAX_PARTIAL_VALUES, "noised values"),
         (sum(1 for root in roots for _ in walk_relation(root)), limits.MAX_OPERATORS, "operators"),
     )
     for count, limit, description in counts:
@@ -92,7 +98,8 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     names = get_column_names(*list_expressions(aggregation))
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
-    return replace(aggregation, input=relation)
+    max_stored_rows = compilation.cardinalities.compute_max_stored_rows(relation)
+    return replace(aggregation, input=relation, max_stored_rows=max_stored_rows)
 
 
 def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:

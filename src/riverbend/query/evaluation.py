@@ -98,3 +98,6 @@ def _fetch_rows(sql: str) -> list[tuple[Value, ...]]:
             return cursor.execute(sql).fetchall()
         except duckdb.Error as error:
             raise InvalidRequestError(str(error).splitlines()[0][:300]) from None
+        except UnicodeDecodeError:
+            # DuckDB's error message quoted one byte of a multi-byte character.
+            raise InvalidRequestError("an argument has an unexpected character") from None

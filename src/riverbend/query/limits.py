@@ -12,9 +12,6 @@ MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
 MAX_INFERENCE_STEPS = 300_000
 MAX_OPERATORS = 600
-MAX_CELL_TABLES = 32
-MAX_COMPONENTS = 128
-MAX_PARTIAL_VALUES = 100_000
 MAX_HISTOGRAM_BINS = 512
 MAX_CONSTANT_ROWS = 2_000
 MAX_TEXT_LENGTH = 4_096
@@ -22,6 +19,8 @@ MAX_LIKE_WILDCARDS = 4
 # The most row pairs that one operator may examine for a patient with n rows is
 # MAX_WORK_FACTORS[d] * n**d, for one of d = 0, 1, 2.
 MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
+# The most rows that one operator may hold for one patient. See Aggregation.max_stored_rows.
+MAX_PATIENT_RELATION_ROWS = 2**24
 MAX_OUTPUT_ROWS = 250_000
 # Regular expressions and formats, counting each value of a parameter.
 MAX_PATTERNS = 500

@@ -5,6 +5,7 @@ import math
 
 from sqlglot import exp
 
+from riverbend.protocol.release import MAX_CELL_TABLES
 from riverbend.query import limits
 from riverbend.query.aggregate_calls import AGGREGATE_NAMES, find_aggregates
 from riverbend.query.grouping import find_select_aggregates
@@ -72,8 +73,8 @@ def _combine_sets(factors: list[_GroupingSets], node: exp.Expr) -> _GroupingSets
 
 
 def _check_set_count(count: int, node: exp.Expr) -> None:
-    if not 1 <= count <= limits.MAX_CELL_TABLES:
-        raise RefusalError(f"write from 1 to {limits.MAX_CELL_TABLES} grouping sets", node)
+    if not 1 <= count <= MAX_CELL_TABLES:
+        raise RefusalError(f"write from 1 to {MAX_CELL_TABLES} grouping sets", node)
 
 
 def _expand_subtotals(select: exp.Select, sets: _GroupingSets) -> None:

@@ -9,6 +9,7 @@ import msgspec
 from riverbend.protocol.expressions import Expression
 from riverbend.protocol.relations import Relation
 from riverbend.protocol.release import CellTable, ReleaseSpec
+from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
 
 
 class Contribution(msgspec.Struct, frozen=True):
@@ -25,7 +26,8 @@ class Contribution(msgspec.Struct, frozen=True):
 class Aggregation(msgspec.Struct, frozen=True):
     """Computes the exact components of `table`. This is the privacy boundary.
 
-    For each patient:
+    A patient with more than `max_stored_rows` rows in the dataset is left out, because her joins
+    might exhaust memory, and that failure would reveal her without noise. For each other patient:
 
     1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
        Drop the rows that have no cell.
@@ -49,6 +51,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     contributions: tuple[Contribution, ...]
     max_rows: int
     max_cells: int
+    max_stored_rows: int = MAX_PATIENT_RELATION_ROWS
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.text import escape_for_terminal
 
 _MAX_QUOTE_LENGTH = 160
+_MAX_REASON_LENGTH = 2000
 
 
 class RefusalError(InvalidRequestError):
@@ -21,7 +22,7 @@ class RefusalError(InvalidRequestError):
         self.reason = reason
         self.is_located = node is not None
         prefix = "cannot accept the SQL" if node is None else f"cannot accept {_quote_node(node)}"
-        super().__init__(f"{prefix}: {escape_for_terminal(reason)}")
+        super().__init__(f"{prefix}: {escape_for_terminal(reason[:_MAX_REASON_LENGTH])}")
 
 
 @contextlib.contextmanager

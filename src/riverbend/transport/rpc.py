@@ -192,6 +192,8 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading()
 
     def data_received(self, data: bytes) -> None:
+        if self.is_closed:
+            return
         self._last_progress_time = self._loop.time()
         buffer: Any = self._input
         if buffer:

@@ -1,0 +1,169 @@
+"""Sends damaged streams and mutated calls to a local cluster, with valid certificates of each role.
+
+hospital-01 is left alone and must still answer at the end. hospital-02 receives the owner calls.
+hospital-03 is stopped, and the fuzzer calls the hub with its certificate.
+"""
+
+import asyncio
+import contextlib
+import json
+
+import riverbend
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.protocol import hub_calls
+from riverbend.protocol.config import Profile, load_config, split_address
+from riverbend.protocol.documents import compute_request_id
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.transport.identity import Credentials
+from riverbend.transport.sockets import dial
+from tests.fuzz import corpus
+from tests.fuzz.cluster_calls import CallGenerator
+from tests.fuzz.frames import generate_stream
+from tests.fuzz.mutation import mutate_bytes, sign_documents
+from tests.fuzz.releases import show_request
+
+CALL_TIMEOUT_SECONDS = 40
+SETTINGS = ClusterSettings(hospital_count=3, researcher_count=1, budget=1000, row_counts=[2000] * 3)
+PROFILE_NAMES = {
+    "researcher": "rika",
+    "data_owner": "hospital-02-owner-1",
+    "operator": "hospital-02-operator",
+    "admin": "admin",
+}
+NODE_NAMES = {"hub": "hub-1", "owner": "hospital-03-1", "peer": "hospital-02-1"}
+# The start of a TLS 1.3 ClientHello.
+CLIENT_HELLO = (
+    bytes.fromhex("160301004f0100004b0303") + bytes(33) + bytes.fromhex("0002130101000020")
+)
+
+
+class ClusterFuzzer:
+    def __init__(self, cluster, runner):
+        self._cluster, self._runner = cluster, runner
+        self._credentials = {
+            role: Credentials(load_config(cluster.get_profile_path(name), Profile))
+            for role, name in PROFILE_NAMES.items()
+        } | {role: Credentials(cluster.load_node_config(name)) for role, name in NODE_NAMES.items()}
+        self._members = {
+            group: cluster.load_node_config(f"{group}-1").members
+            for group in ("hub", "hospital-02")
+        }
+        self._connections = {}
+        self._control_request_id = self._integrate_request(cluster.datasets[:1])
+        request_id = self._integrate_request(cluster.datasets)
+        cluster.stop(*cluster.get_node_names("hospital-03"))
+        self._running_names = [name for name in cluster.get_node_names() if "-03-" not in name]
+        self._generator = CallGenerator(cluster, request_id, self._credentials)
+        self._data_owner = self._runner.run(self._connect_data_owner())
+
+    async def _connect_data_owner(self):
+        return riverbend.connect_async(self._cluster.get_profile_path("hospital-02-owner-1"))
+
+    def _integrate_request(self, datasets):
+        document = corpus.build_request(corpus.RUNNABLE_PATH, tuple(datasets))
+        signed = self._credentials["researcher"].sign("request", encode(document))
+        call = hub_calls.SubmitRequest(signed)
+        self._runner.run(self._send_call("researcher", "hub", 0, encode(call)))
+        request_id = compute_request_id(signed.payload)
+        for dataset in datasets:
+            with self._cluster.connect(dataset.replace("/visits", "-owner-1")) as data_owner:
+                data_owner.approve_request(request_id)
+        return request_id
+
+    async def _send_call(self, role, group, member_index, body):
+        key = (role, group, member_index)
+        if key not in self._connections or self._connections[key].is_closed:
+            address = self._members[group][member_index].address
+            self._connections[key] = await dial(address, self._credentials[role], group)
+        async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+            return await self._connections[key].call(body)
+
+    async def _fuzz_call(self, rng):
+        name, role, group, call = self._generator.generate_call(rng)
+        if rng.random() < 0.1:
+            role = rng.choice(list(self._credentials))
+        call = sign_documents(call, self._credentials[role])
+        body = encode(call)
+        if name != "AddMember" and rng.random() < 0.1:
+            body, call = mutate_bytes(body, rng), None
+        try:
+            reply = await self._send_call(role, group, rng.randrange(3), body)
+        except UnavailableError as error:
+            is_failure = "internal error" in str(error) or "connect" in str(error)
+            assert not is_failure, f"{name} by {role}: {error}: {call!r:.1000}"
+            return ["unavailable"]
+        except RiverbendError:
+            return ["refused"]
+        if call is not None:
+            await self._check_reply(call, call.decode_reply(reply))
+        return ["accepted", name]
+
+    async def _check_reply(self, call, reply):
+        """What the hub has stored must not break the clients of other members."""
+        if isinstance(call, hub_calls.OpenSession):
+            self._generator.session = reply.number
+        elif isinstance(call, hub_calls.SubmitRequest):
+            request_id = compute_request_id(call.request.payload)
+            show_request(await self._data_owner.get_request(request_id))
+            await self._data_owner.list_requests(limit=1)
+        elif isinstance(call, hub_calls.Report):
+            for dataset in await self._data_owner.list_datasets():
+                dataset._repr_html_()
+
+    async def _fuzz_stream(self, rng):
+        """Send damaged TLS records, or damaged frames inside TLS, to an API or consensus port."""
+        group = rng.choice(list(self._members))
+        member = rng.choice(self._members[group])
+        address = rng.choice([member.address, member.peer_address])
+        if rng.random() < 0.4:
+            _, writer = await asyncio.open_connection(*split_address(address))
+            writer.write(rng.choice([mutate_bytes(CLIENT_HELLO, rng), rng.randbytes(3000)]))
+            writer.close()
+            return ["tls_garbage"]
+        connection = await dial(address, rng.choice(list(self._credentials.values())), group)
+        connection.flush()
+        if not connection.is_closed:
+            # The connection has sent its own hello, so the generated one is dropped half the time.
+            content = generate_stream(rng, encode(["GetNodeStatus"]))[rng.choice([0, 45]) :]
+            stream = connection._transport
+            (stream._socket if rng.random() < 0.3 else stream).write(content or b"\0")
+        await asyncio.sleep(0.002)
+        connection.close()
+        return ["frame_garbage"]
+
+    def run_case(self, rng):
+        outcomes = self._runner.run(
+            (self._fuzz_stream if rng.random() < 0.1 else self._fuzz_call)(rng)
+        )
+        for name in self._running_names:
+            assert self._cluster.get_pid(name), f"{name} has exited"
+        return outcomes
+
+    def check_cluster(self):
+        """Assert that no node logged an exception, and that a run still completes."""
+        for name in self._running_names:
+            for line in (self._cluster.directory / "nodes" / name / "node.log").open():
+                assert "Traceback" not in line, f"{name} logged {json.loads(line)}"
+                assert "a task failed" not in line and "exited" not in line, f"{name}: {line}"
+        with self._cluster.connect("rika") as rika:
+            run = rika.submit_run(self._control_request_id, corpus.RUN_PARAMETERS)
+            rika.wait_for_result(run.id, CALL_TIMEOUT_SECONDS)
+            assert rika.get_run(run.id).state == "complete"
+            assert rika.list_requests() and rika.list_runs()
+
+    async def close(self):
+        await self._data_owner.close()
+        for connection in self._connections.values():
+            connection.close()
+
+
+@contextlib.contextmanager
+def open_fuzzer(directory):
+    cluster = LocalCluster.provision(directory / "cluster", SETTINGS)
+    with cluster.run(), asyncio.Runner() as runner:
+        fuzzer = ClusterFuzzer(cluster, runner)
+        yield fuzzer
+        runner.run(fuzzer.close())
+        fuzzer.check_cluster()

@@ -1,0 +1,126 @@
+"""A valid instance of every call type, and its mutation."""
+
+from msgspec.structs import replace
+
+from riverbend.owner import tasks
+from riverbend.protocol import calls, hub_calls, owner_calls
+from riverbend.protocol.config import Member
+from riverbend.protocol.documents import compute_request_id
+from riverbend.protocol.encoding import encode
+from tests.fuzz import corpus
+from tests.fuzz.hub_state import build_report
+from tests.fuzz.mutation import TEXTS, Unsigned, mutate_repeatedly
+from tests.fuzz.owner_state import generate_policy_changes
+from tests.fuzz.releases import generate_request
+
+HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
+STAGED_SNAPSHOT_ID = "0" * 64
+# A node sends these to its own workers only, and refuses them on the network.
+WORKER_CALL_TYPES = {tasks.VerifyIntegration, tasks.PrepareStatistic, tasks.ReloadCertificate}
+# None is a valid host:port, so no node resolves or dials one.
+MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
+
+
+class CallGenerator:
+    """No mutant names hospital-01 or a running replica, or holds an address that can be dialed."""
+
+    def __init__(self, cluster, request_id, credentials):
+        self.session = 0
+        self._datasets = tuple(cluster.datasets)
+        self._snapshot_id = cluster.get_snapshot_path(HOSPITAL).name
+        self._request_id = request_id
+        self._credentials = credentials
+        request = corpus.build_request(corpus.RUNNABLE_PATH, self._datasets)
+        self._pending_request = replace(request, draft=replace(request.draft, revision=1))
+        self._pending_id = compute_request_id(encode(self._pending_request))
+        self._run_ids = ["0" * 32]
+        self._known_texts = (DATASET, "hospital-03/visits", "hospital-02/other", self._pending_id)
+
+    def generate_call(self, rng):
+        """Return the call type's name, the role and group that it is meant for, and a mutant."""
+        run = corpus.build_run(self._request_id, self._datasets[1:], str(rng.random()))
+        candidates = [
+            *((role, "hub", call) for role, call in self._list_hub_calls(rng, run)),
+            *((role, HOSPITAL, call) for role, call in self._list_owner_calls(rng, run)),
+        ]
+        for call in (calls.GetNodeStatus(), calls.RemoveMember("extra"), calls.Vouch()):
+            candidates += [("admin", "hub", call), ("operator", HOSPITAL, call)]
+        member = Member(rng.choice(["extra", *TEXTS]), *[rng.choice(MALFORMED_ADDRESSES)] * 2)
+        candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
+        missing_types = set(calls.Call.__subclasses__()) - {type(item[2]) for item in candidates}
+        assert missing_types == WORKER_CALL_TYPES, missing_types
+        role, group, call = rng.choice(candidates)
+        name = type(call).__name__
+        if name == "SubmitRun":
+            self._run_ids = [*self._run_ids[-3:], run.compute_id()]
+        elif name == "SubmitRequest" and rng.random() < 0.9:
+            request = Unsigned("request", generate_request(rng, (DATASET,)))
+            return name, role, group, hub_calls.SubmitRequest(request)
+        if name != "AddMember":
+            call = mutate_repeatedly(call, rng, self._known_texts, (0, 1, 1, 1, 2))
+        return name, role, group, call
+
+    def _list_hub_calls(self, rng, run):
+        request_id = rng.choice([self._request_id, self._pending_id])
+        report = build_report(
+            rng, self.session, "hospital-03/visits", [self._pending_id], self._run_ids
+        )
+        user_calls = [
+            *[hub_calls.SubmitRequest(Unsigned("request", self._pending_request))] * 5,
+            *[hub_calls.SubmitRun(Unsigned("run", run))] * 5,
+            hub_calls.GetRequestDocument(request_id),
+            hub_calls.GetRequestStatus(request_id),
+            hub_calls.GetRequestState(request_id),
+            hub_calls.ListRequests("pending", "rika", None, request_id, 10),
+            hub_calls.WithdrawRequest(request_id),
+            hub_calls.ResolveId(rng.choice(["request", "run"]), request_id[:4]),
+            hub_calls.GetRunStatus(self._run_ids[-1]),
+            hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),
+            hub_calls.ListDatasets([DATASET]),
+        ]
+        node_calls = [
+            hub_calls.OpenSession(rng.randbytes(16)),
+            hub_calls.ListReceipts(100),
+            hub_calls.PullWork(0, 0, 0),
+            hub_calls.GetIntegration(request_id),
+            *[report] * 5,
+        ]
+        revocation_list = b"-----BEGIN X509 CRL-----\nMAA=\n-----END X509 CRL-----\n"
+        return [
+            *(("researcher", call) for call in user_calls),
+            *(("owner", call) for call in node_calls),
+            ("admin", hub_calls.PublishRevocations(revocation_list)),
+            ("admin", hub_calls.SetOwnerRemoved("hospital-03", False)),
+        ]
+
+    def _list_owner_calls(self, rng, run):
+        nonce, kind = rng.randbytes(16), rng.choice(["approve", "reject", "revoke"])
+        snapshot_id = rng.choice([self._snapshot_id, STAGED_SNAPSHOT_ID])
+        data_owner_calls = [
+            owner_calls.Decide(corpus.build_decision(self._pending_id, DATASET, kind)),
+            owner_calls.GetBudget(DATASET),
+            *[owner_calls.SetPolicy(nonce, DATASET, generate_policy_changes(rng))] * 2,
+            owner_calls.ListDebits(DATASET, "rika", self._request_id, None, 10),
+            owner_calls.GetSpending(DATASET),
+            owner_calls.GetLedgerHead(),
+            owner_calls.ReadLedger(1, 100),
+        ]
+        operator_calls = [
+            owner_calls.ListDataOwners(),
+            owner_calls.AddDataOwner(nonce, self._credentials["data_owner"].certificate, ()),
+            owner_calls.RemoveDataOwner(nonce, "hospital-02-owner-2"),
+            owner_calls.WriteSnapshotChunk(snapshot_id, "manifest.json", 0, b"{}"),
+            owner_calls.InstallSnapshot(snapshot_id),
+            owner_calls.PublishDataset(nonce, DATASET, snapshot_id, 10**9),
+        ]
+        signed_run = self._credentials["researcher"].sign("run", encode(run))
+        peer_calls = [
+            tasks.ComputePartial(self._request_id, DATASET, self._snapshot_id, signed_run),
+            tasks.GetPeerStatus(),
+            tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
+        ]
+        return [
+            *(("data_owner", call) for call in data_owner_calls),
+            *(("operator", call) for call in operator_calls),
+            *(("peer", call) for call in peer_calls),
+        ]

@@ -1,0 +1,126 @@
+"""No command that an owner proposes raises in apply, or makes replicas diverge."""
+
+from riverbend.owner import commands
+from riverbend.owner.state import OwnerState
+from riverbend.protocol import ledger
+from riverbend.protocol.documents import RequestDocument, compute_request_id
+from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.epsilon import validate_epsilon
+from riverbend.protocol.errors import RiverbendError
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.request_file import check_dataset_name, validate_draft
+from riverbend.protocol.schema import load_default_schema, validate_schema
+from tests.fuzz import corpus
+from tests.fuzz.hub_state import KNOWN_TEXTS, REQUEST_IDS, REQUESTS
+from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents
+from tests.fuzz.replicas import COMMAND_COUNT, ReplicaPair
+
+DATASET = "a/visits"
+DATA_OWNER = ("owner", b"key")
+NOW = 1_800_000_000_000
+AMOUNTS = [0, 1, 10**8, 10**9, 10**10, 10**18]
+DATASET_ENTRY = ledger.DatasetEntry("operator", DATASET, "snapshot", load_default_schema())
+DATA_OWNER_ENTRY = ledger.DataOwnerEntry("operator", *DATA_OWNER, ())
+
+
+def build_integration(request):
+    entry = ledger.IntegrationEntry(Unsigned("request", request), [])
+    return commands.Integrate(NOW, entry, DATASET)
+
+
+def build_approval(request, kind="approve"):
+    decision = corpus.build_decision(compute_request_id(encode(request)), DATASET, kind)
+    return commands.Decide(NOW, *DATA_OWNER, decision)
+
+
+def generate_policy_changes(rng):
+    changes = {name: rng.choice([*AMOUNTS, None]) for name in ledger.Policy.__struct_fields__}
+    changes["accountant"] = rng.choice(["basic", "zcdp"])
+    return dict(rng.sample(sorted(changes.items()), rng.choice([1, 1, 2])))
+
+
+def generate_command(rng, state):
+    nonce, request = rng.randrange(500).to_bytes(16), rng.choice(REQUESTS)
+    request_id = rng.choice([REQUEST_IDS[0], *REQUEST_IDS])
+    terms = commands.RunTerms(str(rng.randrange(40)), request_id, DATASET, "rika", 10**8)
+    candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")
+    outcomes = [
+        (rng.randint(1, state.ledger.position), rng.choice(list(Outcome)), rng.random() < 0.5)
+        for _ in range(6)
+    ]
+    weights_by_command = [
+        (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY), 1),
+        (commands.PublishDataset(NOW, nonce, DATASET_ENTRY, rng.choice(AMOUNTS)), 1),
+        (commands.SetPolicy(NOW, nonce, *DATA_OWNER, DATASET, generate_policy_changes(rng)), 5),
+        (commands.OpenYear(NOW, state.budgets.year + 1), 1),
+        (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
+        (build_integration(request), 2),
+        (commands.Hold(NOW, terms, {"a": "1"}, "snapshot", candidate, rng.random() < 0.5), 8),
+        (commands.Settle(NOW, outcomes, state.ledger.position), 4),
+    ]
+    return rng.choices(*zip(*weights_by_command, strict=True))[0]
+
+
+def check_command(command):
+    """Raise RiverbendError where the API or a worker would, before a proposal."""
+    command = decode_union(encode(command), commands.OwnerCommand)
+    if isinstance(command, commands.PublishDataset):
+        check_dataset_name(command.entry.dataset)
+        validate_epsilon(command.budget, "budget", allow_zero=True)
+        validate_schema(command.entry.schema)
+    elif isinstance(command, commands.Integrate):
+        validate_draft(decode(command.entry.request.payload, RequestDocument).draft)
+
+
+def apply_random_commands(pair, rng, command_count):
+    for _ in range(command_count):
+        command = generate_command(rng, pair.state)
+        # The year comes from the node's own clock.
+        counts = (0,) if isinstance(command, commands.OpenYear) else (0, 0, 1, 1, 2)
+        command = sign_documents(mutate_repeatedly(command, rng, KNOWN_TEXTS, counts))
+        try:
+            check_command(command)
+        except RiverbendError:
+            continue
+        pair.apply_command(command)
+
+
+def restore_and_recover(pair, rng, backup):
+    """Restore backup, make further changes, and recover the records that the hub would hold."""
+    reported = pair.state.ledger.list_reported_records(0, 2**62)
+    position, last_record = reported[-1]
+    record_hash = ledger.compute_record_hash(last_record)
+    receipt = ledger.ReceiptDocument(position=position, record_hash=record_hash, records=[])
+    pair.restore_backup(backup)
+    resume_position = pair.state.ledger.position
+    for _ in range(rng.randrange(4)):
+        command = sign_documents(generate_command(rng, pair.state))
+        if not isinstance(command, commands.Hold):
+            pair.apply_command(command)
+    records = [record for position, record in reported if position > resume_position]
+    result = pair.apply_command(commands.RecoverRecords(NOW, records))
+    assert result is None, f"the recovery was refused: {result!r}"
+    signed = sign_documents(Unsigned("receipt", receipt))
+    result = pair.apply_command(commands.FinishRecovery(NOW, signed, resume_position))
+    assert result is None, f"the end of the recovery was refused: {result!r}"
+
+
+def run_case(rng):
+    pair = ReplicaPair(OwnerState)
+    backups = []
+    for command in (
+        commands.OpenYear(NOW, 2027),
+        commands.SetDataOwner(NOW, b"\xff" * 16, DATA_OWNER_ENTRY),
+        commands.PublishDataset(NOW, b"\xfe" * 16, DATASET_ENTRY, rng.choice(AMOUNTS[3:])),
+        build_approval(REQUESTS[0]),
+        build_integration(REQUESTS[0]),
+    ):
+        pair.apply_command(sign_documents(command))
+        backups.append(pair.create_backup())
+    apply_random_commands(pair, rng, COMMAND_COUNT // 3)
+    backups.append(pair.create_backup())
+    apply_random_commands(pair, rng, COMMAND_COUNT // 3)
+    if rng.random() < 0.5:
+        restore_and_recover(pair, rng, rng.choice(backups))
+    apply_random_commands(pair, rng, COMMAND_COUNT // 3)
+    return pair.outcomes

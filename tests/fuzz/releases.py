@@ -1,0 +1,52 @@
+"""A request whose release does not follow from its SQL is refused, or can be shown safely."""
+
+import contextlib
+import io
+
+from msgspec.structs import replace
+
+from riverbend.cli.request_views import print_request
+from riverbend.client.models import build_request
+from riverbend.client.request_text import diff_requests
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.release import validate_release
+from riverbend.protocol.request_file import validate_draft
+from tests.fuzz import corpus
+from tests.fuzz.mutation import mutate_repeatedly
+
+STATUS = hub_calls.RequestStatus("pending", {"a/visits": hub_calls.Decision("pending")}, 0, 0)
+KINDS = ("count", "patient_count", "sum", "centered_sum", "centered_square", "histogram")
+KNOWN_TEXTS = (*KINDS, "mean", "var_pop", "quantile_cont", "date", "decimal", "text")
+
+
+def generate_request(rng, datasets):
+    request = corpus.build_request(rng.choice(corpus.PATHS), datasets)
+    if rng.random() < 0.4:
+        return mutate_repeatedly(request, rng, KNOWN_TEXTS)
+    tables = mutate_repeatedly(request.release.tables, rng, KNOWN_TEXTS)
+    return replace(request, release=replace(request.release, tables=tables))
+
+
+def show_request(request):
+    """Render request for a terminal, a notebook and a comparison."""
+    with contextlib.redirect_stdout(io.StringIO()) as output:
+        for output_format in ("table", "json", "csv"):
+            print_request(request, [], output_format)
+    assert not set(output.getvalue()) & set("\x1b\0\u202e"), "a control character was printed"
+    assert "<script>" not in request._repr_html_()
+    assert not diff_requests(request, request)
+
+
+def run_case(rng):
+    try:
+        # The checks of the hub's gateway.
+        document = decode(encode(generate_request(rng, ("a/visits",))), RequestDocument)
+        validate_draft(document.draft)
+        validate_release(document.release)
+    except InvalidRequestError:
+        return ["refused"]
+    show_request(build_request("0" * 64, document, STATUS))
+    return ["accepted"]

@@ -1,0 +1,51 @@
+"""Two replicas of a state machine, of which one restarts before every command."""
+
+import sqlite3
+
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.errors import RiverbendError
+
+COMMAND_COUNT = 60
+
+
+def dump_tables(database):
+    """Return every row, except the record of a refused nonce."""
+    query = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'nonces'"
+    names = [name for (name,) in database.execute(query)]
+    return {name: database.execute(f"SELECT * FROM {name}").fetchall() for name in names}
+
+
+class ReplicaPair:
+    """The restarts expose any cache that differs from what the database holds."""
+
+    def __init__(self, state_type):
+        self.databases = [sqlite3.connect(":memory:") for _ in range(2)]
+        self.state, self._restarted_state = state_type(), state_type()
+        self.state.open(self.databases[0])
+        self.index = 0
+        self.outcomes = []
+
+    def apply_command(self, command):
+        self.index += 1
+        tables_before = dump_tables(self.databases[0])
+        self._restarted_state.open(self.databases[1])
+        result = self.state.apply(self.index, encode(command))
+        other_result = self._restarted_state.apply(self.index, encode(command))
+        name = type(command).__name__
+        assert repr(result) == repr(other_result), f"{name}: the results differ"
+        tables, other_tables = map(dump_tables, self.databases)
+        assert tables == other_tables, f"{name}: the replicas diverge"
+        is_refused = isinstance(result, RiverbendError)
+        assert not is_refused or tables == tables_before, f"{name}: {result!r} had an effect"
+        self.outcomes += ["refused"] if is_refused else ["accepted", name]
+        return result
+
+    def restore_backup(self, backup):
+        for database in self.databases:
+            database.commit()
+            database.deserialize(backup)
+        self.state.open(self.databases[0])
+
+    def create_backup(self):
+        self.databases[0].commit()
+        return self.databases[0].serialize()
