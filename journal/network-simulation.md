@@ -1,0 +1,80 @@
+# Simulating the whole network
+
+## Problem
+
+The consensus simulator shows that one group keeps one log. The promises also depend on what happens
+between groups: sessions, claims, verdicts, deadlines, and recovery from receipts. Tests on real
+processes reach few interleavings and cannot repeat one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run the two state machines, and rewrite the asyncio code around them as callbacks | Not built. It is a second copy of sessions, scheduling and both APIs that drifts, and it cannot show a bug in the first. |
+| Run the production nodes on an event loop with simulated time | Built. The loop is about 130 lines. |
+
+The choice paid at once. Batching of holds, pulls and reports changed several times while the
+simulator was being written, and it needed one new constructor argument to follow. One of the bugs
+below lies in an API handler, which the first option would not have run.
+
+## What runs
+
+`HubNode` and `OwnerNode` run unchanged on the consensus simulator's replicas: both state machines and
+APIs, sessions, recovery, scheduler, dispatcher, hold queue, deadlines and the failover client. A seed
+draws a hub and one to three hospitals of 3 to 5 replicas, runs 8 s of load and faults, and then
+requires that every run ends, every hold has its verdict, and a new request runs to completion.
+
+| Replaced | By |
+|---|---|
+| The consensus driver and its files | The consensus simulator's replica and disk |
+| TLS and framing | Calls that are delayed, reordered, duplicated or reset, and that outlive their sender |
+| Signatures, gateways | Nothing: every signer is honest |
+| Workers, snapshots, noise, sealing | A random delay, crashes, and a unique value per candidate |
+| The Python client | Coroutines that make the same calls and check the replies |
+
+Not simulated: membership changes (the consensus campaign has them), a restore of the whole hub,
+removal of a hospital, certificate revocation, changes of data owners, and several datasets in one
+hospital.
+
+Three things would have broken determinism. Sets of futures iterate by address, so futures hash by
+creation order. Sets of peer addresses depend on `PYTHONHASHSEED`, so addresses have their own hash.
+Garbage collection runs the `finally` blocks of a crashed process at any time, so a crash unwinds its
+tasks at once with their effects suppressed. 25 seeds gave equal path counts under three hash seeds,
+one of them in reverse order.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A restore between the acceptance and the delivery of a strict partial left its run `delivering` for good. | Review; 22 of the first 400 seeds never ended, and none after the fix | The answer becomes `lost`. It stays charged, because the envelope may have left. |
+| Recovery ordered policies by wall clock and replaced them whole, so it could undo the reduction of a budget. | Review; 1 of 400 seeds | Records replay in receipt order, and later changes are repeated field by field. |
+| That fix raised a lowered budget to cover recovered debits, including ones that were then voided, and its search range was wrong. | 1 of 2,000 seeds showed the range; review the rest | The lowered budget stands, even below what is spent. |
+| A repeated submission could show an owner as `accepted` together with its partial. | 5 of 10,000 seeds | The run is read again after the commit. |
+| A task group swallows a cancellation that coincides with a child's error, so a deposed leader could keep its session. | Review only. With the fix undone, 250 seeds did not reach it. | The session is a task of its own. |
+
+The checker has two exemptions, both only after a restore of a whole hospital: `lost` is excluded and
+charged, and a budget set before recovery may end below the recovered debits. No new hold may pass it.
+
+The checker itself was wrong three times, each time by looking too early: at a delivered partial still
+in the outbox, at a run admitted by a delayed submission, and at a hold whose verdict was being
+committed. It now waits for the last two, and searches the database for the voided values themselves.
+
+## Deliberate bugs
+
+`release_mutations.py` has 22, and each must cause one of the violations named for it. Four escaped the
+first 80 seeds:
+
+- **Ignoring the session fence** needs a report from before a restore to arrive just after the new
+  session opens. One fault now delays the old leader's reports until that moment.
+- **Recovering no revocation** was masked by the hub, which excludes a revoked owner by itself. The
+  checker now compares the ledger with every acknowledged revocation at each hold.
+- **Noising again** was masked by the scheduler's own check, so the bug removes both.
+- **Trusting an old disk** took 137 seeds, so it stays with the consensus simulator's bugs.
+
+## Cost
+
+10,000 seeds took 3,304 s of CPU time on a shared machine, 0.33 s each; the aim was 0.2 s. They made
+203,837 holds, voided 14,932 debits, restored 12,791 hospitals and fenced 4,886 reports. Their only
+failures were the five of the repeated submission, which all pass with its fix.
+
+    python -m tests.simulation.network_campaign --first-seed 0 --seed-count 100000 --process-count 64
