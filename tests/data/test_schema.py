@@ -5,7 +5,8 @@ import msgspec
 import pytest
 
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import MAX_FILE_BYTES, SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.protocol.schema import SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.protocol.toml_files import MAX_FILE_BYTES
 from tests.data.samples import SCHEMA, write_schema
 
 
@@ -61,6 +62,7 @@ def test_bounds_are_exact_decimals_and_may_be_quoted(tmp_path):
         ('[[indexes]]\ncolumn = "person"', "needs a text column"),
         ("a = {", "line 6"),
         ("a = " + "[" * 100_000, "recursion|nest"),
+        ("a" + ".a" * 100_000 + " = 1", "dotted key of more than 32 parts"),
         ("#" * MAX_FILE_BYTES, "larger than"),
     ],
     ids=lambda value: value[:40],

@@ -5,10 +5,9 @@ import difflib
 import numbers
 import os
 import re
-import tomllib
 import unicodedata
 from collections.abc import Mapping, Sequence
-from decimal import Decimal, InvalidOperation
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
@@ -37,6 +36,7 @@ from riverbend.protocol.statistic import (
     validate_statistic,
 )
 from riverbend.protocol.text import check_prose, escape_for_terminal, quote_value
+from riverbend.protocol.toml_files import parse_toml
 
 MAX_REQUEST_BYTES = 512 * 1024
 MAX_TITLE_LENGTH = 200
@@ -51,9 +51,6 @@ _NAME = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"
 _MEMBER_PATTERN = re.compile(_NAME)
 _DATASET_PATTERN = re.compile(f"{_NAME}/{_NAME}")
 _LIST_TYPE_PATTERN = re.compile(r"(\w+)(?:\[\]|[ _]list)|list(?:\[(\w+)\]|<(\w+)>| of (\w+))")
-# tomllib needs time and memory that are quadratic in the number of parts of a key.
-_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
-_LONG_DOTTED_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{32}}")
 _SCALAR_TYPES: dict[str, ScalarType] = {
     "int": "int",
     "integer": "int",
@@ -157,33 +154,7 @@ def parse_request_text(text: str) -> Mapping[str, object]:
     """Return the content of a request file as the mapping that load_request_draft takes."""
     if len(text) > MAX_REQUEST_BYTES:
         raise InvalidRequestError(f"the file is larger than the limit of {MAX_REQUEST_BYTES} bytes")
-    if match := _LONG_DOTTED_KEY_PATTERN.search(text):
-        line_number = text.count("\n", 0, match.start()) + 1
-        raise InvalidRequestError(f"line {line_number} has a dotted key of more than 32 parts")
-    try:
-        return tomllib.loads(text, parse_float=Decimal)
-    except (RecursionError, InvalidOperation):
-        raise InvalidRequestError("invalid TOML: nesting too deep or exponent too large") from None
-    except ValueError as error:
-        raise InvalidRequestError(_describe_toml_error(str(error), text)) from None
-
-
-def _describe_toml_error(message: str, text: str) -> str:
-    description = f"invalid TOML: {escape_for_terminal(message)}"
-    match = re.search(r"at line ([0-9]+), column", message)
-    if match is None:
-        return description
-    line = text.split("\n")[int(match.group(1)) - 1]
-    description += f": {quote_value(line)}"
-    if re.search("[\u2018\u2019\u201c\u201d]", line):
-        description += "; replace typographic quotes with straight quotes"
-    elif "\N{NO-BREAK SPACE}" in line:
-        description += "; replace no-break spaces (\\xa0) with plain spaces"
-    elif "\\" in line:
-        description += "; put text that has a backslash in ''' quotes, which take it literally"
-    elif "\x00" in line:
-        description += "; save the file with the encoding UTF-8"
-    return description
+    return parse_toml(text)
 
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:

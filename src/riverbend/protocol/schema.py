@@ -8,22 +8,20 @@ import datetime
 import functools
 import os
 import re
-import tomllib
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 import msgspec
 
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.expressions import EPOCH, MAX_DATE, MIN_DATE
 from riverbend.protocol.text import quote_value
+from riverbend.protocol.toml_files import find_file, read_toml_file
 
 ColumnType = Literal["identifier", "integer", "decimal", "date", "text", "boolean"]
-StructType = TypeVar("StructType", bound=msgspec.Struct)
 
 SCHEMA_DIRECTORY = Path(__file__).parent / "schemas"
-EPOCH = datetime.date(1970, 1, 1)
-MAX_FILE_BYTES = 256 * 1024
 MAX_COLUMN_COUNT = 100
 MAX_INDEX_COUNT = 8
 MAX_VALUE_COUNT = 10_000
@@ -128,32 +126,6 @@ class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
     format_version: Literal[1] = 1
 
 
-def read_toml_file(path: Path, file_type: type[StructType]) -> StructType:
-    """Read a TOML file of at most MAX_FILE_BYTES as file_type. Floats are read as Decimal."""
-    try:
-        with path.open("rb") as file:
-            content = file.read(MAX_FILE_BYTES + 1)
-        if len(content) > MAX_FILE_BYTES:
-            raise ValueError(f"the file is larger than {MAX_FILE_BYTES} bytes")
-        document = tomllib.loads(content.decode("utf-8-sig"), parse_float=Decimal)
-        return msgspec.convert(document, file_type)
-    except UnicodeDecodeError:
-        raise InvalidRequestError(f"{path} is not UTF-8 text; save it as UTF-8") from None
-    except (OSError, ValueError, ArithmeticError, RecursionError, msgspec.MsgspecError) as error:
-        raise InvalidRequestError(f"cannot read {path}: {error}") from None
-
-
-def find_file(path_or_name: str | os.PathLike[str], shipped_directory: Path) -> Path:
-    """Return the file at path_or_name, or else the TOML file of that name in shipped_directory."""
-    path = Path(path_or_name)
-    if path.exists() and not path.is_dir():
-        return path
-    shipped_files = {file.stem: file for file in sorted(shipped_directory.glob("*.toml"))}
-    if str(path) not in shipped_files:
-        raise InvalidRequestError(f"{path} is neither a file nor one of {', '.join(shipped_files)}")
-    return shipped_files[str(path)]
-
-
 def load_schema(path: str | os.PathLike[str]) -> Schema:
     """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
     schema_file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile)
@@ -232,7 +204,7 @@ def _find_type_problem(column: Column) -> str | None:
     highest = 10 ** (column.precision or MAX_PRECISION) - 1
     lowest = -highest
     if column.type == "date":
-        lowest, highest = (datetime.date.min - EPOCH).days, (datetime.date.max - EPOCH).days
+        lowest, highest = MIN_DATE, MAX_DATE
     if column.minimum < lowest or column.maximum > highest:
         return f"min and max do not fit the type {column.get_type_name()}"
     return None

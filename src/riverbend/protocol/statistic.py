@@ -8,8 +8,9 @@ import calendar
 import datetime
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from decimal import Decimal
+from typing import TypeVar
 
 import msgspec
 
@@ -41,6 +42,7 @@ _STEP_MONTHS = {"month": 1, "quarter": 3, "year": 12}
 _STEP_DAYS = {"day": 1, "week": 7}
 CALENDAR_STEPS = (*_STEP_DAYS, *_STEP_MONTHS)
 
+_Number = TypeVar("_Number", int, Decimal)
 ParameterValue = Scalar | tuple[Scalar, ...]
 EncodedParameters = dict[str, str | list[str]]
 
@@ -208,15 +210,13 @@ def _generate_steps(start: Scalar, step: str, name: str) -> Iterator[Scalar]:
     if isinstance(start, datetime.date):
         return _generate_dates(start, step, name)
     if isinstance(start, int):
-        return itertools.count(start, _parse_integer_step(step, name))
-    increment = parse_decimal(step, f"{name}.step")
-    if increment <= 0:
-        raise InvalidRequestError(f"{name}.step must be greater than 0, got {step}")
+        return itertools.count(start, _parse_step(parse_integer, step, name))
+    increment = _parse_step(parse_decimal, step, name)
     return (Decimal(format_scalar(start + index * increment)) for index in itertools.count())
 
 
-def _parse_integer_step(step: str, name: str) -> int:
-    increment = parse_integer(step, f"{name}.step")
+def _parse_step(parse: Callable[[object, str], _Number], step: str, name: str) -> _Number:
+    increment = parse(step, f"{name}.step")
     if increment <= 0:
         raise InvalidRequestError(f"{name}.step must be greater than 0, got {step}")
     return increment
@@ -224,7 +224,7 @@ def _parse_integer_step(step: str, name: str) -> int:
 
 def _generate_dates(start: datetime.date, step: str, name: str) -> Iterator[datetime.date]:
     if step not in _STEP_MONTHS:
-        day_count = _STEP_DAYS.get(step) or _parse_integer_step(step, name)
+        day_count = _STEP_DAYS.get(step) or _parse_step(parse_integer, step, name)
         ordinals = range(start.toordinal(), datetime.date.max.toordinal() + 1, day_count)
         yield from map(datetime.date.fromordinal, ordinals)
         return

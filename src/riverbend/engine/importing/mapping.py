@@ -8,7 +8,8 @@ from typing import Literal
 import msgspec
 
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import Schema, find_file, read_toml_file
+from riverbend.protocol.schema import Schema
+from riverbend.protocol.toml_files import find_file, read_toml_file
 
 MAPPING_DIRECTORY = Path(__file__).parent / "mappings"
 

@@ -11,7 +11,8 @@ import unicodedata
 from collections.abc import Iterable
 from decimal import Decimal
 
-from riverbend.protocol.schema import EPOCH, MAX_PRECISION, Column
+from riverbend.protocol.expressions import EPOCH
+from riverbend.protocol.schema import MAX_PRECISION, Column
 
 _CURRENCY_PATTERN = re.compile(r"^([+-]?)[$€£]\s?|\s?[$€£]$")
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}([.,])[0-9]{3}")

@@ -19,7 +19,7 @@ from riverbend.engine.synthetic_data.columns import (
     Patients,
     draw_from_tables,
 )
-from riverbend.protocol.schema import EPOCH
+from riverbend.protocol.expressions import EPOCH
 
 OUTPATIENT, EMERGENCY, INPATIENT, TELEHEALTH = range(4)
 HOME, TRANSFER, DIED, OTHER = range(4)
