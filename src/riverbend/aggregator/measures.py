@@ -120,11 +120,16 @@ def _estimate_variance(moments: Sequence[Floats], component: Component, measure:
     return variances
 
 
+def compute_discrete_ranks(counts: Floats, fraction: float) -> Floats:
+    """Return the 0-based rank of quantile_disc among counts sorted values."""
+    return np.asarray(np.maximum(np.ceil(np.round(counts * fraction, 6)), 1) - 1)
+
+
 def _estimate_quantile(histograms: Floats, component: Component, measure: Measure) -> Floats:
     cumulative_counts = np.cumsum(histograms, axis=1)
     counts = np.round(cumulative_counts[:, -1])
     if measure.function == "quantile_disc":
-        ranks = np.maximum(np.ceil(np.round(counts * measure.fraction, 6)), 1) - 1
+        ranks = compute_discrete_ranks(counts, measure.fraction)
         return _find_ranked_value(cumulative_counts, ranks, component)
     positions = (counts - 1) * measure.fraction
     ranks = np.floor(positions)

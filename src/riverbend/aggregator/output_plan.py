@@ -34,8 +34,7 @@ from riverbend.protocol.relations import (
     walk_relation,
 )
 from riverbend.protocol.statistic import ParameterValue
-
-MAX_JOIN_PAIRS = 250_000
+from riverbend.query.limits import MAX_OUTPUT_ROWS
 
 
 def execute_output_plan(
@@ -62,7 +61,7 @@ class _Executor:
         self._margins: dict[str, float] = {}
         release = totals.release
         has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
-        pair_count = min(release.value_count**2, MAX_JOIN_PAIRS) if has_join else 0
+        pair_count = min(release.value_count**2, MAX_OUTPUT_ROWS) if has_join else 0
         self._width = choose_width(max(release.value_count, pair_count // 20))
 
     def summarize_column(self, column: Column, values: Floats) -> ResultColumn:
@@ -183,10 +182,10 @@ class _Executor:
         left_keys = self._compute_keys([pair[0] for pair in equalities], left)
         candidates = [right_rows_by_key.get(key, []) for key in left_keys]
         counts = np.array([len(rows) for rows in candidates], np.intp)
-        if counts.sum() > MAX_JOIN_PAIRS:
+        if counts.sum() > MAX_OUTPUT_ROWS:
             raise InvalidRequestError(
                 f"a join of aggregated results has {counts.sum()} pairs of rows; the limit is "
-                f"{MAX_JOIN_PAIRS}. Join on equal keys, or use a window function"
+                f"{MAX_OUTPUT_ROWS}. Join on equal keys, or use a window function"
             )
         right_rows = np.array([row for rows in candidates for row in rows], np.intp)
         return np.repeat(np.arange(left.row_count), counts), right_rows

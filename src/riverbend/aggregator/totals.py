@@ -50,9 +50,8 @@ class Totals:
     def compute_sum_margin(self, table_index: int, measure: Measure) -> float:
         """Return the 95% margin of a count or a sum, in the representation of its type."""
         scale = self.scales[table_index][measure.component_indexes[0]]
-        return self._convert_sums(table_index, measure, [compute_margin(scale, self.owner_count)])[
-            0
-        ]
+        margin = compute_margin(scale, self.owner_count)
+        return self._convert_sums(table_index, measure, [margin])[0]
 
     def read_sums(self, table_index: int, measure: Measure) -> ResultColumn:
         """Return a count or a sum for each cell of a table."""

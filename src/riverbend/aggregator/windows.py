@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.aggregator.evaluator import Evaluator, Indexes, Table
-from riverbend.aggregator.measures import Floats
+from riverbend.aggregator.measures import Floats, compute_discrete_ranks
 from riverbend.protocol.expressions import Expression
 from riverbend.protocol.relations import Aggregate, Frame, Group, SortKey, Window, WindowFunction
 
@@ -108,7 +108,7 @@ def _aggregate_sorted(function: str, values: Floats, fraction: float) -> Floats:
     if function == "count_distinct":
         return np.asarray(counts - (values[1:] == values[:-1]).sum(axis=0), np.float64)
     if function == "quantile_disc":
-        positions = np.maximum(np.ceil(np.round(counts * fraction, 6)), 1) - 1
+        positions = compute_discrete_ranks(counts, fraction)
     else:
         positions = np.maximum(counts - 1, 0) * fraction
     replicates = np.arange(values.shape[1])
