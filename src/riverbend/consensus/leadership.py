@@ -365,7 +365,7 @@ class Leadership:
             core.send(name, messages.ReadResponse(request_id, core.commit_index))
 
     def start_transfer(self) -> None:
-        """Refuse proposals, and hand over to the first active follower that has every entry."""
+        """Refuse proposals, and transfer to the first active follower that has every entry."""
         if self._transfer_deadline is None:
             self._transfer_deadline = self._core.clock.now + CONTACT_TIMEOUT_SECONDS
             self._has_sent_timeout_now = False

@@ -81,7 +81,7 @@ class Diverged(Message, tag=9):
 
 
 class TimeoutNow(Message, tag=10):
-    """Hands over leadership: the receiver starts an election without a pre-vote."""
+    """Transfers leadership: the receiver starts an election without a pre-vote."""
 
 
 class Propose(Message, tag=11):

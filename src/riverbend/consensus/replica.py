@@ -29,7 +29,9 @@ from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 FATAL_EXIT_CODE = 70
-_HANDOVER_TIMEOUT_SECONDS = 2.0
+_TRANSFER_TIMEOUT_SECONDS = 2.0
+_ADDITION_TIMEOUT_SECONDS = 120.0
+_REMOVAL_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.005
 _logger = logging.getLogger(__name__)
 
@@ -132,10 +134,10 @@ class Replica:
         self._flush()
 
     async def stop(self) -> None:
-        """Hand over leadership, fail the pending requests and close the files."""
+        """Transfer leadership, fail the pending requests and close the files."""
         if not self._is_running:
             return
-        await self._hand_over_leadership()
+        await self._transfer_leadership()
         self._is_running = False
         self._node.abort_requests()
         self._network.close()
@@ -149,13 +151,13 @@ class Replica:
         await self._run_guarded(self._snapshots.write_checkpoint())
         self._storage.close()
 
-    async def _hand_over_leadership(self) -> None:
+    async def _transfer_leadership(self) -> None:
         core = self._node.core
         if not core.leadership or not core.leadership.get_successors():
             return
         core.leadership.start_transfer()
         self._schedule_flush()
-        deadline = time.monotonic() + _HANDOVER_TIMEOUT_SECONDS
+        deadline = time.monotonic() + _TRANSFER_TIMEOUT_SECONDS
         while core.leader in (core.name, None) and time.monotonic() < deadline:
             await asyncio.sleep(_POLL_SECONDS)
 
@@ -189,16 +191,20 @@ class Replica:
         """Wait until the applied state includes everything that was committed before this call."""
         await self._submit(partial(self._node.request_read, timeout_seconds))
 
-    async def add_member(self, member: Member, timeout_seconds: float = 120.0) -> None:
+    async def add_member(self, member: Member) -> None:
         """Bring a running replica that has joining = true up to date, then make it a member."""
         split_address(member.address)
         split_address(member.peer_address)
         change_membership = self._node.change_membership
-        await self._submit(partial(change_membership, member.name, member, timeout_seconds))
+        await self._submit(
+            partial(change_membership, member.name, member, _ADDITION_TIMEOUT_SECONDS)
+        )
 
-    async def remove_member(self, name: str, timeout_seconds: float = 10.0) -> None:
+    async def remove_member(self, name: str) -> None:
         """Remove a member, if it is one. Raise ConflictError if no majority would remain."""
-        await self._submit(partial(self._node.change_membership, name, None, timeout_seconds))
+        await self._submit(
+            partial(self._node.change_membership, name, None, _REMOVAL_TIMEOUT_SECONDS)
+        )
 
     async def vouch(self, operator_name: str) -> None:
         """Make this recovering replica active, on an operator's word that its disk is current."""
