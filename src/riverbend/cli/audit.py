@@ -13,7 +13,6 @@ from riverbend.audit.verify import verify_export
 from riverbend.cli.dataset import DatasetArgument, resolve_dataset_name
 from riverbend.cli.options import CaCertificateOption, FormatOption, ProfileOption
 from riverbend.cli.output import (
-    SHORT_ID_LENGTH,
     print_csv,
     print_json,
     print_note,
@@ -24,6 +23,7 @@ from riverbend.cli.output import (
 )
 from riverbend.cli.results import print_estimates
 from riverbend.cli.run import wait_for_result
+from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.protocol.errors import InvalidRequestError
 
 app = typer.Typer()

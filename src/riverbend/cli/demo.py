@@ -6,9 +6,10 @@ import time
 
 import typer
 
-from riverbend.cli.output import SHORT_ID_LENGTH, print_table, print_text, show_progress
+from riverbend.cli.output import print_table, print_text, show_progress
 from riverbend.cli.results import print_result
 from riverbend.cli.run import wait_for_result
+from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.client.models import Request
 from riverbend.client.synchronous import Client
 from riverbend.deploy.cluster import LocalCluster, create_temporary_cluster

@@ -1,15 +1,16 @@
 """The options that several commands share."""
 
 import sys
-from collections.abc import Sized
+from collections.abc import Callable, Sized
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from riverbend.cli.output import OutputFormat, print_note
 from riverbend.protocol.config import IdentityFiles
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.text import escape_for_terminal, quote_value
 
 _DEFAULT_TABLE_LIMIT = 50
@@ -92,6 +93,17 @@ def parse_assignments(assignments: list[str] | None, option: str) -> dict[str, s
 def get_limit(limit: int | None, output_format: OutputFormat) -> int:
     """Return the value of --limit, with its default resolved."""
     return limit or (_DEFAULT_TABLE_LIMIT if output_format == "table" else _DEFAULT_EXPORT_LIMIT)
+
+
+def fetch_pages(list_page: Callable[..., list[Any]], item_count: int, **filters: Any) -> list[Any]:
+    """Return up to item_count items of a client method that takes `before` and `limit`."""
+    items: list[Any] = []
+    while page_size := min(item_count - len(items), MAX_PAGE_SIZE):
+        page = list_page(**filters, before=items[-1].id if items else None, limit=page_size)
+        items += page
+        if len(page) < page_size:
+            break
+    return items
 
 
 def note_truncation(items: Sized, limit: int) -> None:

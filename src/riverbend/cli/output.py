@@ -13,7 +13,7 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.client.formatting import format_csv, format_value, is_number
+from riverbend.client.formatting import SHORT_ID_LENGTH, format_csv, format_value, is_number
 from riverbend.protocol.text import escape_for_terminal
 
 OutputFormat = Literal["table", "json", "csv"]
@@ -21,7 +21,6 @@ Row = Mapping[str, object]
 # Receives the description of a step, its completed count and its total (0 if unknown).
 ProgressCallback = Callable[[str, int, int], None]
 
-SHORT_ID_LENGTH = 12
 _ID_COLUMNS = {"id", "request_id", "run_id"}
 _PROGRESS_DELAY_SECONDS = 1.0
 _PROGRESS_LOG_INTERVAL_SECONDS = 3.0

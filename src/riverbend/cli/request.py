@@ -16,13 +16,13 @@ from riverbend.cli.options import (
     RequestIdArgument,
     TimeoutOption,
     YesOption,
+    fetch_pages,
     get_limit,
     note_truncation,
     parse_assignments,
     require_confirmation,
 )
 from riverbend.cli.output import (
-    SHORT_ID_LENGTH,
     OutputFormat,
     print_json,
     print_note,
@@ -37,6 +37,7 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
+from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.synchronous import Client
@@ -115,16 +116,10 @@ def list_requests(
     limit = get_limit(limit, output_format)
     decision: DecisionState | None = "pending" if inbox else None
     state = state or ("pending" if inbox else None)
-    summaries: list[RequestSummary] = []
     with connect(profile) as client, show_progress("Calling the hub"):
-        while page_size := min(limit + 1 - len(summaries), MAX_PAGE_SIZE):
-            before = summaries[-1].id if summaries else None
-            page = client.list_requests(
-                state=state, author=author, decision=decision, before=before, limit=page_size
-            )
-            summaries += page
-            if len(page) < page_size:
-                break
+        summaries = fetch_pages(
+            client.list_requests, limit + 1, state=state, author=author, decision=decision
+        )
     _print_summaries(summaries[:limit], output_format)
     note_truncation(summaries, limit)
 
@@ -191,8 +186,7 @@ def wait_for_request(
     """Wait until a request is decided. Fail unless it is integrated."""
 
     def report_request(request: Request) -> None:
-        approval_count = sum(item.state == "approved" for item in request.decisions.values())
-        on_progress("Waiting for approvals", approval_count, len(request.datasets))
+        on_progress("Waiting for approvals", request.count_approvals(), len(request.datasets))
 
     with connect(profile) as client, show_progress("Calling the hub") as on_progress:
         request = client.wait_for_request(request_id, timeout_seconds, report_request)

@@ -46,10 +46,9 @@ def print_request_state(request: Request, output_format: OutputFormat) -> None:
     if output_format != "table":
         print_record(describe_request(request), output_format)
         return
-    approval_count = sum(item.state == "approved" for item in request.decisions.values())
     print_text(f"Request {request.id} is {request.state}.")
     if request.state == "pending":
-        print_text(f"{approval_count} of {len(request.datasets)} datasets are approved.")
+        print_text(f"{request.count_approvals()} of {len(request.datasets)} datasets are approved.")
     for dataset, decision in request.decisions.items():
         if decision.state in ("rejected", "revoked"):
             reason = f": {escape_for_terminal(decision.reason)}" if decision.reason else "."

@@ -13,13 +13,13 @@ from riverbend.cli.options import (
     ProfileOption,
     RequestIdArgument,
     TimeoutOption,
+    fetch_pages,
     get_limit,
     is_interactive,
     note_truncation,
     parse_assignments,
 )
 from riverbend.cli.output import (
-    SHORT_ID_LENGTH,
     OutputFormat,
     print_note,
     print_record,
@@ -27,13 +27,13 @@ from riverbend.cli.output import (
     show_progress,
 )
 from riverbend.cli.results import print_result
-from riverbend.client.formatting import format_value
+from riverbend.client.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.client.models import Run
 from riverbend.client.researcher import DEFAULT_DEADLINE_SECONDS
 from riverbend.client.result import Result
 from riverbend.client.synchronous import Client
 from riverbend.protocol.errors import RiverbendError
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES, MAX_PAGE_SIZE
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 
 app = typer.Typer()
 
@@ -150,14 +150,8 @@ def list_runs(
 ) -> None:
     """List your runs, newest first."""
     limit = get_limit(limit, output_format)
-    runs: list[Run] = []
     with connect(profile) as client, show_progress("Calling the hub"):
-        while page_size := min(limit + 1 - len(runs), MAX_PAGE_SIZE):
-            before = runs[-1].id if runs else None
-            page = client.list_runs(request_id=request_id, before=before, limit=page_size)
-            runs += page
-            if len(page) < page_size:
-                break
+        runs = fetch_pages(client.list_runs, limit + 1, request_id=request_id)
     columns = ["id", "state", "submitted_at", "request_id", "epsilon", "title", "parameters"]
     print_rows([_describe_run(run) for run in runs[:limit]], columns, output_format)
     note_truncation(runs, limit)
@@ -169,7 +163,7 @@ def wait_for_result(
     """Wait for a result, and show which hospitals it waits for."""
 
     def report_run(run: Run) -> None:
-        awaited = [name for name, answer in run.owners.items() if answer in ("pending", "accepted")]
+        awaited = run.list_awaited_owners()
         names = ", ".join(awaited) if len(awaited) <= _MAX_NAMED_OWNERS else "the hospitals"
         description = f"Run {run.id[:SHORT_ID_LENGTH]} is waiting for {names}"
         on_progress(description, len(run.owners) - len(awaited), len(run.owners))

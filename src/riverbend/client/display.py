@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from riverbend.client.formatting import (
+    SHORT_ID_LENGTH,
     Rows,
     describe_exclusion,
     format_value,
@@ -23,7 +24,6 @@ if TYPE_CHECKING:
 
 _MAX_ROWS = 100
 _MAX_LIST_ITEMS = 8
-_SHORT_ID_LENGTH = 12
 
 
 def render_result(result: "Result") -> str:
@@ -36,7 +36,7 @@ def render_result(result: "Result") -> str:
     return _join_parts(
         _render_text(result.request.draft.title, "h4"),
         _render_text(
-            f"Run {run.id[:_SHORT_ID_LENGTH]} is {result.state}: {len(result.contributors)} of "
+            f"Run {run.id[:SHORT_ID_LENGTH]} is {result.state}: {len(result.contributors)} of "
             f"{len(run.datasets)} hospitals contributed, each at epsilon {run.epsilon:f}."
         ),
         _render_section("Excluded", exclusions),
@@ -138,7 +138,7 @@ def _summarize_item(item: msgspec.Struct) -> dict[str, Any]:
         fields |= {n: getattr(budget, n) for n in ("year", "accountant", "limit", "remaining")}
     for name, value in fields.items():
         if name in ("id", "run_id", "request_id"):
-            fields[name] = value[:_SHORT_ID_LENGTH]
+            fields[name] = value[:SHORT_ID_LENGTH]
         elif isinstance(value, list) and len(value) > _MAX_LIST_ITEMS:
             fields[name] = [*value[:_MAX_LIST_ITEMS], f"... ({len(value):,})"]
     return fields

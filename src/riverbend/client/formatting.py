@@ -14,6 +14,7 @@ from riverbend.protocol.text import escape_csv_cell
 
 Rows = Sequence[Mapping[str, Any]]
 
+SHORT_ID_LENGTH = 12
 _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
     "deadline": "It did not answer before the deadline.",

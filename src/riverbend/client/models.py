@@ -49,11 +49,14 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     # Everything that the id covers.
     document: RequestDocument
 
+    def count_approvals(self) -> int:
+        """Return the number of approved datasets."""
+        return sum(item.state == "approved" for item in self.decisions.values())
+
     def __repr__(self) -> str:
-        approval_count = sum(item.state == "approved" for item in self.decisions.values())
         return (
             f"Request(id={self.id!r}, title={self.title!r}, state={self.state!r}, "
-            f"approvals={approval_count}/{len(self.datasets)})"
+            f"approvals={self.count_approvals()}/{len(self.datasets)})"
         )
 
     def _repr_html_(self) -> str:
@@ -122,6 +125,10 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # By owner: "pending", "accepted" (not yet delivered), "delivered", or the reason for its
     # exclusion. list_runs leaves it empty.
     owners: dict[str, str] = {}
+
+    def list_awaited_owners(self) -> list[str]:
+        """Return the owners that have neither delivered nor been excluded."""
+        return [name for name, answer in self.owners.items() if answer in ("pending", "accepted")]
 
     def _repr_html_(self) -> str:
         return display.render_record(self)

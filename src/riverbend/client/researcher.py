@@ -266,8 +266,7 @@ class ResearcherClient(BaseClient):
                     if on_progress:
                         on_progress(run)
         except TimeoutError:
-            answers = run.owners.items() if run else ()
-            awaited = [name for name, answer in answers if answer in ("pending", "accepted")]
+            awaited = run.list_awaited_owners() if run else []
             raise UnavailableError(
                 f"run {run_id} has no result after {timeout_seconds:g} s"
                 + (f"; it awaits {', '.join(awaited)}" if awaited else "")
