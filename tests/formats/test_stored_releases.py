@@ -1,0 +1,80 @@
+"""The files that each release wrote can still be read, and a cluster starts and runs on them."""
+
+import json
+import re
+import tarfile
+from decimal import Decimal
+
+import pytest
+
+from riverbend.audit.export import export_ledger
+from riverbend.audit.verify import verify_export
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.backup import restore_backup
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.protocol.version import SOFTWARE_VERSION
+from tests.deploy.waiting import wait_until
+from tests.formats import fixture
+from tests.formats.fixture import ARCHIVE_DIRECTORY, DATA_OWNER, DATASET
+
+ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz"))
+ADDRESS_PATTERN = re.compile(r"127\.[0-9.]+:[0-9]+")
+
+
+def replace_addresses(directory):
+    """Give the nodes unused addresses, so that several copies can run on one machine."""
+    texts = {path: path.read_text() for path in directory.rglob("*.toml")}
+    old_addresses = set(ADDRESS_PATTERN.findall("".join(texts.values())))
+    addresses = dict(zip(old_addresses, choose_addresses(len(old_addresses)), strict=True))
+    for path, text in texts.items():
+        path.write_text(ADDRESS_PATTERN.sub(lambda match: addresses[match[0]], text))
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def directory(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    replace_addresses(tmp_path)
+    return tmp_path
+
+
+@pytest.fixture
+def expected(directory):
+    return json.loads((directory / "expected.json").read_text())
+
+
+def test_the_current_release_has_a_small_archive():
+    assert (ARCHIVE_DIRECTORY / f"{SOFTWARE_VERSION}.tar.xz").stat().st_size < 1_000_000
+
+
+def test_stored_exports_verify(directory, expected):
+    ca_certificate = directory / "authority" / "ca.pem"
+    assert verify_export(directory / "result.jsonl", ca_certificate).rows == expected["rows"]
+    report = verify_export(directory / "ledger.jsonl", ca_certificate)
+    assert (report.integration_count, report.release_count) == (1, 1)
+
+
+def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
+    cluster = LocalCluster(directory)
+    restore_backup(cluster.load_node_config(fixture.BACKUP_NODE), directory / "backup.tar")
+    epsilon = Decimal(fixture.REQUEST["epsilon"])
+    with cluster.run(), cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
+        # A replica that could not read its files would otherwise catch up from a peer unnoticed.
+        assert list(directory.glob("data/*/consensus/damaged")) == []
+        request = rika.get_request(expected["request_id"])
+        assert (request.state, request.run_count) == ("integrated", 1)
+        stored_result = rika.wait_for_result(expected["run_id"])
+        assert stored_result.rows == expected["rows"]
+        assert data_owner.get_budget(DATASET, expected["year"]).spent == epsilon
+        (debit,) = data_owner.list_debits(DATASET)
+        assert (debit.run_id, debit.state) == (expected["run_id"], "settled")
+        assert list(debit.partial) == stored_result.partials["hospital-01"]
+
+        result = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
+        assert (result.state, result.rows) == ("complete", expected["rows"])
+        assert sum(row["visit_count"] for row in result.rows) == fixture.ROW_COUNT
+        wait_until(lambda: not data_owner.get_budget(DATASET).held)
+        export_ledger(data_owner, directory / "continued.jsonl")
+    report = verify_export(directory / "continued.jsonl", directory / "authority" / "ca.pem")
+    assert (report.release_count, report.recovered_count) == (2, 0)
