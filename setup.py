@@ -11,6 +11,7 @@ setup(
             "riverbend.engine._kernels",
             sources=sorted(glob("src/riverbend/engine/native/*.c")),
             depends=sorted(glob("src/riverbend/engine/native/*.h")),
+            libraries=["m"],
             extra_compile_args=["-std=gnu11", "-O3", "-fno-strict-aliasing", "-fvisibility=hidden"],
         )
     ]

@@ -24,11 +24,12 @@ from benchmarks.machine import describe_hardware
 from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor, reference
+from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import decode_parameters
+from riverbend.protocol.statistic import Statistic, decode_parameters
 from riverbend.query.compiler import compile_statistic
 
 _EVICTION_BYTES = 128 << 20
@@ -68,19 +69,22 @@ class Timer:
         )
 
 
+def draw_parameters(statistic: Statistic, generator: random.Random) -> Parameters:
+    """Return random values from the domains of the statistic's parameters."""
+    domains = statistic.parameters
+    return decode_parameters(
+        domains, {name: _draw_parameter(domain, generator) for name, domain in domains.items()}
+    )
+
+
 def measure_statistic(
     path: Path, snapshot: Snapshot, timer: Timer, options: argparse.Namespace
 ) -> Result:
     """Time one request file, and compare its first answers with DuckDB's."""
     statistic = load_request_draft(path).statistic
     plan = compile_statistic(statistic, snapshot.schema)
-    generator, domains = random.Random(f"{options.seed} {path.stem}"), statistic.parameters
-    runs = [
-        decode_parameters(
-            domains, {name: _draw_parameter(domain, generator) for name, domain in domains.items()}
-        )
-        for _ in range(options.runs + 1)
-    ]
+    generator = random.Random(f"{options.seed} {path.stem}")
+    runs = [draw_parameters(statistic, generator) for _ in range(options.runs + 1)]
     prepared = executor.prepare_statistic(plan, snapshot)
     first, *times = (timer.measure_seconds(lambda: prepared.execute(run)) for run in runs)  # noqa: B023
     byte_count = statistics.mean(count_snapshot_bytes(snapshot, prepared, run) for run in runs[1:4])

@@ -25,6 +25,9 @@ def select_instruction_set(name: str, /) -> None: ...
 def reset_peak_bytes() -> int:
     """Return the peak bytes of live vectors since the last call, less their present bytes."""
 
+def release_memory() -> None:
+    """Return unused buffers to the operating system."""
+
 def map_vector(buffer: memoryview, byte_offset: int, length: int, bit_width: int, /) -> Vector:
     """Return a view of buffer, which must extend 512 bytes past the elements and never change."""
 
@@ -62,6 +65,9 @@ def divide_values(bit_width: int, values: Vector, divisor: int, /) -> Vector:
     """Return values // divisor, for values below 2**62 and quotients below 2**50."""
 
 def multiply_values(bit_width: int, a: Vector, b: Vector, /) -> Vector: ...
+def multiply_add_doubles(a: Vector, b: Vector, c: Vector, /) -> Vector:
+    """Return a * b + c with one rounding. All vectors hold the bits of doubles."""
+
 def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:
     """Return min(max(values, low), high) + addend."""
 

@@ -1,6 +1,7 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
 import bisect
+import contextlib
 from collections.abc import Iterator
 
 import msgspec
@@ -17,7 +18,9 @@ from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
 from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.vectors import UnsupportedError
-from riverbend.protocol.expressions import Call, Column, walk_expression
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.expressions import Call, Column, Parameter, walk_expression
+from riverbend.protocol.relations import Aggregate, WindowFunction
 from riverbend.protocol.release import MAX_PATIENT_COUNT, CellTable
 from riverbend.query.plan import Plan
 
@@ -39,7 +42,12 @@ class PreparedStatistic:
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
+        # Binding once builds every table that no parameter affects, so that no run has to.
         self._block_row_counts = [FIRST_BLOCK_ROW_COUNT] * len(plan.aggregations)
+        with contextlib.suppress(UnsupportedError, InvalidRequestError):
+            for index, item in enumerate(self._bind_aggregations(_create_sample_parameters(plan))):
+                cost = min(max(item.source.cost, 1 / 32), 8)
+                self._block_row_counts[index] = int(FIRST_BLOCK_ROW_COUNT / cost)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -88,17 +96,25 @@ class PreparedStatistic:
             yield Aggregation(binder, aggregation, key_indexes, source)
 
 
+def _create_sample_parameters(plan: Plan) -> Parameters:
+    nodes = (node for node in _walk_nodes(plan.aggregations) if isinstance(node, Parameter))
+    return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
+
+
 def _add_patients(
     aggregation: Aggregation, segment: SegmentVectors, first: int, end: int, row_count: int
 ) -> int:
-    """Add a range of patients in blocks of about row_count rows, and return the adapted count."""
-    offsets = segment.integers["offsets"]
+    """Add a range of patients in blocks whose size adapts, starting from about row_count rows.
+
+    Return the size that suited the first block, since each segment starts with its smallest patients.
+    """
+    offsets, suitable_counts = segment.integers["offsets"], []
     while first < end:
         remaining = offsets[end] - offsets[first]
         block_count = max(round(remaining / row_count), 1)
-        last = bisect.bisect_left(
-            offsets, offsets[first] + remaining // block_count, first + 1, end
-        )
+        # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
+        row_limit = offsets[first] + remaining // block_count
+        last = bisect.bisect_right(offsets, row_limit, first + 2, end + 1) - 1
         length = offsets[last] - offsets[first]
         kernels.reset_peak_bytes()
         try:
@@ -112,13 +128,19 @@ def _add_patients(
         row_count = max(
             min(length * TARGET_BLOCK_BYTES // byte_count, 8 * max(row_count, length)), 1
         )
+        suitable_counts.append(row_count)
         first = last
-    return row_count
+    return suitable_counts[0] if suitable_counts else row_count
 
 
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:
     """Return plan, ready to execute on snapshot."""
     return PreparedStatistic(plan, snapshot)
+
+
+def release_scratch_memory() -> None:
+    """Free the buffers that executions reuse. The next one then takes a few milliseconds more."""
+    kernels.release_memory()
 
 
 def get_fallback_reason(plan: Plan) -> str | None:
@@ -127,19 +149,24 @@ def get_fallback_reason(plan: Plan) -> str | None:
     Text is stored as codes of a dictionary that is built before the rows are read, so a function
     that returns text must have few possible inputs.
     """
-    for call in _walk_calls(plan.aggregations):
+    nodes = list(_walk_nodes(plan.aggregations))
+    sums = {
+        node.output
+        for node in nodes
+        if isinstance(node, Aggregate | WindowFunction) and node.function == "sum"
+    }
+    for call in (node for node in nodes if isinstance(node, Call) and node.type.kind == "text"):
         columns = {node for node in walk_expression(call) if isinstance(node, Column)}
-        has_fraction = any(column.type.kind in ("decimal", "double") for column in columns)
-        if call.type.kind == "text" and (has_fraction or len(columns) > 2):
-            return (
-                f"{call.function} builds text from a decimal number or from more than two columns"
-            )
+        kinds = [column.type.kind for column in columns if column.type.kind != "boolean"]
+        if columns & sums or "decimal" in kinds or "double" in kinds:
+            return f"{call.function} builds text from a sum or a decimal number"
+        if len(kinds) > 2 or (len(kinds) == 2 and "date" in kinds and "text" not in kinds):
+            return f"{call.function} builds text from a date and a number, or from three columns"
     return None
 
 
-def _walk_calls(node: object) -> Iterator[Call]:
-    if isinstance(node, Call):
-        yield node
+def _walk_nodes(node: object) -> Iterator[object]:
+    yield node
     if isinstance(node, msgspec.Struct | tuple) and not isinstance(node, CellTable):
         for child in node if isinstance(node, tuple) else msgspec.structs.astuple(node):
-            yield from _walk_calls(child)
+            yield from _walk_nodes(child)

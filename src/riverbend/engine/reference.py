@@ -100,7 +100,7 @@ class ReferenceStatistic:
         schema = self._snapshot.schema
         rows_sql = _render_stored_rows(schema, self._plan.columns_read)
         with get_memory_database(os.getpid()).cursor() as cursor:
-            for batch in self._snapshot.read_batches():
+            for batch in self._snapshot.read_batches(self._plan.columns_read, patients):
                 indexes = batch[schema.privacy_unit]
                 first = max(patients.start, indexes[0].as_py())
                 end = min(patients.stop, indexes[-1].as_py() + 1)

@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -114,28 +114,38 @@ class Snapshot:
             with contextlib.suppress(OSError):
                 segment.mapping.madvise(_MADV_POPULATE_READ)
 
-    def read_batches(self) -> Iterator["pyarrow.RecordBatch"]:
+    def read_batches(
+        self, column_names: Collection[str] | None = None, patient_range: range | None = None
+    ) -> Iterator["pyarrow.RecordBatch"]:
         """Yield the decoded rows of each segment, with the columns `_ordinal` and `_seed`.
 
         Identifiers are ranks: the privacy unit's in the snapshot, any other's within its patient.
+        The arguments skip other columns than the privacy unit, and segments without such a patient.
         """
         import pyarrow
 
-        first_patient = 0
+        end_patient = 0
         for segment in self.segments:
+            first_patient, end_patient = (
+                end_patient,
+                end_patient + segment.description.patient_count,
+            )
+            if patient_range is not None and max(first_patient, patient_range.start) >= min(
+                end_patient, patient_range.stop
+            ):
+                continue
             offsets = segment.read_array("offsets").astype(np.int64)
             patients = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
             arrays = {}
             for column in self.schema.columns:
                 if column.name == self.schema.privacy_unit:
                     arrays[column.name] = pyarrow.array(patients + first_patient)
-                else:
+                elif column_names is None or column.name in column_names:
                     stored = self.columns[column.name]
                     arrays[column.name] = _decode_codes(segment.read_codes(stored), stored, column)
             arrays["_ordinal"] = pyarrow.array(compute_ordinals(offsets).astype(np.int64))
             arrays["_seed"] = pyarrow.array(segment.read_array("seeds").astype(np.int64)[patients])
             yield pyarrow.RecordBatch.from_pydict(arrays)
-            first_patient += segment.description.patient_count
 
 
 def _decode_codes(codes: NDArray[np.int64], stored: StoredColumn, column: Column) -> Any:

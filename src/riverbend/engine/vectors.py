@@ -13,7 +13,12 @@ from riverbend.engine._kernels import Vector
 AND, OR, AND_NOT, OR_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b1011, 0b0101
 # Operators for scan_runs.
 SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
-UNSIGNED_TYPES = {8: np.uint8, 16: np.uint16, 32: np.uint32, 64: np.uint64}
+UNSIGNED_TYPES: dict[int, type[np.unsignedinteger[Any]]] = {
+    8: np.uint8,
+    16: np.uint16,
+    32: np.uint32,
+    64: np.uint64,
+}
 
 
 class UnsupportedError(Exception):
@@ -30,7 +35,7 @@ def from_numpy(array: NDArray[Any]) -> Vector:
 def to_numpy(vector: Vector) -> NDArray[Any]:
     """Return a read-only array of unsigned integers."""
     vector = widen_vector(vector)
-    return np.frombuffer(vector, UNSIGNED_TYPES[vector.bit_width])
+    return np.frombuffer(memoryview(vector), UNSIGNED_TYPES[vector.bit_width])
 
 
 def concatenate_vectors(vectors: Sequence[Vector]) -> Vector:

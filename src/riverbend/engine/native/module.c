@@ -2,6 +2,8 @@
  * kernel without the GIL. Inputs of another width are converted in tiles that fit the L1 cache. */
 #include "vector.h"
 
+#include <math.h>
+
 #define TILE_LENGTH 1024
 #define MAX_ARGUMENT_COUNT 8
 #define MAX_REPLICATED_CELL_COUNT 1024
@@ -166,7 +168,7 @@ static PyMethodDef methods[] = {
     METHOD(list_instruction_sets), METHOD(select_instruction_set), METHOD(reset_peak_bytes),
     METHOD(map_vector), METHOD(copy_vector), METHOD(fill_vector), METHOD(slice_vector),
     METHOD(count_bits), METHOD(combine_bits), METHOD(find_bits), METHOD(set_bits), METHOD(rank_bits),
-    METHOD(combine_values), METHOD(multiply_values), METHOD(divide_values), METHOD(clamp_values), METHOD(blend_values),
+    METHOD(combine_values), METHOD(multiply_values), METHOD(divide_values), METHOD(multiply_add_doubles), METHOD(release_memory), METHOD(clamp_values), METHOD(blend_values),
     METHOD(match_range), METHOD(match_set), METHOD(compress_vector), METHOD(expand_vector),
     METHOD(gather_values), METHOD(scatter_values), METHOD(sum_values), METHOD(accumulate_cells),
     METHOD(scan_bits), METHOD(scan_runs), METHOD(broadcast_runs), METHOD(sort_runs),
@@ -179,6 +181,7 @@ PyMODINIT_FUNC PyInit__kernels(void) {
     const Kernels *supported[3];
     list_kernels(supported);
     kernels = supported[0];
+    configure_allocator();
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &VectorType) < 0) Py_CLEAR(module);
     return module;

@@ -8,6 +8,11 @@ FUNCTION(reset_peak_bytes) {
     return PyLong_FromSize_t(growth);
 }
 
+FUNCTION(release_memory) {
+    empty_pool();
+    Py_RETURN_NONE;
+}
+
 FUNCTION(map_vector) {
     PyObject *source;
     REQUIRE(count == 4 && PyMemoryView_Check(objects[0]));

@@ -39,6 +39,14 @@ FUNCTION(multiply_values) {
     return (PyObject *)result;
 }
 
+FUNCTION(multiply_add_doubles) {
+    PARSE("VVV");
+    REQUIRE(arguments[0].bit_width == 64 && arguments[1].bit_width == 64 && arguments[2].bit_width == 64);
+    const double *a = arguments[0].data, *b = arguments[1].data, *c = arguments[2].data;
+    COMPUTE(length, 64, for (size_t index = 0; index < length; index++) ((double *)result->data)[index] = fma(a[index], b[index], c[index]));
+    return (PyObject *)result;
+}
+
 FUNCTION(clamp_values) {
     PARSE("wVnnn");
     u64 low = arguments[2].number, high = arguments[3].number;

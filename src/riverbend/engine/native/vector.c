@@ -4,6 +4,9 @@
 
 #include <stdlib.h>
 #include <structmember.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#endif
 
 #define MIN_SIZE_CLASS 10
 #ifdef __SANITIZE_ADDRESS__
@@ -11,13 +14,35 @@
 #define MAX_POOLED_BYTE_COUNT 0
 #define GET_CAPACITY(size, size_class) (size)
 #else
-#define MAX_POOLED_BYTE_COUNT (24 << 20)
+#define MAX_POOLED_BYTE_COUNT (64 << 20)
 #define GET_CAPACITY(size, size_class) ((size_t)1 << (size_class))
 #endif
 
 size_t live_byte_count, peak_byte_count;
 static void *free_lists[64];
 static size_t pooled_byte_count;
+
+void configure_allocator(void) {
+#ifdef __GLIBC__
+    /* Otherwise NumPy's temporary arrays are mapped, faulted in and unmapped for every block. */
+    mallopt(M_MMAP_THRESHOLD, 2 << 20);
+    mallopt(M_TRIM_THRESHOLD, 8 << 20);
+#endif
+}
+
+void empty_pool(void) {
+    for (int size_class = 0; size_class < 64; size_class++) {
+        while (free_lists[size_class]) {
+            void *buffer = free_lists[size_class];
+            free_lists[size_class] = *(void **)buffer;
+            free(buffer);
+        }
+    }
+    pooled_byte_count = 0;
+#ifdef __GLIBC__
+    malloc_trim(0);
+#endif
+}
 
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width) {
     Vector *vector = PyObject_New(Vector, &VectorType);

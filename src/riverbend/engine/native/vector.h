@@ -29,6 +29,9 @@ static inline size_t get_byte_count(size_t length, int bit_width) {
     return bit_width == 1 ? WORD_COUNT(length) * 8 : length * (bit_width / 8);
 }
 
+void configure_allocator(void);
+/* Returns the pool's buffers, and the C library's free memory, to the operating system. */
+void empty_pool(void);
 /* Returns a vector with undefined content. */
 Vector *allocate_vector(size_t length, int bit_width);
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width);

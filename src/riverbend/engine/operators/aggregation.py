@@ -1,6 +1,7 @@
 """Adds up the bounded contributions of each block's patients, by cell."""
 
 from collections.abc import Sequence
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -187,10 +188,10 @@ class Aggregation:
         """Return each component's values, in the order of the release."""
         table, indexes, results = self._aggregation.table, self._cells.indexes, []
         for component, (terms, first_bin) in zip(table.components, self._outputs, strict=True):
-            totals = sum(totals * np.uint64(factor % 2**64) for totals, factor in terms)
-            totals = totals.view(np.int64).reshape(len(indexes), -1)
+            total = reduce(np.add, (totals * np.uint64(factor % 2**64) for totals, factor in terms))
+            bins = total.view(np.int64).reshape(len(indexes), -1)
             values = np.zeros((table.cell_count, component.bin_count), np.int64)
-            values[indexes, first_bin : first_bin + totals.shape[1]] = totals
+            values[indexes, first_bin : first_bin + bins.shape[1]] = bins
             results.append(values.ravel())
         return results
 

@@ -35,9 +35,9 @@ class ConstantRows(Rows):
 
     @cached_property
     def starts(self) -> Vector:
-        return mark_run_starts(
-            kernels.fill_vector(kernels.count_bits(self.groups), 32, self._row_count)
-        )[0]
+        patient_count = kernels.count_bits(self.groups)
+        lengths = kernels.fill_vector(patient_count, 32, self._row_count)
+        return mark_run_starts(lengths, patient_count)[0]
 
     def load_column(self, column: Operand) -> Vector:
         return add_vectors(

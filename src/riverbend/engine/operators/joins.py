@@ -226,7 +226,8 @@ class LeftJoin(Join):
         matches = self.find_matches(left, right)
         pairs, is_match = matches.by_left_row, matches.matched
         if pairs.length > kernels.count_bits(is_match):
-            repeats, _ = mark_run_starts(kernels.expand_vector(pairs.run_lengths, is_match, 1))
+            lengths = kernels.expand_vector(pairs.run_lengths, is_match, 1)
+            repeats, _ = mark_run_starts(lengths, left.count_runs())
             left, is_match = Repeated(left, repeats), broadcast_vector(is_match, repeats)
 
         def load_column(column: Operand) -> Vector:

@@ -35,6 +35,7 @@ _MAX_STAMP_COUNT = 2**17
 _SINGLE_BITS = {
     width: from_numpy(np.array([1 << bit for bit in range(width)], dtype))
     for width, dtype in UNSIGNED_TYPES.items()
+    if width <= 32
 }
 
 

@@ -28,13 +28,15 @@ from riverbend.engine.vectors import (
     widen_vector,
 )
 
+# A block with more pairs is split. One patient's pairs cannot be, so they may take more memory.
 MAX_PAIR_COUNT = 2**22
+MAX_PATIENT_PAIR_COUNT = 2**25
 
 
-def mark_run_starts(lengths: Vector) -> tuple[Vector, Vector]:
+def mark_run_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
     """Return the bitmap of starts and the offsets of runs with the given positive lengths."""
     total = kernels.sum_values(lengths)
-    if total > MAX_PAIR_COUNT:
+    if total > (MAX_PAIR_COUNT if patient_count > 1 else MAX_PATIENT_PAIR_COUNT):
         raise BlockTooLargeError
     offsets = kernels.slice_vector(compute_offsets(lengths), 0, lengths.length, 0)
     return kernels.set_bits(offsets, 0, total), offsets
@@ -61,7 +63,7 @@ class Ranges:
     def pairs(self) -> Rows:
         """Each left row with each row of its range. The runs and groups are the left rows."""
         lows, highs = self._compress_ends()
-        starts, offsets = mark_run_starts(add_vectors(highs, lows, -1))
+        starts, offsets = mark_run_starts(add_vectors(highs, lows, -1), self._left.count_runs())
         indexes = add_vectors(
             kernels.broadcast_runs(add_vectors(lows, offsets, -1), starts), 0, step=1
         )

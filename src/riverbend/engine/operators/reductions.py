@@ -282,7 +282,9 @@ def _compute_quantiles(reduction: Reduction, argument: Operand, rows: Rows) -> V
         argument.encoding.decode_vector(gather_at(item)).values
         for item in (np.floor(ranks), np.ceil(ranks))
     )
-    values = np.where(weights == 0, low, low * (1 - weights) + high * weights)
+    # DuckDB fuses this multiplication and addition, which decides the last bit.
+    operands = (from_numpy(item.view(np.uint64)) for item in (low, 1 - weights, high * weights))
+    values = to_numpy(kernels.multiply_add_doubles(*operands)).view(np.float64)
     return reduction.encoding.encode_vector(Array(values), len(values))
 
 

@@ -275,7 +275,7 @@ class Window(Operator):
             offset = min(max(binder.evaluate_constant(function.offset), -_MAX_INDEX), _MAX_INDEX)
             return self._bind_shift(binder.bind_operand(function.argument), offset)
         start, end = (
-            item and binder.evaluate_constant(item)
+            None if item is None else binder.evaluate_constant(item)
             for item in (function.frame.start, function.frame.end)
         )
         sorted_source = Operator()

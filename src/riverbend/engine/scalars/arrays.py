@@ -46,8 +46,8 @@ class Array:
 
     def take_rows(self, indexes: Values) -> "Array":
         """Return the elements at indexes."""
-        values, nulls = np.broadcast_arrays(self.values, self.nulls)
-        return Array(values[indexes], nulls[indexes])
+        nulls = self.nulls if len(self.nulls) == 1 else self.nulls.take(indexes, mode="clip")
+        return Array(self.values.take(indexes, mode="clip"), nulls)
 
     def to_list(self) -> list[Value]:
         """Return the elements, with None for NULL."""
@@ -179,13 +179,12 @@ def _multiply(a: Values, b: Values) -> Array:
 
 
 def _find_remainder(a: Values, b: Values) -> Array:
-    invalid = (b == 0) | ((b == -1) & (a == MIN_INTEGER))
-    return Array(np.fmod(a, np.where(invalid, 1, b)), invalid)
+    return Array(np.fmod(a, np.where((b == 0) | (b == -1), 1, b)), b == 0)
 
 
 def _divide_integers(a: Values, b: Values) -> Array:
-    remainder = _find_remainder(a, b)
-    return Array((a - remainder.values) // np.where(remainder.nulls, 1, b), remainder.nulls)
+    invalid = (b == 0) | ((b == -1) & (a == MIN_INTEGER))
+    return Array((a - _find_remainder(a, b).values) // np.where(invalid, 1, b), invalid)
 
 
 def _round_half_away(values: Values) -> Values:

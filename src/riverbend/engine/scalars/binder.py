@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars import arithmetic
 from riverbend.engine.scalars.arrays import Array, create_array, evaluate_operation
 from riverbend.engine.scalars.calls import evaluate_call
@@ -23,24 +24,26 @@ from riverbend.engine.scalars.encodings import (
     get_integer_encoding,
 )
 from riverbend.engine.scalars.operands import (
+    NO_TOKENS,
     Operand,
     Predicate,
     RowSource,
+    create_predicate,
     get_validity,
     match_all,
     match_any,
-    merge_tokens,
     negate_predicate,
 )
 from riverbend.engine.scalars.tables import (
     Table,
     Term,
     combine_codes,
+    get_tokens,
     to_condition,
     to_operand,
     to_table,
 )
-from riverbend.engine.vectors import UnsupportedError
+from riverbend.engine.vectors import UnsupportedError, from_numpy, to_numpy
 from riverbend.protocol.expressions import (
     BOOLEAN,
     MAX_DATE,
@@ -143,7 +146,7 @@ class Binder:
             isinstance(item, Operand) or item.source is None for item in arguments
         )
         is_linear &= any(isinstance(item, Operand) for item in arguments)
-        result = None if is_linear else self._tabulate(function, arguments)
+        result: Term | None = None if is_linear else self._tabulate(function, arguments)
         if result is None and isinstance(function, Operation):
             result = _bind_to_kernels(function, arguments)
         if result is None and is_linear:
@@ -326,8 +329,6 @@ def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> En
     match function.type.kind:
         case "double":
             return ANY_DOUBLE
-        case "boolean":
-            return get_integer_encoding(0, 1, True)
         case "date":
             return get_integer_encoding(MIN_DATE, MAX_DATE, True)
     if isinstance(function, Operation) and function.operator in ("abs", "integer_divide", "modulo"):
@@ -337,21 +338,31 @@ def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> En
     return ANY_INTEGER
 
 
+def _read_array(term: Term, rows: RowSource) -> Array:
+    if isinstance(term, Operand):
+        return term.get_array(rows)
+    return (
+        term.array.take_rows(to_numpy(rows.get_vector(term.source))) if term.source else term.array
+    )
+
+
 def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
-    inputs = [
-        item.array if isinstance(item, Table) and not item.source else to_operand(item)
-        for item in arguments
-    ]
-    encoding = _choose_result_encoding(function, arguments)
+    tokens = NO_TOKENS.union(*map(get_tokens, arguments))
 
     def compute_array(rows: RowSource) -> Array:
-        arrays = [item if isinstance(item, Array) else item.get_array(rows) for item in inputs]
-        return _evaluate_function(function, arrays)
+        return _evaluate_function(function, [_read_array(item, rows) for item in arguments])
 
-    operand = Operand(
-        encoding,
-        merge_tokens(item for item in inputs if isinstance(item, Operand)),
-        lambda rows: encoding.encode_vector(compute_array(rows), rows.length),
-    )
+    def compute_bitmap(expected: bool, rows: RowSource) -> Vector:
+        return from_numpy(np.broadcast_to(compute_array(rows).match_truth(expected), rows.length))
+
+    if function.type.kind == "boolean":
+        operand = create_boolean(
+            lambda value: create_predicate(tokens, partial(compute_bitmap, value)), True
+        )
+    else:
+        encoding = _choose_result_encoding(function, arguments)
+        operand = Operand(
+            encoding, tokens, lambda rows: encoding.encode_vector(compute_array(rows), rows.length)
+        )
     operand.compute_array = compute_array
     return operand

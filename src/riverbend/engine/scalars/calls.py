@@ -69,18 +69,22 @@ def _is_plain(values: Values) -> bool:
 def _truncate_date(unit: str, days: Values) -> Values | None:
     if unit in _DAY_COUNTS:
         # 1970-01-01 was a Thursday, and weeks start on Monday.
-        return days - (days + 3) % _DAY_COUNTS[unit]
+        first_days: Values = days - (days + 3) % _DAY_COUNTS[unit]
+        return first_days
     if unit in _MONTH_COUNTS:
         return to_days(to_months(days) // _MONTH_COUNTS[unit] * _MONTH_COUNTS[unit])
     return None
 
 
 def _extract_date_part(unit: str, days: Values) -> Values | None:
+    parts: Values | None = None
     if unit == "quarter":
-        return to_months(days) % 12 // 3 + 1
-    if unit in ("dow", "dayofweek"):
-        return (days + 4) % 7
-    return (days + 3) % 7 + 1 if unit == "isodow" else None
+        parts = to_months(days) % 12 // 3 + 1
+    elif unit in ("dow", "dayofweek"):
+        parts = (days + 4) % 7
+    elif unit == "isodow":
+        parts = (days + 3) % 7 + 1
+    return parts
 
 
 def _count_whole_units(unit: str, start: Values, end: Values) -> Values | None:
@@ -94,7 +98,8 @@ def _count_whole_units(unit: str, start: Values, end: Values) -> Values | None:
         count = (last_month - first_month - is_partial) // _MONTH_COUNTS[unit]
     else:
         return None
-    return np.where(start <= end, count, -count)
+    counts: Values = np.where(start <= end, count, -count)
+    return counts
 
 
 _DATE_FUNCTIONS: dict[str, Callable[..., Values | None]] = {

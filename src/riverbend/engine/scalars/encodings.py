@@ -104,6 +104,7 @@ class Encoding:
 
     def encode_array(self, array: Array) -> Values:
         """Return the codes of array, whose values this encoding covers."""
+        codes: Values
         if self.dictionary is not None:
             codes = np.searchsorted(self.dictionary, array.values)
         elif self.is_double:

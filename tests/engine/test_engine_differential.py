@@ -1,0 +1,226 @@
+"""The engine equals DuckDB bit for bit. --engine-seeds N runs a longer campaign."""
+
+import collections
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine import executor, reference
+from riverbend.engine.operators import ranges
+from riverbend.engine.vectors import UnsupportedError
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.schema import load_schema
+from riverbend.query.compiler import compile_statistic
+from tests.engine.cases import REQUEST_PATHS, ROOT, load_case, write_synthetic_rows
+from tests.query.generator import generate_case, generate_rows, write_rows
+from tests.query.harness import compile_sql, make_statistic
+from tests.query.test_sql_refusals import list_valid_queries
+
+SEEDS_PER_DATASET = 25
+
+
+def pytest_generate_tests(metafunc):
+    if "first_seed" in metafunc.fixturenames:
+        seed_count = metafunc.config.getoption("--engine-seeds", 400)
+        metafunc.parametrize("first_seed", range(0, seed_count, SEEDS_PER_DATASET))
+
+
+@pytest.fixture(scope="module", params=[0, 2])
+def synthetic_snapshot(request, tmp_path_factory):
+    return write_synthetic_rows(
+        tmp_path_factory.mktemp("engine"), 60_000, 35_000, variant=request.param
+    )
+
+
+def assert_same_values(plan, snapshot, parameters, context=""):
+    """Compare in each instruction set, and with a different number of parts in each."""
+    expected = reference.prepare_statistic(plan, snapshot).execute(parameters)
+    prepared, names = executor.prepare_statistic(plan, snapshot), kernels.list_instruction_sets()
+    try:
+        for part_count, name in enumerate(names, 1):
+            kernels.select_instruction_set(name)
+            parts = [
+                prepared.execute_natively(parameters, index, part_count)
+                for index in range(part_count)
+            ]
+            np.testing.assert_array_equal(sum(parts), expected, f"{name}: {context}")
+    finally:
+        kernels.select_instruction_set(names[0])
+    return expected
+
+
+def test_generated_statistics(first_seed, tmp_path, monkeypatch):
+    shape = first_seed // SEEDS_PER_DATASET % 4
+    rows = generate_rows(first_seed, patient_count=500 if shape == 3 else 30)
+    if shape == 1:
+        # Identifiers that increase with the date, as most hospitals' do, take other paths.
+        rows.sort(key=lambda row: row["admit_date"])
+        rows = [{**row, "visit_id": index} for index, row in enumerate(rows)]
+    if shape == 2:
+        monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
+        monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 500)
+    snapshot = write_rows(rows, tmp_path, segment_row_count=150 if shape == 0 else 10**6)
+    outcomes = collections.Counter()
+    for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
+        statistic, plan, parameters = generate_case(seed)
+        try:
+            values = assert_same_values(
+                plan, snapshot, parameters, f"seed {seed}:\n{statistic.sql}"
+            )
+            outcomes["nonzero" if values.any() else "zero"] += 1
+        except UnsupportedError:
+            outcomes["fallback"] += 1
+    assert outcomes["nonzero"] >= 5
+    assert outcomes["fallback"] <= 3
+
+
+@pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
+def test_request_file(path, synthetic_snapshot):
+    plan, parameters = load_case(path)
+    assert executor.get_fallback_reason(plan) is None
+    assert_same_values(plan, synthetic_snapshot, parameters)
+
+
+def test_kept_tables_do_not_depend_on_earlier_parameters(synthetic_snapshot):
+    for path in REQUEST_PATHS:
+        plan, _ = load_case(path)
+        prepared = executor.prepare_statistic(plan, synthetic_snapshot)
+        for seed in range(3):
+            _, parameters = load_case(path, seed)
+            expected = executor.prepare_statistic(plan, synthetic_snapshot).execute(parameters)
+            np.testing.assert_array_equal(prepared.execute(parameters), expected, path.stem)
+
+
+def test_every_documented_construct(tmp_path):
+    snapshot, compared_count = write_rows(generate_rows(1, patient_count=60), tmp_path), 0
+    for sql in list_valid_queries():
+        if "$" in sql:
+            continue
+        try:
+            plan = compile_sql(sql, 3)
+        except InvalidRequestError:
+            continue
+        if executor.get_fallback_reason(plan) is None:
+            assert_same_values(plan, snapshot, {}, sql)
+            compared_count += 1
+    assert compared_count >= 150
+
+
+OTHER_SCHEMA = """
+table = "visits"
+privacy_unit = "person"
+indexes = [{ column = "code", prefix_length = 1, columns = [] }, { column = "ward" }]
+[columns]
+person = { type = "identifier" }
+stay = { type = "identifier", nullable = true, belongs_to_patient = true }
+day = { type = "date", min = 2018-01-01, max = 2024-12-31, nullable = true }
+score = { type = "integer", min = -3, max = 3, nullable = true }
+is_urgent = { type = "boolean" }
+is_insured = { type = "boolean", nullable = true }
+ward = { type = "text", values = ["e", "d", "c", "b", "a"], nullable = true }
+code = { type = "text", nullable = true, examples = ["A1", "A2", "B1", "C1", "D1", "E1", "G1"] }
+balance = { type = "decimal(14,3)", min = -9e9, max = 9e9, nullable = true }
+"""
+OTHER_FILTERS = (
+    "true",
+    "code LIKE 'A%'",
+    "code IN ('E1', 'G1') AND is_urgent",
+    "ward = 'b' AND (day IS NULL OR score > 1)",
+    "NOT is_insured",
+)
+OTHER_QUERIES = """
+SELECT ward, is_insured, year(day), count(*), sum(score), count(stay) FROM r GROUP BY ALL;
+SELECT score, count(DISTINCT person), count(DISTINCT person) FILTER (balance > 0) FROM r GROUP BY 1;
+SELECT year(d), sum(s), count(*) FILTER (n > 1 AND b < 0) FROM (
+  SELECT max(day) d, min(score) s, count(DISTINCT stay) n, sum(balance) b FROM r GROUP BY person)
+  GROUP BY 1;
+SELECT count(*) FROM r WHERE EXISTS (FROM visits b WHERE b.person = r.person AND b.day > r.day);
+SELECT count(*) FROM r JOIN visits b USING (person) WHERE b.score BETWEEN r.score - 1 AND r.score;
+SELECT ward, count(*) FROM (FROM r QUALIFY
+  day - lag(day) OVER (PARTITION BY person ORDER BY day NULLS FIRST) < 90) GROUP BY 1;
+SELECT count(*) FROM (FROM r QUALIFY
+  sum(score) OVER (PARTITION BY person ORDER BY day DESC RANGE INTERVAL 99 DAY PRECEDING) > 0)
+"""
+
+
+@pytest.mark.parametrize("order_column", ["day", "score", ""])
+def test_other_column_types_and_layouts(order_column, tmp_path):
+    """Nullable order columns and identifiers, Booleans, 1 to 3 planes, and a posting list."""
+    (tmp_path / "schema.toml").write_text(f'order_column = "{order_column}"' + OTHER_SCHEMA)
+    schema = load_schema(tmp_path / "schema.toml")
+    snapshot = write_synthetic_rows(tmp_path, 20_000, 12_000, schema)
+    snapshot.verify()
+    for query in OTHER_QUERIES.split(";"):
+        has_values = False
+        for condition in OTHER_FILTERS:
+            sql = f"WITH r AS (FROM visits WHERE {condition}) {query}"
+            plan = compile_statistic(make_statistic(sql, 2), schema)
+            has_values |= assert_same_values(plan, snapshot, {}, sql).any()
+        assert has_values
+
+
+@pytest.mark.parametrize("function", ["quantile_cont", "quantile_disc"])
+def test_a_patients_quantile_is_equal_in_the_last_bit(function, synthetic_snapshot):
+    plan = compile_sql(
+        f"""
+        SELECT (q * 1e15)::BIGINT % 101 AS remainder, count(*) FROM (
+          SELECT {function}(total_cost % 900, 0.3)::DOUBLE AS q FROM visits GROUP BY patient_id)
+        GROUP BY 1""",
+        keys={"remainder": {"min": 0, "max": 100, "step": 1}},
+    )
+    assert assert_same_values(plan, synthetic_snapshot, {}).all()
+
+
+def test_an_empty_snapshot_gives_zeros(tmp_path):
+    plan, parameters = load_case(REQUEST_PATHS[0])
+    values = executor.prepare_statistic(plan, write_synthetic_rows(tmp_path, 0, 100)).execute(
+        parameters
+    )
+    assert values.tolist() == [0] * plan.release.value_count
+
+
+def test_text_from_a_decimal_falls_back_and_says_so(synthetic_snapshot):
+    plan = compile_sql("SELECT count(*) FROM visits WHERE total_cost::VARCHAR LIKE '%7'")
+    prepared = executor.prepare_statistic(plan, synthetic_snapshot)
+    assert "builds text" in executor.get_fallback_reason(plan)
+    with pytest.raises(UnsupportedError):
+        prepared.execute_natively({})
+    assert (
+        prepared.execute({})
+        == reference.prepare_statistic(plan, synthetic_snapshot).execute({})
+        > 0
+    )
+
+
+def test_parts_add_up_when_only_some_fall_back(tmp_path, monkeypatch):
+    snapshot = write_rows(generate_rows(0), tmp_path)
+    plan = compile_sql(
+        "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
+    )
+    monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
+    monkeypatch.setattr(ranges, "MAX_PATIENT_PAIR_COUNT", 1000)
+    prepared = executor.prepare_statistic(plan, snapshot)
+    assert prepared.execute_natively({}, 0, 4) > 0
+    with pytest.raises(UnsupportedError):
+        prepared.execute_natively({}, 3, 4)
+    expected = reference.prepare_statistic(plan, snapshot).execute({})
+    assert sum(prepared.execute({}, index, 4) for index in range(4)) == expected
+
+
+def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monkeypatch):
+    row = generate_rows(0)[0]
+    rows = [{**row, "patient_id": min(index, 1), "age": index} for index in range(100)]
+    plan = compile_sql(
+        "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
+    )
+    monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
+    assert assert_same_values(plan, write_rows(rows, tmp_path), {}) == 50
+
+
+def test_the_executor_imports_no_heavy_library():
+    names = "{'duckdb', 'pyarrow', 'sqlglot'}"
+    code = f"import sys, riverbend.engine.executor; print(*{names} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", code], cwd=ROOT, text=True).split() == []

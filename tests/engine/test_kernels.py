@@ -1,0 +1,280 @@
+"""Each kernel equals a NumPy definition in every instruction set, and refuses invalid arguments."""
+
+import contextlib
+import itertools
+import random
+
+import numpy as np
+import pytest
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.vectors import UNSIGNED_TYPES, from_numpy, to_numpy
+
+pytestmark = pytest.mark.usefixtures("instruction_set")
+each_width = pytest.mark.parametrize("width", UNSIGNED_TYPES)
+
+# Around the sizes of a word, a tile, a plane and a batch of words.
+LENGTHS = (0, 1, 63, 64, 65, 511, 1024, 1025, 4100, 66_000, 140_001)
+DENSITIES = (0.0, 0.002, 0.1, 0.6, 1.0)
+
+
+def list_cases(max_length=LENGTHS[-1]):
+    """Yield a generator, a length, a mask, and the starts of runs."""
+    for seed, (length, density) in enumerate(itertools.product(LENGTHS, DENSITIES)):
+        generator = np.random.default_rng(seed)
+        starts = generator.random(length) < DENSITIES[seed * 7 // 3 % len(DENSITIES)]
+        starts[:1] = True
+        if length <= max_length:
+            yield generator, length, generator.random(length) < density, starts
+
+
+def draw_values(generator, length, width, limit=None):
+    return generator.integers(0, limit or 2**width, length, dtype=UNSIGNED_TYPES[width])
+
+
+def split_runs(values, starts):
+    return np.split(values, np.flatnonzero(starts)[1:])
+
+
+def assert_equal(vector, expected):
+    np.testing.assert_array_equal(to_numpy(vector), expected)
+    if vector.bit_width == 1:
+        assert kernels.count_bits(vector) == np.count_nonzero(expected)
+
+
+def test_bitmap_functions():
+    for generator, length, mask, starts in list_cases():
+        bits = generator.random(length) < 0.5
+        vectors = [from_numpy(item) for item in (bits, mask, starts)]
+        table = int(generator.integers(16))
+        assert_equal(kernels.combine_bits(table, *vectors[:2]), table >> (bits + 2 * mask) & 1)
+        compressed = kernels.compress_vector(*vectors[:2])
+        assert_equal(compressed, bits[mask])
+        assert_equal(kernels.expand_vector(compressed, vectors[1], 0), bits & mask)
+        assert_equal(kernels.find_bits(vectors[1]), np.flatnonzero(mask))
+        indexes = generator.permutation(np.flatnonzero(mask)).astype(np.uint32)
+        assert_equal(kernels.set_bits(from_numpy(indexes + 9), 9, length), mask)
+        ranks = from_numpy((np.cumsum(starts) - starts)[::64].astype(np.uint32))
+        runs = np.cumsum(starts) - 1
+        assert_equal(kernels.rank_bits(vectors[2], ranks, from_numpy(indexes)), runs[indexes])
+        counts = np.cumsum(mask) - (np.cumsum(mask) - mask)[starts][runs]
+        assert_equal(kernels.scan_bits(*vectors[1:], False), counts > 0)
+        assert_equal(kernels.scan_bits(*vectors[1:], True), mask & (counts == 1))
+
+
+@pytest.mark.parametrize("width", [1, *UNSIGNED_TYPES])
+def test_slices_are_filled_outside_the_vector(width):
+    for generator, length, mask, _ in list_cases(4100):
+        values = mask if width == 1 else draw_values(generator, length, width)
+        start, size = (int(item) for item in generator.integers((-130, 0), length + 130))
+        padded = np.concatenate([np.ones(130, values.dtype), values, np.ones(5000, values.dtype)])
+        expected = padded[130 + start :][:size]
+        assert_equal(kernels.slice_vector(from_numpy(values), start, size, 1), expected)
+
+
+@each_width
+def test_arithmetic_converts_its_inputs_and_wraps(width):
+    dtype = UNSIGNED_TYPES[width]
+    for generator, length, mask, _ in list_cases(4100):
+        a = draw_values(generator, length, int(generator.choice(list(UNSIGNED_TYPES))))
+        b = draw_values(generator, length, width) if length % 2 else mask
+        x, y, operands = a.astype(dtype), b.astype(dtype), (from_numpy(a), from_numpy(b))
+        numbers = [int(item) for item in generator.choice([0, 0, 1, 1, 3, 200], 4)]
+        expected = (
+            x * numbers[0]
+            + y * numbers[1]
+            + numbers[2]
+            + np.arange(length).astype(dtype) * numbers[3]
+        )
+        assert_equal(
+            kernels.combine_values(width, operands[0], numbers[0], operands[1], *numbers[1:]),
+            expected,
+        )
+        assert_equal(kernels.multiply_values(width, *operands), x * y)
+        assert_equal(kernels.clamp_values(width, operands[0], 7, 200, -7), a.clip(7, 200) - 7)
+        assert_equal(
+            kernels.blend_values(width, from_numpy(mask), operands[0], 5), np.where(mask, x, 5)
+        )
+        low, high = draw_values(generator, 2, width).tolist()
+        matches = x - y - dtype(low) <= (high - low) % 2**width
+        assert_equal(
+            kernels.match_range(width, *operands, low, high, from_numpy(mask)), matches & mask
+        )
+        assert kernels.sum_values(operands[0]) == sum(a.tolist()) % 2**64
+
+
+@each_width
+def test_division_is_exact_next_to_multiples(width):
+    generator = np.random.default_rng(width)
+    for divisor in (1, 2, 3, 49, 100, 255, 10**6 + 3, 2**40 + 1):
+        limit = min(2**width, 2**62, divisor << 50)
+        multiples = draw_values(generator, 999, 64, limit) // divisor * divisor
+        values = np.concatenate([multiples, np.maximum(multiples, 1) - 1]).astype(
+            UNSIGNED_TYPES[width]
+        )
+        assert_equal(
+            kernels.divide_values(width, from_numpy(values), divisor),
+            values.astype(np.uint64) // divisor,
+        )
+
+
+@each_width
+def test_selection_and_lookup(width):
+    for generator, length, mask, _ in list_cases():
+        values = draw_values(generator, length, width)
+        vector, bitmap = from_numpy(values), from_numpy(mask)
+        compressed = kernels.compress_vector(vector, bitmap)
+        assert_equal(compressed, values[mask])
+        assert_equal(kernels.expand_vector(compressed, bitmap, 3), np.where(mask, values, 3))
+        assert_equal(
+            kernels.match_range(width, vector, 0, 5, 2**width // 3, bitmap),
+            mask & (values >= 5) & (values <= 2**width // 3),
+        )
+        permutation = generator.permutation(length).astype(np.uint32)
+        assert_equal(
+            kernels.scatter_values(from_numpy(values[permutation]), from_numpy(permutation)), values
+        )
+        for index_width, size in ((8, 100), (16, 700), (16, 2500), (16, 5000), (32, 70_000)):
+            table, indexes = (
+                draw_values(generator, size, width),
+                draw_values(generator, length, index_width, size + 20),
+            )
+            entries = table.take(indexes, mode="clip")
+            assert_equal(kernels.gather_values(from_numpy(table), from_numpy(indexes)), entries)
+            if index_width <= 16:
+                assert_equal(
+                    kernels.match_set(from_numpy(indexes), from_numpy(table % 2 == 1)), entries % 2
+                )
+
+
+@each_width
+def test_functions_of_runs(width):
+    operators = (np.add, np.minimum, np.maximum, np.bitwise_or)
+    for generator, length, _, starts in list_cases(4100):
+        values = draw_values(
+            generator, length, width, int(generator.choice([3, 256])) << (width - 8)
+        )
+        vector, bitmap, runs = from_numpy(values), from_numpy(starts), split_runs(values, starts)
+        for number, operator in enumerate(operators):
+            expected = [operator.accumulate(run, dtype=values.dtype) for run in runs]
+            assert_equal(kernels.scan_runs(number, vector, bitmap), np.concatenate(expected))
+        numbers = np.cumsum(starts) - 1
+        assert_equal(
+            kernels.broadcast_runs(from_numpy(values[starts]), bitmap), values[starts][numbers]
+        )
+        order = np.lexsort((values, numbers))
+        assert_equal(kernels.sort_runs(vector, bitmap), order)
+        lows, highs = (
+            np.searchsorted(numbers, numbers, side).astype(np.uint32) for side in ("left", "right")
+        )
+        found = kernels.search_ranges(
+            from_numpy(values[order]), vector, from_numpy(lows), from_numpy(highs)
+        )
+        assert_equal(
+            found, lows + np.concatenate([np.searchsorted(np.sort(run), run) for run in runs])
+        )
+        keys = (values % 50).astype(np.uint32)
+        first_indexes = np.unique(numbers * 50 + keys, return_index=True)[1]
+        assert_equal(
+            kernels.mark_distinct(from_numpy(keys), bitmap, 50),
+            np.isin(np.arange(length), first_indexes),
+        )
+
+
+@pytest.mark.parametrize("limit", [1, 3, 63, 64, 200])
+def test_the_bound_keeps_a_cyclic_window(limit):
+    for generator, length, _, starts in list_cases(66_000):
+        offsets, runs = np.flatnonzero(starts), np.cumsum(starts) - 1
+        lengths, seeds = np.diff(offsets, append=length), draw_values(generator, len(offsets), 16)
+        ranks = np.arange(length) - offsets[runs] - (seeds * lengths >> 16)[runs]
+        for selected in (lengths > limit, lengths > 0):
+            vectors = (
+                from_numpy(item[selected])
+                for item in (offsets.astype(np.uint32), lengths.astype(np.uint32), seeds)
+            )
+            assert_equal(
+                kernels.mark_excess(*vectors, limit, length), ranks % lengths[runs] >= limit
+            )
+
+
+@pytest.mark.parametrize("cell_count", [1, 3, 24, 200, 252, 1000, 5000])
+def test_cell_totals(cell_count):
+    for generator, length, mask, _ in list_cases(66_000):
+        cells = draw_values(generator, length, 8 if cell_count < 256 else 16, cell_count)
+        bit_count = int(generator.choice([3, 8, 11, 19, 40]))
+        wide = draw_values(
+            generator,
+            length,
+            min(item for item in UNSIGNED_TYPES if item >= bit_count),
+            2**bit_count,
+        )
+        for values in (None, mask, wide):
+            totals, expected = np.ones(cell_count, np.uint64), np.ones(cell_count, np.uint64)
+            np.add.at(expected, cells, 1 if values is None else values.astype(np.uint64))
+            kernels.accumulate_cells(
+                totals, from_numpy(cells), 1 if values is None else from_numpy(values), bit_count
+            )
+            np.testing.assert_array_equal(totals, expected)
+
+
+def test_invalid_arguments_are_refused():
+    bits, values = kernels.fill_vector(70, 1, 0), kernels.fill_vector(70, 32, 0)
+    calls = [
+        (kernels.compress_vector, values, kernels.fill_vector(71, 1, 0)),
+        (kernels.compress_vector, values, values),
+        (kernels.expand_vector, values, bits, 0),
+        (kernels.broadcast_runs, values, bits),
+        (kernels.gather_values, kernels.fill_vector(0, 8, 0), values),
+        (kernels.set_bits, values, 0, 0),
+        (kernels.fill_vector, -1, 8, 0),
+        (kernels.divide_values, 32, values, 0),
+        (kernels.map_vector, memoryview(bytes(600)), 0, 100, 8),
+        (kernels.map_vector, memoryview(b"\xff" * 600), 0, 3, 1),
+        (kernels.copy_vector, memoryview(bytes(8)), 9, 8),
+        (kernels.select_instruction_set, "unknown"),
+    ]
+    for function, *arguments in calls:
+        with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
+            function(*arguments)
+
+
+def test_random_arguments_never_crash():
+    """Indexes are arbitrary here, so AddressSanitizer sees whether every kernel bounds them."""
+    source, generator = random.Random(0), np.random.default_rng(0)
+    functions = [
+        item
+        for name, item in vars(kernels).items()
+        if callable(item) and name not in ("Vector", "select_instruction_set")
+    ]
+    functions.remove(kernels.release_memory)
+    numbers = (0, 1, 1, 2, 8, 16, 32, 64, 70, 3000, -1, 2**40)
+    success_counts = dict.fromkeys(functions, 0)
+    for length in (0, 1, 64, 70, 3000):
+        vectors = [
+            from_numpy(draw_values(generator, length, width, limit))
+            for width in (8, 16, 32, 32, 32, 64)
+            for limit in (None, 100)
+        ]
+        bits = generator.random(length) < 0.3
+        vectors += [
+            from_numpy(item) for item in (bits, bits | (np.arange(length) == 0), bits | True)
+        ] * 3
+        for function in functions:
+            for argument_count in range(8):
+                for _ in range(1500):
+                    arguments = [
+                        source.choice(source.choice([vectors, numbers]))
+                        for _ in range(argument_count)
+                    ]
+                    if function is kernels.accumulate_cells:
+                        arguments[:1] = [np.zeros(source.choice([0, 3, 300]), np.uint64)]
+                    try:
+                        with contextlib.suppress(ValueError):
+                            function(*arguments)
+                            success_counts[function] += 1
+                    except TypeError:
+                        break
+    assert {item.__name__ for item, count in success_counts.items() if not count} == {
+        "map_vector",
+        "copy_vector",
+    }
