@@ -26,7 +26,7 @@ def reset_peak_bytes() -> int:
     """Return the peak bytes of live vectors since the last call, less their present bytes."""
 
 def release_memory() -> None:
-    """Return unused buffers to the operating system."""
+    """Return freed memory to the operating system."""
 
 def map_vector(buffer: memoryview, byte_offset: int, length: int, bit_width: int, /) -> Vector:
     """Return a view of buffer, which must extend 512 bytes past the elements and never change."""

@@ -27,8 +27,6 @@ from riverbend.query.plan import Plan
 # A block grows or shrinks until its intermediate results take about this many bytes.
 TARGET_BLOCK_BYTES = 3 << 20
 FIRST_BLOCK_ROW_COUNT = 1 << 18
-_SECONDS_PER_ROW = 4e-10
-_SECONDS_PER_RUN = 3e-4
 
 
 class PreparedStatistic:
@@ -82,11 +80,6 @@ class PreparedStatistic:
             values += aggregation.collect_values()
         return np.concatenate(values)
 
-    def estimate_cost(self, parameters: Parameters) -> float:
-        """Return a rough estimate of the CPU seconds of execute."""
-        share = sum(item.source.cost for item in self._bind_aggregations(parameters))
-        return _SECONDS_PER_RUN + share * self._storage.row_count * _SECONDS_PER_ROW
-
     def _bind_aggregations(self, parameters: Parameters) -> Iterator[Aggregation]:
         for aggregation, key_indexes in zip(
             self._plan.aggregations, self._key_indexes, strict=True
@@ -106,7 +99,7 @@ def _add_patients(
 ) -> int:
     """Add a range of patients in blocks whose size adapts, starting from about row_count rows.
 
-    Return the size that suited the first block, since each segment starts with its smallest patients.
+    Return the size that suited the first block, since each segment starts with small patients.
     """
     offsets, suitable_counts = segment.integers["offsets"], []
     while first < end:

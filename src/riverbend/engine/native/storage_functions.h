@@ -9,7 +9,7 @@ FUNCTION(reset_peak_bytes) {
 }
 
 FUNCTION(release_memory) {
-    empty_pool();
+    trim_allocator();
     Py_RETURN_NONE;
 }
 

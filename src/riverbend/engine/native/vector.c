@@ -1,5 +1,4 @@
-/* Vectors and their buffer pool. The GIL guards the pool. A freed buffer is the next one reused in
- * its size class, so intermediate results stay in cache and cause no page faults. */
+/* The Vector type and its memory. The GIL guards the counters. */
 #include "vector.h"
 
 #include <stdlib.h>
@@ -8,37 +7,20 @@
 #include <malloc.h>
 #endif
 
-#define MIN_SIZE_CLASS 10
-#ifdef __SANITIZE_ADDRESS__
-/* AddressSanitizer must see each buffer at its exact size. */
-#define MAX_POOLED_BYTE_COUNT 0
-#define GET_CAPACITY(size, size_class) (size)
-#else
-#define MAX_POOLED_BYTE_COUNT (64 << 20)
-#define GET_CAPACITY(size, size_class) ((size_t)1 << (size_class))
-#endif
+#define ALIGNMENT 64
 
 size_t live_byte_count, peak_byte_count;
-static void *free_lists[64];
-static size_t pooled_byte_count;
 
+/* By default glibc unmaps large blocks when they are freed, so each block of rows would fault its
+ * vectors and NumPy's arrays in again. */
 void configure_allocator(void) {
 #ifdef __GLIBC__
-    /* Otherwise NumPy's temporary arrays are mapped, faulted in and unmapped for every block. */
-    mallopt(M_MMAP_THRESHOLD, 2 << 20);
-    mallopt(M_TRIM_THRESHOLD, 8 << 20);
+    mallopt(M_MMAP_THRESHOLD, 16 << 20);
+    mallopt(M_TRIM_THRESHOLD, 32 << 20);
 #endif
 }
 
-void empty_pool(void) {
-    for (int size_class = 0; size_class < 64; size_class++) {
-        while (free_lists[size_class]) {
-            void *buffer = free_lists[size_class];
-            free_lists[size_class] = *(void **)buffer;
-            free(buffer);
-        }
-    }
-    pooled_byte_count = 0;
+void trim_allocator(void) {
 #ifdef __GLIBC__
     malloc_trim(0);
 #endif
@@ -60,15 +42,13 @@ Vector *allocate_vector(size_t length, int bit_width) {
     Vector *vector = create_view(NULL, NULL, length, bit_width);
     if (!vector) return NULL;
     size_t size = get_byte_count(length, bit_width) + PADDING;
-    int size_class = vector->size_class = MAX(64 - __builtin_clzll(size - 1), MIN_SIZE_CLASS);
-    if (free_lists[size_class]) {
-        vector->data = free_lists[size_class];
-        free_lists[size_class] = *(void **)vector->data;
-        pooled_byte_count -= (size_t)1 << size_class;
-    } else if (posix_memalign(&vector->data, 64, GET_CAPACITY(size, size_class))) {
+    /* posix_memalign leaves small fragments between the vectors, which keeps them from merging. */
+    vector->allocation = malloc(size + ALIGNMENT - 1);
+    if (!vector->allocation) {
         PyObject_Free(vector);
         return (Vector *)PyErr_NoMemory();
     }
+    vector->data = (void *)(((uintptr_t)vector->allocation + ALIGNMENT - 1) & -(uintptr_t)ALIGNMENT);
     live_byte_count += size;
     peak_byte_count = MAX(peak_byte_count, live_byte_count);
     return vector;
@@ -78,15 +58,8 @@ static void free_vector(Vector *vector) {
     if (vector->owner) {
         Py_DECREF(vector->owner);
     } else {
-        size_t capacity = (size_t)1 << vector->size_class;
         live_byte_count -= get_byte_count(vector->length, vector->bit_width) + PADDING;
-        if (pooled_byte_count + capacity > MAX_POOLED_BYTE_COUNT) {
-            free(vector->data);
-        } else {
-            *(void **)vector->data = free_lists[vector->size_class];
-            free_lists[vector->size_class] = vector->data;
-            pooled_byte_count += capacity;
-        }
+        free(vector->allocation);
     }
     PyObject_Free(vector);
 }

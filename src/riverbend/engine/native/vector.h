@@ -16,13 +16,13 @@ typedef struct {
     int bit_width;
     /* The number of set bits, or -1 until it is first needed. */
     Py_ssize_t set_count;
-    /* The object that owns data, or NULL if data is a pooled buffer of 2**size_class bytes. */
+    /* The object that owns data, or NULL if data lies in allocation. */
     PyObject *owner;
-    int size_class;
+    void *allocation;
 } Vector;
 
 extern PyTypeObject VectorType;
-/* The bytes of all live pooled vectors, and their maximum since it was last reset. */
+/* The bytes of all live vectors that own their data, and their maximum since it was last reset. */
 extern size_t live_byte_count, peak_byte_count;
 
 static inline size_t get_byte_count(size_t length, int bit_width) {
@@ -30,8 +30,7 @@ static inline size_t get_byte_count(size_t length, int bit_width) {
 }
 
 void configure_allocator(void);
-/* Returns the pool's buffers, and the C library's free memory, to the operating system. */
-void empty_pool(void);
+void trim_allocator(void);
 /* Returns a vector with undefined content. */
 Vector *allocate_vector(size_t length, int bit_width);
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width);
