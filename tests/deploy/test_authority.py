@@ -11,10 +11,10 @@ from riverbend.deploy.authority import (
     create_signing_request,
     create_subject,
     get_subject,
-    load_certificate,
     load_signing_request,
 )
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.transport.identity import load_certificate
 
 
 @pytest.fixture

@@ -16,11 +16,12 @@ from unittest import mock
 from msgspec.structs import replace
 
 from riverbend.audit.export import export_ledger, export_result
-from riverbend.deploy.authority import CertificateAuthority, load_certificate, write_certificate
+from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.deploy.backup import create_backup
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.transport.identity import load_certificate
 from tests.deploy.waiting import wait_until
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "releases"

@@ -16,12 +16,11 @@ from riverbend.deploy.authority import (
     create_signing_request,
     create_subject,
     get_subject,
-    load_certificate,
     load_signing_request,
     write_certificate,
 )
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError
-from riverbend.transport.identity import Role
+from riverbend.transport.identity import Role, load_certificate
 
 app = typer.Typer()
 

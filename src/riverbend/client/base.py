@@ -1,6 +1,7 @@
 """A profile's connections, and the calls that every role can make."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import re
@@ -96,11 +97,8 @@ class BaseClient:
         self, call: Call[Reply], address: str, group: str, timeout_seconds: float
     ) -> Reply:
         proxy = self.profile.proxy if group == HUB_GROUP else ""
-        endpoint = Endpoint(address, self.credentials, group, proxy)
-        try:
+        with contextlib.closing(Endpoint(address, self.credentials, group, proxy)) as endpoint:
             return await endpoint.call(call, timeout_seconds)
-        finally:
-            endpoint.close()
 
     async def get_node_status(
         self, address: str, group: str, timeout_seconds: float = 3.0

@@ -5,29 +5,23 @@ import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
 from riverbend.client.researcher import Epsilon
+from riverbend.engine.snapshot_format import MANIFEST_NAME
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.config import HUB_GROUP, Member
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.protocol.files import read_file
 from riverbend.protocol.request_file import check_dataset_name
 from riverbend.transport.group import Endpoint
+from riverbend.transport.identity import load_certificate
 
-_MANIFEST_NAME = "manifest.json"
 _INSTALL_TIMEOUT_SECONDS = 1800.0
 _INSTALL_POLL_SECONDS = 5.0
-
-
-def _read_file(path: str | os.PathLike[str]) -> bytes:
-    try:
-        return Path(path).read_bytes()
-    except OSError as error:
-        raise InvalidRequestError(f"cannot read {path}: {error}") from None
 
 
 class OperatorClient(BaseClient):
@@ -78,11 +72,7 @@ class OperatorClient(BaseClient):
         self, certificate_path: str | os.PathLike[str], datasets: Sequence[str] = ()
     ) -> None:
         """List a data owner's key, for the given datasets or else for all of the hospital's."""
-        try:
-            certificate = x509.load_pem_x509_certificate(_read_file(certificate_path))
-        except ValueError:
-            raise InvalidRequestError(f"{certificate_path} is not a PEM certificate") from None
-        der = certificate.public_bytes(Encoding.DER)
+        der = load_certificate(Path(certificate_path)).public_bytes(Encoding.DER)
         await self.call_hospital(owner_calls.AddDataOwner(os.urandom(16), der, tuple(datasets)))
 
     async def remove_data_owner(self, name: str) -> None:
@@ -102,7 +92,7 @@ class OperatorClient(BaseClient):
         """
         self._require_role("upload snapshots", "operator")
         directory = Path(snapshot_directory).resolve()
-        paths = sorted(directory.iterdir(), key=lambda path: path.name == _MANIFEST_NAME)
+        paths = sorted(directory.iterdir(), key=lambda path: path.name == MANIFEST_NAME)
         endpoints = self._get_hospital().endpoints
         total_bytes = sum(path.stat().st_size for path in paths) * len(endpoints)
         sent_bytes = 0
@@ -150,7 +140,7 @@ class OperatorClient(BaseClient):
 
     async def publish_revocation_list(self, path: str | os.PathLike[str]) -> None:
         """Distribute the CA's revocation list to every node."""
-        await self.call_hub(hub_calls.PublishRevocations(_read_file(path)))
+        await self.call_hub(hub_calls.PublishRevocations(read_file(Path(path))))
 
     async def set_hospital_removed(self, hospital: str, is_removed: bool = True) -> None:
         """Unlist a hospital's datasets and exclude it from new runs, or admit it again."""

@@ -1,4 +1,4 @@
-"""Durable file operations, and the header that the consensus files share."""
+"""The header and the write loop that the consensus files share."""
 
 import os
 import struct
@@ -43,21 +43,3 @@ def write_fully(descriptor: int, data: bytes, offset: int) -> None:
         byte_count = os.pwrite(descriptor, view, offset)
         view = view[byte_count:]
         offset += byte_count
-
-
-def sync_path(path: Path) -> None:
-    """Make a file or a directory durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def write_atomically(path: Path, data: bytes) -> None:
-    """Durably replace the file at path, so that a crash leaves its old or its new content."""
-    temporary_path = path.with_suffix(".tmp")
-    temporary_path.write_bytes(data)
-    sync_path(temporary_path)
-    temporary_path.replace(path)
-    sync_path(path.parent)

@@ -19,6 +19,7 @@ import msgspec
 from riverbend.consensus import files
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import Entry, WriteBatch
+from riverbend.protocol.files import replace_file, sync_path
 
 SEGMENT_BYTES = 8 * 2**20
 # Bounds the time to load a log of small entries, and the memory for their locations.
@@ -150,7 +151,7 @@ class LogStorage:
         self.close()
         path = self._directory / f"log-{number:012d}.segment"
         segment = self._open_segment = _Segment(number, path, os.urandom(_MARKER_BYTES))
-        files.write_atomically(path, files.pack_header(_MAGIC, segment.marker))
+        replace_file(path, files.pack_header(_MAGIC, segment.marker))
         self._descriptor = os.open(path, os.O_WRONLY)
         self._allocated_size = 0
         return segment
@@ -218,7 +219,7 @@ class LogStorage:
         """Delete detached segments in order, so that a crash leaves no gap."""
         for path in paths:
             path.unlink()
-            files.sync_path(self._directory)
+            sync_path(self._directory)
 
     def close(self) -> None:
         """Close the open segment."""

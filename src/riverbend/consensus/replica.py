@@ -82,7 +82,7 @@ class Replica:
         self._announces_commits = announces_commits
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
-        self._storage = Storage(Path(config.data_directory) / "consensus", witness)
+        self._storage = Storage(config.consensus_directory, witness)
         handlers = PeerHandlers(
             self._handle_message,
             self._handle_peer_connected,

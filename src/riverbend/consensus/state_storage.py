@@ -26,6 +26,7 @@ from riverbend.consensus.page_checksum import (
     read_last_commit,
 )
 from riverbend.consensus.records import SnapshotInfo
+from riverbend.protocol.files import replace_file, sync_path
 
 _MAGIC = b"RBSTATE_"
 # The generation, which names the database file, and that file's checksum.
@@ -89,7 +90,7 @@ class StateStorage:
 
     def _write_manifest(self, generation: int, checksum: int) -> None:
         body = _MANIFEST.pack(generation, checksum)
-        files.write_atomically(self._manifest_path, files.pack_header(_MAGIC, body))
+        replace_file(self._manifest_path, files.pack_header(_MAGIC, body))
         self._generation, self.checksum = generation, checksum
 
     def create_database(self) -> None:
@@ -103,7 +104,7 @@ class StateStorage:
             new.execute("CREATE TABLE consensus_snapshot (info BLOB NOT NULL)")
             encoded = msgspec.msgpack.encode(self.snapshot)
             new.execute("INSERT INTO consensus_snapshot VALUES (?)", (encoded,))
-        files.sync_path(self.download_path)
+        sync_path(self.download_path)
         self.install_download(_compute_file_checksum(self.download_path))
 
     def recover_database(self) -> None:
@@ -123,8 +124,8 @@ class StateStorage:
             if _compute_file_checksum(path) != self.checksum:
                 raise DamagedStorageError(f"{path} does not match its checksum")
         # A killed process may have left the file or the manifest's name in the page cache only.
-        files.sync_path(path)
-        files.sync_path(self._directory)
+        sync_path(path)
+        sync_path(self._directory)
         self._get_path("-wal").unlink(missing_ok=True)
         self.snapshot = self._inspect_file(path)
         self.delete_unused_files()
@@ -225,14 +226,14 @@ class StateStorage:
         """Sync and describe the downloaded file, or return None if it is damaged. Blocking."""
         if _compute_file_checksum(self.download_path) != checksum:
             return None
-        files.sync_path(self.download_path)
+        sync_path(self.download_path)
         return self._inspect_file(self.download_path)
 
     def install_download(self, checksum: int) -> None:
         """Make the downloaded file the next generation, for open_database. Blocking."""
         generation = self._generation + 1
         self.download_path.replace(self._directory / f"state-{generation}.sqlite")
-        files.sync_path(self._directory)
+        sync_path(self._directory)
         self._write_manifest(generation, checksum)
 
     def close(self) -> None:

@@ -18,6 +18,7 @@ from riverbend.consensus.records import HardState, Position, WriteBatch
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.files import replace_file, sync_path
 
 _logger = logging.getLogger(__name__)
 
@@ -53,8 +54,8 @@ class Storage:
         elif any(self._directory.glob("log-*.segment")):
             raise DamagedStorageError(f"the manifest of {self._directory} is missing")
         else:
-            files.sync_path(self._directory.parent)
-            files.sync_path(self._directory.parent.parent)
+            sync_path(self._directory.parent)
+            sync_path(self._directory.parent.parent)
             self.state.create_database()
         snapshot = self.state.snapshot
         witness_digest = self.witness.read_digest()
@@ -101,7 +102,7 @@ class Storage:
         }
         path = self._directory / "vouch.log"
         earlier_lines = path.read_bytes() if path.exists() else b""
-        files.write_atomically(path, earlier_lines + msgspec.json.encode(record) + b"\n")
+        replace_file(path, earlier_lines + msgspec.json.encode(record) + b"\n")
 
     def close(self) -> None:
         """Close every file, and release the directory."""

@@ -21,11 +21,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from riverbend.consensus.files import sync_path
-from riverbend.deploy.files import read_file, replace_file, write_private_file
+from riverbend.deploy.files import write_private_file
 from riverbend.protocol.config import HUB_GROUP, IdentityFiles
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
-from riverbend.transport.identity import ROLES
+from riverbend.protocol.files import read_file, replace_file, sync_path
+from riverbend.transport.identity import ROLES, load_certificate
 
 CONSORTIUM_GROUP = "consortium"
 NODE_ROLES = ("hub", "owner")
@@ -78,14 +78,6 @@ def get_subject(document: x509.Certificate | x509.CertificateSigningRequest) -> 
             )
         values.append(str(attributes[0].value))
     return create_subject(*values)
-
-
-def load_certificate(path: Path) -> x509.Certificate:
-    """Read a PEM certificate."""
-    try:
-        return x509.load_pem_x509_certificate(read_file(path))
-    except ValueError:
-        raise InvalidRequestError(f"{path} is not a PEM certificate") from None
 
 
 def load_private_key(path: Path) -> Ed25519PrivateKey:
@@ -178,18 +170,15 @@ class CertificateAuthority:
         return authority
 
     def issue_identity(
-        self,
-        name: str,
-        role: str,
-        group: str,
-        output_directory: Path,
-        validity_days: int = DEFAULT_VALIDITY_DAYS,
+        self, name: str, role: str, group: str, output_directory: Path
     ) -> IdentityFiles:
         """Create NAME.key and NAME.pem in one step, for a deployment with a single custodian."""
         subject = create_subject(name, role, group)
         output_directory = output_directory.absolute()
         private_key = _create_keys(subject, output_directory)
-        certificate = self._issue_certificate(subject, private_key.public_key(), validity_days)
+        certificate = self._issue_certificate(
+            subject, private_key.public_key(), DEFAULT_VALIDITY_DAYS
+        )
         certificate_path = output_directory / f"{name}.pem"
         certificate_path.write_bytes(certificate.public_bytes(_PEM))
         return IdentityFiles(

@@ -7,7 +7,6 @@ replica is just a replica with an old disk, so it takes no part in a majority un
 import contextlib
 import datetime
 import fcntl
-import hashlib
 import os
 import shutil
 import tarfile
@@ -18,7 +17,6 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.consensus.files import sync_path
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.config import NodeConfig
@@ -28,6 +26,7 @@ from riverbend.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
+from riverbend.protocol.files import hash_file, sync_path
 
 _DESCRIPTION_NAME = "backup.json"
 # The state comes before the log, so that the copied log reaches at least as far as the state.
@@ -49,7 +48,7 @@ class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
 
 def is_node_running(config: NodeConfig) -> bool:
     """Return whether a process holds the node's data directory."""
-    if not Path(config.data_directory, "lock").exists():
+    if not config.lock_path.exists():
         return False
     try:
         with _lock_data_directory(config):
@@ -60,7 +59,7 @@ def is_node_running(config: NodeConfig) -> bool:
 
 def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     """Write a verified backup of a replica, which may be running."""
-    source = Path(config.data_directory, "consensus")
+    source = config.consensus_directory
     if not (source / "manifest").exists():
         raise NotFoundError(f"{config.name} has no state in {source}; has it ever run?")
     if backup_path.exists():
@@ -105,7 +104,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
             raise InvalidRequestError(f"{backup_path} is damaged")
         for path in (*copy.iterdir(), copy):
             sync_path(path)
-        target, replaced_path = data_directory / "consensus", None
+        target, replaced_path = config.consensus_directory, None
         if target.exists():
             replaced_path = Path(tempfile.mkdtemp(prefix="replaced-", dir=data_directory))
             target.rename(replaced_path)
@@ -116,7 +115,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
 
 @contextlib.contextmanager
 def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
-    with Path(config.data_directory, "lock").open("a") as lock_file:
+    with config.lock_path.open("a") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -146,11 +145,7 @@ def _verify_copy(directory: Path) -> int | None:
 
 
 def _hash_files(directory: Path) -> dict[str, str]:
-    digests = {}
-    for path in directory.iterdir():
-        with path.open("rb") as file:
-            digests[path.name] = hashlib.file_digest(file, "sha256").hexdigest()
-    return digests
+    return {path.name: hash_file(path) for path in directory.iterdir()}
 
 
 def _write_archive(directory: Path, backup_path: Path) -> None:

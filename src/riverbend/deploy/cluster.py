@@ -31,7 +31,6 @@ from riverbend.deploy.cluster_data import (
     link_snapshot,
 )
 from riverbend.deploy.cluster_members import publish_datasets, wait_for_datasets
-from riverbend.deploy.files import read_file, replace_file
 from riverbend.deploy.probes import probe_nodes
 from riverbend.deploy.processes import NodeProcess, get_node_command, stop_processes
 from riverbend.deploy.provisioning import (
@@ -46,6 +45,7 @@ from riverbend.deploy.watchdog import Watchdog
 from riverbend.protocol.calls import NodeStatus
 from riverbend.protocol.config import Member, NodeConfig, Profile, load_config
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.protocol.files import read_file, replace_file
 from riverbend.transport.identity import Credentials
 
 MANIFEST_NAME = "cluster.json"
@@ -216,9 +216,8 @@ class LocalCluster:
         for config in self._load_configs(names):
             if config.group in self.hospitals:
                 Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
-                directory = Path(config.data_directory, "snapshots")
-                directory.mkdir(exist_ok=True)
-                directories.setdefault(config.group, []).append(directory)
+                config.snapshot_directory.mkdir(exist_ok=True)
+                directories.setdefault(config.group, []).append(config.snapshot_directory)
         first_directories = {hospital: paths[0] for hospital, paths in directories.items()}
         snapshot_ids = create_snapshots(self.settings, first_directories, on_progress)
         for hospital, (first_directory, *other_directories) in directories.items():
@@ -231,8 +230,8 @@ class LocalCluster:
 
     def get_snapshot_path(self, hospital: str) -> Path:
         """Return the snapshot with which a hospital was created, on its first replica."""
-        data_directory = self.load_node_config(f"{hospital}-1").data_directory
-        return Path(data_directory, "snapshots", self._manifest.snapshot_ids[hospital])
+        config = self.load_node_config(f"{hospital}-1")
+        return config.snapshot_directory / self._manifest.snapshot_ids[hospital]
 
     def initialize(
         self, snapshot_ids: Mapping[str, str], on_progress: ProgressCallback = _ignore_progress

@@ -1,6 +1,7 @@
 """Does for each hospital of a new cluster what its operator would do."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -62,9 +63,6 @@ async def wait_for_datasets(
 
 
 async def _verify_snapshot(operator: AsyncClient, address: str, snapshot_id: str) -> None:
-    endpoint = Endpoint(address, operator.credentials, operator.group)
-    try:
+    with contextlib.closing(Endpoint(address, operator.credentials, operator.group)) as endpoint:
         if not await endpoint.call(InstallSnapshot(snapshot_id), _VERIFICATION_TIMEOUT_SECONDS):
             raise UnavailableError(f"{address} lacks an intact copy of snapshot {snapshot_id}")
-    finally:
-        endpoint.close()

@@ -13,7 +13,6 @@ from riverbend.deploy.authority import (
     check_issuer,
     get_partial_key_path,
     get_subject,
-    load_certificate,
 )
 from riverbend.deploy.files import write_config
 from riverbend.protocol.config import (
@@ -26,7 +25,7 @@ from riverbend.protocol.config import (
 )
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.statistic import check_distinct
-from riverbend.transport.identity import Credentials
+from riverbend.transport.identity import Credentials, load_certificate
 
 MIN_REPLICA_COUNT = 3
 MAX_REPLICA_COUNT = 5

@@ -13,14 +13,13 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.deploy.authority import load_certificate
 from riverbend.deploy.backup import is_node_running
 from riverbend.deploy.configuration import validate_node_config, verify_identity
 from riverbend.deploy.probes import probe_node, probe_nodes
 from riverbend.protocol.calls import NodeStatus
-from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig
+from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.protocol.errors import RiverbendError
-from riverbend.transport.identity import Credentials
+from riverbend.transport.identity import Credentials, load_certificate
 from riverbend.transport.sockets import bind_socket, dial
 
 _EXPIRY_WARNING = datetime.timedelta(days=30)
@@ -53,7 +52,7 @@ def check_node(config: NodeConfig) -> list[Finding]:
         _check_witness(config),
     ]
     if config.group != HUB_GROUP:
-        findings += _check_snapshots(Path(config.data_directory, "snapshots"))
+        findings += _check_snapshots(config.snapshot_directory)
     if certificate_finding.result != "failed":
         findings += asyncio.run(_check_network(config))
     return findings
@@ -64,7 +63,7 @@ def _check_certificate(config: NodeConfig) -> Finding:
         subject = verify_identity(config)
     except RiverbendError as error:
         return Finding("certificate", "failed", str(error))
-    role = "hub" if config.group == HUB_GROUP else "owner"
+    role = get_node_role(config.group)
     if (subject.name, subject.role, subject.group) != (config.name, role, config.group):
         detail = f"it identifies {subject.role} {subject.name} of {subject.group}"
         return Finding("certificate", "failed", detail)

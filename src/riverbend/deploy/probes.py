@@ -1,6 +1,7 @@
 """Asking individual replicas for their status."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 from riverbend.protocol.calls import GetNodeStatus, NodeStatus
@@ -17,13 +18,11 @@ async def probe_node(
     address: str, group: str, credentials: Credentials, proxy: str = ""
 ) -> NodeStatus | RiverbendError:
     """Return the status of the replica at address, or the reason why there is none."""
-    endpoint = Endpoint(address, credentials, group, proxy)
     try:
-        return await endpoint.call(GetNodeStatus(), PROBE_TIMEOUT_SECONDS)
+        with contextlib.closing(Endpoint(address, credentials, group, proxy)) as endpoint:
+            return await endpoint.call(GetNodeStatus(), PROBE_TIMEOUT_SECONDS)
     except RiverbendError as error:
         return error
-    finally:
-        endpoint.close()
 
 
 async def probe_nodes(

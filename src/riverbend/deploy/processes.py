@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
-from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.config import get_node_role
 from riverbend.protocol.errors import ConflictError, UnavailableError
 
 _POLL_SECONDS = 0.02
@@ -26,7 +26,7 @@ _LOCK_TIMEOUT_SECONDS = 2.0
 
 def get_node_command(config_path: Path, group: str) -> list[str]:
     """Return the command that runs one node of group in the foreground."""
-    module = "riverbend.hub" if group == HUB_GROUP else "riverbend.owner"
+    module = f"riverbend.{get_node_role(group)}"
     # -P keeps the working directory off sys.path.
     return [sys.executable, "-P", "-m", module, str(config_path)]
 

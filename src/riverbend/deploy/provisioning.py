@@ -18,7 +18,7 @@ from riverbend.deploy.configuration import (
     write_profile,
 )
 from riverbend.deploy.files import write_config
-from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig
+from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Schema, load_default_schema
@@ -148,8 +148,7 @@ def provision_network(
     hub_addresses = [member.address for member in groups[HUB_GROUP]]
     for name, group in node_groups.items():
         node_directory = directory / "nodes" / name
-        role = "hub" if group == HUB_GROUP else "owner"
-        files = authority.issue_identity(name, role, group, node_directory)
+        files = authority.issue_identity(name, get_node_role(group), group, node_directory)
         config = NodeConfig(
             name=name,
             group=group,

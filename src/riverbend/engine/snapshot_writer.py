@@ -19,6 +19,7 @@ from riverbend.engine.snapshot_format import FORMAT_VERSION, MANIFEST_NAME, Mani
 from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.engine.snapshot_segment import WrittenSegment, write_segment
 from riverbend.engine.snapshot_spill import BUCKET_COUNT, RowSpill
+from riverbend.protocol.files import sync_path
 from riverbend.protocol.schema import Schema
 
 SEGMENT_ROW_COUNT = 8_000_000
@@ -75,7 +76,7 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
     new_directories = [p for p in (output_directory, *output_directory.parents) if not p.exists()]
     output_directory.mkdir(parents=True, exist_ok=True)
     for directory in new_directories:
-        _sync_directory(directory.parent)
+        sync_path(directory.parent)
     with contextlib.ExitStack() as stack:
         with _lock_directory(output_directory, fcntl.LOCK_EX):
             for directory in output_directory.glob(f"{_STAGING_PREFIX}*"):
@@ -111,7 +112,7 @@ def publish_snapshot(
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
-    _sync_directory(staging_directory)
+    sync_path(staging_directory)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())
     try:
         staging_directory.rename(directory)
@@ -121,8 +122,8 @@ def publish_snapshot(
         # The snapshot exists. Replacing its files with equal ones repairs any that are damaged.
         for path in list(staging_directory.iterdir()):
             path.replace(directory / path.name)
-        _sync_directory(directory)
-    _sync_directory(directory.parent)
+        sync_path(directory)
+    sync_path(directory.parent)
     return directory.name
 
 
@@ -140,23 +141,12 @@ def _group_buckets(buckets: Iterable[int], row_counts: Array, max_rows: int) -> 
 
 
 @contextlib.contextmanager
-def _open_directory(directory: Path) -> Iterator[int]:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-@contextlib.contextmanager
 def _lock_directory(
     directory: Path, operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB
 ) -> Iterator[None]:
-    with _open_directory(directory) as descriptor:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
         fcntl.flock(descriptor, operation)
         yield
-
-
-def _sync_directory(directory: Path) -> None:
-    with _open_directory(directory) as descriptor:
-        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -19,7 +19,12 @@ from riverbend.consensus.state_machine import StateMachine
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
-from riverbend.protocol.config import HUB_GROUP, NodeConfig, load_config, split_address
+from riverbend.protocol.config import (
+    HUB_GROUP,
+    NodeConfig,
+    get_node_role,
+    load_config,
+)
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.protocol.version import SOFTWARE_VERSION
@@ -55,7 +60,7 @@ class Node(abc.ABC):
         self.config = config
         self.credentials = Credentials(config)
         identity = self.credentials.identity
-        role = "hub" if config.group == HUB_GROUP else "owner"
+        role = get_node_role(config.group)
         if (identity.name, identity.role, identity.group) != (config.name, role, config.group):
             raise InvalidRequestError(
                 f"the certificate is for {identity.role} {identity.name} of {identity.group}, "
@@ -195,8 +200,6 @@ class Node(abc.ABC):
 
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
         self._check_operator(caller)
-        split_address(call.member.address)
-        split_address(call.member.peer_address)
         await self.replica.add_member(call.member)
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
@@ -219,7 +222,7 @@ def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)
         Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
-        with Path(config.data_directory, "lock").open("a") as lock_file:
+        with config.lock_path.open("a") as lock_file:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:

@@ -13,7 +13,6 @@ import os
 import shutil
 import time
 from collections.abc import AsyncIterator
-from pathlib import Path
 
 import msgspec
 
@@ -21,17 +20,13 @@ from riverbend.engine.snapshot_format import MANIFEST_NAME, Manifest
 from riverbend.owner import tasks
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.errors import NotFoundError, UnavailableError
+from riverbend.protocol.files import hash_file, sync_path
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
 from riverbend.transport.group import Endpoint
 
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
 _STAGING_PREFIX = "staging-"
-
-
-def get_snapshot_directory(config: NodeConfig) -> Path:
-    """Return the directory that holds one subdirectory per snapshot id."""
-    return Path(config.data_directory, "snapshots")
 
 
 def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
@@ -43,24 +38,11 @@ def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
     return manifest
 
 
-def _is_intact(path: Path, sha256: str) -> bool:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest() == sha256
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 class SnapshotStore:
     """File operations run in threads, so they never delay consensus."""
 
     def __init__(self, config: NodeConfig) -> None:
-        self._directory = get_snapshot_directory(config)
+        self._directory = config.snapshot_directory
         self._directory.mkdir(exist_ok=True)
         self._manifests: dict[str, Manifest] = {}
         self._row_counts: dict[str, int] = {}
@@ -104,17 +86,17 @@ class SnapshotStore:
             try:
                 manifest = _parse_manifest((path / MANIFEST_NAME).read_bytes(), snapshot_id)
                 for segment in manifest.segments:
-                    if not _is_intact(path / segment.file_name, segment.sha256):
+                    if hash_file(path / segment.file_name) != segment.sha256:
                         raise ValueError(f"the SHA-256 of {segment.file_name} is wrong")
             except (OSError, ValueError, msgspec.DecodeError) as error:
                 _logger.error("a snapshot is damaged", extra={"path": path, "reason": str(error)})
                 continue
             if path != final_path:
                 for file_path in (*path.iterdir(), path):
-                    _sync_path(file_path)
+                    sync_path(file_path)
                 shutil.rmtree(final_path, ignore_errors=True)
                 path.rename(final_path)
-                _sync_path(self._directory)
+                sync_path(self._directory)
             return manifest
         return None
 

@@ -14,7 +14,6 @@ import os
 import socket
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 
@@ -23,7 +22,6 @@ from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
-from riverbend.owner.snapshots import get_snapshot_directory
 from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
@@ -85,7 +83,7 @@ class _Worker:
         node.on_message = self._handle_task
 
     def _map_snapshot(self, snapshot_id: str) -> Snapshot:
-        snapshot = open_snapshot(Path(get_snapshot_directory(self._config), snapshot_id))
+        snapshot = open_snapshot(self._config.snapshot_directory / snapshot_id)
         snapshot.prefault()
         return snapshot
 

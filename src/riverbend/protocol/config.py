@@ -14,6 +14,11 @@ from riverbend.protocol.errors import InvalidRequestError
 HUB_GROUP = "hub"
 
 
+def get_node_role(group: str) -> Literal["hub", "owner"]:
+    """Return the role in the certificates of a group's nodes."""
+    return "hub" if group == HUB_GROUP else "owner"
+
+
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One replica. address serves the API and peer_address serves consensus, both host:port."""
 
@@ -56,6 +61,21 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
     max_open_runs_per_owner: int = 2000
     max_open_runs_per_researcher: int = 1000
+
+    @property
+    def consensus_directory(self) -> Path:
+        """The directory of the log and the applied state."""
+        return Path(self.data_directory, "consensus")
+
+    @property
+    def snapshot_directory(self) -> Path:
+        """The directory that holds one subdirectory per snapshot id."""
+        return Path(self.data_directory, "snapshots")
+
+    @property
+    def lock_path(self) -> Path:
+        """The file that a running node locks."""
+        return Path(self.data_directory, "lock")
 
     def get_own_member(self) -> Member:
         """Return the entry of members that describes this replica."""

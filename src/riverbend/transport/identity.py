@@ -21,6 +21,7 @@ from OpenSSL import SSL
 from riverbend.protocol.config import IdentityFiles
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.files import read_file
 from riverbend.transport.tls import create_context
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
@@ -56,6 +57,14 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     public_key: bytes
     serial_number: str
     expires_at: float
+
+
+def load_certificate(path: Path) -> x509.Certificate:
+    """Read a PEM certificate."""
+    try:
+        return x509.load_pem_x509_certificate(read_file(path))
+    except ValueError:
+        raise InvalidRequestError(f"{path} is not a PEM certificate") from None
 
 
 def read_identity(certificate: x509.Certificate) -> Identity:

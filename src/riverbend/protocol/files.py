@@ -1,0 +1,41 @@
+"""Reading, hashing and durably writing whole files."""
+
+import hashlib
+import os
+from pathlib import Path
+
+from riverbend.protocol.errors import InvalidRequestError
+
+
+def read_file(path: Path) -> bytes:
+    """Return the content of path, or raise InvalidRequestError with the cause."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InvalidRequestError(f"cannot read {path}: {error.strerror}") from None
+
+
+def hash_file(path: Path) -> str:
+    """Return the hexadecimal SHA-256 of a file of any size."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def sync_path(path: Path) -> None:
+    """Make a file or a directory durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Durably replace path, so that a reader or a crash finds its old or its new content."""
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644), "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    sync_path(path.parent)
