@@ -46,7 +46,7 @@ one of them in reverse order.
 
 | Bug | Found by | Fix |
 |---|---|---|
-| A restore between the acceptance and the delivery of a strict partial left its run `delivering` for good. | Review; 22 of the first 400 seeds never ended, and none after the fix | The answer becomes `lost`. It stays charged, because the envelope may have left. |
+| A restore between the acceptance and the delivery of a strict partial left its run `delivering` for good. | Review; 23 of the first 400 seeds never ended, and none after the fix | The answer becomes `lost`. It stays charged, because the envelope may have left. |
 | Recovery ordered policies by wall clock and replaced them whole, so it could undo the reduction of a budget. | Review; 1 of 400 seeds | Records replay in receipt order, and later changes are repeated field by field. |
 | That fix raised a lowered budget to cover recovered debits, including ones that were then voided, and its search range was wrong. | 1 of 2,000 seeds showed the range; review the rest | The lowered budget stands, even below what is spent. |
 | A repeated submission could show an owner as `accepted` together with its partial. | 5 of 10,000 seeds | The run is read again after the commit. |
@@ -78,3 +78,5 @@ first 80 seeds:
 failures were the five of the repeated submission, which all pass with its fix.
 
     python -m tests.simulation.network_campaign --first-seed 0 --seed-count 100000 --process-count 64
+
+After that fix, the 3,000 seeds from 10,000 on had no failure.
