@@ -74,7 +74,10 @@ class PreparedStatistic:
         )
         for index, aggregation in enumerate(self._bind_aggregations(parameters)):
             row_count = self._block_row_counts[index]
+            max_stored_rows = self._plan.aggregations[index].max_stored_rows
             for segment, first, end in ranges:
+                if max_stored_rows < self._storage.max_patient_row_count:
+                    end = min(end, _count_small_patients(segment, max_stored_rows))
                 row_count = _add_patients(aggregation, segment, first, end, row_count)
             self._block_row_counts[index] = row_count
             values += aggregation.collect_values()
@@ -92,6 +95,14 @@ class PreparedStatistic:
 def _create_sample_parameters(plan: Plan) -> Parameters:
     nodes = (node for node in _walk_nodes(plan.aggregations) if isinstance(node, Parameter))
     return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
+
+
+def _count_small_patients(segment: SegmentVectors, max_row_count: int) -> int:
+    """Return how many patients have at most max_row_count rows. They precede all the others."""
+    offsets = segment.integers["offsets"]
+    return bisect.bisect_right(
+        range(segment.patient_count), max_row_count, key=lambda i: offsets[i + 1] - offsets[i]
+    )
 
 
 def _add_patients(

@@ -18,7 +18,6 @@ from numpy.typing import NDArray
 from riverbend.engine.reference_aggregation import SEED_BITS, collect_values, render_aggregation
 from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.snapshot_format import SnapshotError
-from riverbend.protocol.relations import Scan, walk_relation
 from riverbend.protocol.release import MAX_PATIENT_COUNT
 from riverbend.protocol.schema import Schema
 from riverbend.query.evaluation import connect_duckdb, get_memory_database
@@ -29,8 +28,6 @@ if TYPE_CHECKING:
     import duckdb
 
 CACHE_SUFFIX = ".v1.duckdb"
-# A rough mean over the examples.
-_SECONDS_PER_SCANNED_ROW = 4e-8
 # Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
 _CACHE_MEMORY_LIMIT = "450MB"
 _ROWS_PER_STATEMENT = 2_000_000
@@ -42,12 +39,6 @@ class ReferenceStatistic:
     def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
         self._plan = plan
         self._snapshot = snapshot
-
-    def estimate_cost(self, parameters: Parameters) -> float:
-        """Return a rough number of CPU seconds for one whole execution."""
-        nodes = (node for item in self._plan.aggregations for node in walk_relation(item.input))
-        scan_count = sum(isinstance(node, Scan) for node in nodes)
-        return 0.005 + scan_count * self._snapshot.row_count * _SECONDS_PER_SCANNED_ROW
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -76,11 +67,14 @@ class ReferenceStatistic:
         import duckdb
 
         low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
-        table_sql = f"(FROM stored_rows WHERE _patient >= {low} AND _patient < {high})"
+        rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
         values = []
         try:
             for aggregation in self._plan.aggregations:
-                sql = render_aggregation(aggregation, table_sql, parameters)
+                limit, limit_sql = aggregation.max_stored_rows, ""
+                if limit < self._snapshot.manifest.max_patient_row_count:
+                    limit_sql = f" QUALIFY count(*) OVER (PARTITION BY _patient) <= {limit}"
+                sql = render_aggregation(aggregation, f"({rows_sql}{limit_sql})", parameters)
                 values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
         except duckdb.OutOfMemoryException:
             if len(patients) == 1:

@@ -70,6 +70,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
     _require(
         _spans_range(offsets, row_count)
         and np.diff(offsets).max() <= manifest.max_patient_row_count
+        and bool((np.diff(offsets, 2) >= 0).all())
         and np.array_equal(np.flatnonzero(segment.read_array("starts")), offsets[:-1])
         and np.array_equal(
             segment.read_array("ranks"), np.searchsorted(offsets, np.arange(0, row_count, 64))
