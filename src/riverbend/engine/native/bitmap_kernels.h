@@ -57,26 +57,31 @@ KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t
         size_t size = MIN(WORD_COUNT(length) - first, BATCH_WORD_COUNT), count = 0;
         u64 extracted[BATCH_WORD_COUNT + 8], sums[BATCH_WORD_COUNT + 16];
 #pragma GCC unroll 8
-        for (size_t word = 0; word < size; word++) extracted[word] = extract_bits(input[first + word], mask[first + word]);
+        for (size_t word = 0; word < size; word++)
+            extracted[word] = extract_bits(input[first + word], mask[first + word]);
         for (size_t word = 0; word < size; word += 8) {
             __mmask8 is_inside = _bzhi_u32(255, MIN(size - word, 8));
             __m512i bits = _mm512_maskz_loadu_epi64(is_inside, extracted + word);
             __m512i counts = _mm512_maskz_popcnt_epi64(is_inside, LOAD(mask + first + word));
             __m512i ends = sum_lanes(counts, &position), begins = _mm512_sub_epi64(ends, counts);
             __m512i high = _mm512_shldv_epi64(zero, bits, begins);
-            __m512i parts = _mm512_or_si512(_mm512_shldv_epi64(bits, zero, begins), SHIFT_LANES(high, spill, 1));
-            __mmask8 completes = _mm512_test_epi64_mask(_mm512_xor_si512(begins, ends), _mm512_set1_epi64(64));
+            __m512i parts = _mm512_or_si512(_mm512_shldv_epi64(bits, zero, begins),
+                                            SHIFT_LANES(high, spill, 1));
+            __mmask8 completes =
+                _mm512_test_epi64_mask(_mm512_xor_si512(begins, ends), _mm512_set1_epi64(64));
             __m512i running = sum_lanes(parts, &total);
             STORE(sums + 1 + count, _mm512_mask_compress_epi64(running, completes, running));
             count += POPCOUNT(completes);
             spill = high;
         }
         sums[0] = previous;
-        for (size_t word = 0; word < count; word += 8) STORE(output + word, _mm512_sub_epi64(LOAD(sums + word + 1), LOAD(sums + word)));
+        for (size_t word = 0; word < count; word += 8)
+            STORE(output + word, _mm512_sub_epi64(LOAD(sums + word + 1), LOAD(sums + word)));
         previous = sums[count];
         output += count;
     }
-    *output = _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_add_epi64(total, LAST_LANE(spill)))) - previous;
+    *output = _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_add_epi64(total, LAST_LANE(spill)))) -
+              previous;
 }
 
 KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
@@ -85,14 +90,17 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t l
         size_t end = MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length));
         for (size_t word = first; word < end; word += 8) {
             const u64 *source = input + _mm_cvtsi128_si64(_mm512_castsi512_si128(position)) / 64;
-            __m512i origin = _mm512_srli_epi64(position, 6), counts = _mm512_popcnt_epi64(LOAD(mask + word));
+            __m512i origin = _mm512_srli_epi64(position, 6),
+                    counts = _mm512_popcnt_epi64(LOAD(mask + word));
             __m512i begins = _mm512_sub_epi64(sum_lanes(counts, &position), counts);
             __m512i indexes = _mm512_sub_epi64(_mm512_srli_epi64(begins, 6), origin);
-            STORE(output + word, _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
-                                                    _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), begins));
+            STORE(output + word,
+                  _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
+                                     _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), begins));
         }
 #pragma GCC unroll 8
-        for (size_t word = first; word < end; word++) output[word] = deposit_bits(output[word], mask[word]);
+        for (size_t word = first; word < end; word++)
+            output[word] = deposit_bits(output[word], mask[word]);
     }
 }
 #else
@@ -130,7 +138,8 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
     const __m512i one = _mm512_set1_epi64(1);
     for (size_t word = 0; word < WORD_COUNT(length); word += 8) {
         /* bits + (bits | ~starts) is bits - (starts & ~bits) - 1, which needs no negation. */
-        __m512i bits = LOAD(input + word), begins = LOAD(starts + word), stops = _mm512_andnot_si512(bits, begins);
+        __m512i bits = LOAD(input + word), begins = LOAD(starts + word),
+                stops = _mm512_andnot_si512(bits, begins);
         u64 propagated = _mm512_cmpeq_epu64_mask(bits, stops);
         carry += 2 * (u64)_mm512_cmpgt_epu64_mask(bits, stops) + propagated;
         __m512i sum = _mm512_sub_epi64(bits, stops);
@@ -138,7 +147,8 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
         carry >>= 8;
         /* ~(sum ^ bits) & ~starts: where an earlier bit of the run is set. */
         __m512i seen = _mm512_ternarylogic_epi64(sum, bits, begins, 0x41);
-        STORE(output + word, only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
+        STORE(output + word,
+              only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
     }
 #else
     FOR_EACH_WORD(word) {
@@ -156,12 +166,14 @@ KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
         __m512i indexes = _mm512_mask_compress_epi8(BYTE_INDEXES, input[word], BYTE_INDEXES);
         size_t count = POPCOUNT(input[word]), written = 0;
         do {
-            STORE(output + written, _mm512_add_epi32(widen_bytes_32(indexes), _mm512_set1_epi32(word * 64)));
+            STORE(output + written,
+                  _mm512_add_epi32(widen_bytes_32(indexes), _mm512_set1_epi32(word * 64)));
             indexes = _mm512_alignr_epi32(indexes, indexes, 4);
         } while ((written += 16) < count);
         output += count;
 #else
-        for (u64 bits = input[word]; bits; bits &= bits - 1) *output++ = word * 64 + __builtin_ctzll(bits);
+        for (u64 bits = input[word]; bits; bits &= bits - 1)
+            *output++ = word * 64 + __builtin_ctzll(bits);
 #endif
     }
 }
@@ -183,11 +195,13 @@ KERNEL void rank_bits(u32 *output, const u64 *bits, const u32 *ranks, u32 last, 
                       size_t length) {
     for (size_t index = 0; index < length; index++) {
         u32 position = MIN(indexes[index], last);
-        output[index] = ranks[position / 64] + POPCOUNT(bits[position / 64] << (63 - position % 64)) - 1;
+        output[index] =
+            ranks[position / 64] + POPCOUNT(bits[position / 64] << (63 - position % 64)) - 1;
     }
 }
 
-KERNEL void split_bytes(u8 *restrict low_bytes, u8 *restrict high_bytes, const u16 *input, size_t length) {
+KERNEL void split_bytes(u8 *restrict low_bytes, u8 *restrict high_bytes, const u16 *input,
+                        size_t length) {
     FOR_EACH_ELEMENT(index) {
         low_bytes[index] = input[index];
         high_bytes[index] = input[index] >> 8;
@@ -205,11 +219,14 @@ KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, s
             __m512i second = _mm512_min_epu16(LOAD(values + 32), _mm512_set1_epi16(last));
             __m512i even = _mm512_add_epi8(BYTE_INDEXES, BYTE_INDEXES);
             __m512i low = _mm512_permutex2var_epi8(first, even, second);
-            __m512i high = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 4), even, _mm512_srli_epi16(second, 4));
+            __m512i high = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 4), even,
+                                                    _mm512_srli_epi16(second, 4));
             /* The top bit of high chooses the half of the 512-byte table. */
-            __m512i index = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 3), even, _mm512_srli_epi16(second, 3));
-            __m512i bytes = _mm512_mask_blend_epi8(_mm512_movepi8_mask(high), lookup_bytes(table, index),
-                                                   lookup_bytes(table + 256, index));
+            __m512i index = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 3), even,
+                                                     _mm512_srli_epi16(second, 3));
+            __m512i bytes =
+                _mm512_mask_blend_epi8(_mm512_movepi8_mask(high), lookup_bytes(table, index),
+                                       lookup_bytes(table + 256, index));
             __m512i bit = _mm512_permutexvar_epi8(low, _mm512_set1_epi64(0x8040201008040201));
             output[word] = _mm512_test_epi8_mask(bytes, bit);
             continue;
@@ -309,11 +326,15 @@ KERNEL void accumulate_planes(u64 (*totals)[8], size_t cell_count, const Plane *
 #ifdef AVX512
             __m512i counts = _mm512_setzero_si512();
             for (int word = 0; word < PLANE_WORD_COUNT; word += 8)
-                counts = _mm512_add_epi64(counts, _mm512_popcnt_epi64(_mm512_and_si512(LOAD(masks[cell] + word), LOAD(value_planes[bit] + word))));
-            STORE(totals[cell], _mm512_add_epi64(LOAD(totals[cell]), _mm512_slli_epi64(counts, bit)));
+                counts = _mm512_add_epi64(
+                    counts, _mm512_popcnt_epi64(_mm512_and_si512(LOAD(masks[cell] + word),
+                                                                 LOAD(value_planes[bit] + word))));
+            STORE(totals[cell],
+                  _mm512_add_epi64(LOAD(totals[cell]), _mm512_slli_epi64(counts, bit)));
 #else
             u64 count = 0;
-            for (int word = 0; word < PLANE_WORD_COUNT; word++) count += POPCOUNT(masks[cell][word] & value_planes[bit][word]);
+            for (int word = 0; word < PLANE_WORD_COUNT; word++)
+                count += POPCOUNT(masks[cell][word] & value_planes[bit][word]);
             totals[cell][0] += count << bit;
 #endif
         }

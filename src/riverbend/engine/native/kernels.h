@@ -53,7 +53,8 @@ typedef struct {
     void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
     /* bytes[b] holds byte b of each entry of a table with page_count pages of 256 entries. */
-    void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count, const u8 *low_bytes, const u8 *high_bytes, size_t length);
+    void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count,
+                      const u8 *low_bytes, const u8 *high_bytes, size_t length);
     void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
                    const u32 *lows, const u32 *highs, size_t length);
@@ -91,7 +92,8 @@ typedef struct {
     void (*mark_excess)(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
                         const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit);
     /* Each cell has eight partial totals. */
-    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes, const Plane *value_planes, int value_bit_count);
+    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes,
+                              const Plane *value_planes, int value_bit_count);
     void (*accumulate)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
                        size_t length);
 } Kernels;

@@ -35,7 +35,8 @@ static Py_ssize_t parse_arguments(PyObject *const *objects, Py_ssize_t count, co
         int is_valid;
         if (Py_IS_TYPE(objects[index], &VectorType)) {
             Vector *vector = (Vector *)objects[index];
-            arguments[index] = (Argument){vector, 0, vector->data, vector->length, vector->bit_width};
+            arguments[index] =
+                (Argument){vector, 0, vector->data, vector->length, vector->bit_width};
             is_valid = kind == 'v' || kind == 'x' || (kind == 'b' && vector->bit_width == 1) ||
                        (kind == 'i' && vector->bit_width == 32);
             if (kind != format[index]) {
@@ -46,16 +47,20 @@ static Py_ssize_t parse_arguments(PyObject *const *objects, Py_ssize_t count, co
             u64 number = PyLong_AsUnsignedLongLongMask(objects[index]);
             if (number == (u64)-1 && PyErr_Occurred()) return -1;
             arguments[index] = (Argument){.number = number};
-            is_valid = kind == 'x' || kind == 'n' ||
-                       (kind == 'w' && (number == 8 || number == 16 || number == 32 || number == 64));
+            is_valid =
+                kind == 'x' || kind == 'n' ||
+                (kind == 'w' && (number == 8 || number == 16 || number == 32 || number == 64));
         }
         if (!is_valid)
-            return PyErr_Format(PyExc_ValueError, "argument %zd has the wrong type or length", index), -1;
+            return PyErr_Format(PyExc_ValueError, "argument %zd has the wrong type or length",
+                                index),
+                   -1;
     }
     return MAX(length, 0);
 }
 
-#define FUNCTION(name) static PyObject *name(PyObject *module, PyObject *const *objects, Py_ssize_t count)
+#define FUNCTION(name)                                                                             \
+    static PyObject *name(PyObject *module, PyObject *const *objects, Py_ssize_t count)
 #define PARSE(format)                                                                              \
     Argument arguments[MAX_ARGUMENT_COUNT];                                                        \
     size_t length = parse_arguments(objects, count, format, arguments);                            \
@@ -66,18 +71,29 @@ static Py_ssize_t parse_arguments(PyObject *const *objects, Py_ssize_t count, co
 #define COMPUTE(result_length, result_width, ...)                                                  \
     Vector *result = allocate_vector(result_length, result_width);                                 \
     if (!result) return NULL;                                                                      \
-    Py_BEGIN_ALLOW_THREADS __VA_ARGS__;                                                            \
-    Py_END_ALLOW_THREADS clear_tail(result)
-#define FOR_EACH_TILE                                                                              \
-    for (size_t first = 0, size; size = MIN(length - first, TILE_LENGTH), first < length; first += TILE_LENGTH)
+    Py_BEGIN_ALLOW_THREADS                                                                         \
+    __VA_ARGS__;                                                                                   \
+    Py_END_ALLOW_THREADS                                                                           \
+    clear_tail(result)
+#define FOR_EACH_TILE()                                                                            \
+    for (size_t first = 0, size; size = MIN(length - first, TILE_LENGTH), first < length;          \
+         first += TILE_LENGTH)
 
-static int get_width_index(int bit_width) { return bit_width == 1 ? 0 : __builtin_ctz(bit_width) - 2; }
+static int get_width_index(int bit_width) {
+    return bit_width == 1 ? 0 : __builtin_ctz(bit_width) - 2;
+}
 
-static const TypedKernels *get_typed(int bit_width) { return kernels->typed[__builtin_ctz(bit_width) - 3]; }
+static const TypedKernels *get_typed(int bit_width) {
+    return kernels->typed[__builtin_ctz(bit_width) - 3];
+}
 
-static int get_number_width(u64 number) { return number >> 32 ? 64 : number >> 16 ? 32 : number >> 8 ? 16 : 8; }
+static int get_number_width(u64 number) {
+    return number >> 32 ? 64 : number >> 16 ? 32 : number >> 8 ? 16 : 8;
+}
 
-static void *get_address(void *data, size_t index, int bit_width) { return (u8 *)data + index * bit_width / 8; }
+static void *get_address(void *data, size_t index, int bit_width) {
+    return (u8 *)data + index * bit_width / 8;
+}
 
 static void clear_tail(Vector *vector) {
     if (vector->bit_width == 1 && vector->length % 64)
@@ -85,20 +101,24 @@ static void clear_tail(Vector *vector) {
 }
 
 static size_t count_set_bits(Vector *vector) {
-    if (vector->set_count < 0) vector->set_count = kernels->count_bits(vector->data, vector->length);
+    if (vector->set_count < 0)
+        vector->set_count = kernels->count_bits(vector->data, vector->length);
     return vector->set_count;
 }
 
 static int has_first_start(Argument starts) { return !starts.length || *(u64 *)starts.data & 1; }
 
 static void fill_elements(void *output, size_t length, int bit_width, u64 number) {
-    for (int width = bit_width; width < 64; width *= 2) number = (number & ~(~0ull << width)) | number << width;
-    for (size_t word = 0; word < WORD_COUNT(length * bit_width); word++) ((u64 *)output)[word] = number;
+    for (int width = bit_width; width < 64; width *= 2)
+        number = (number & ~(~0ull << width)) | number << width;
+    for (size_t word = 0; word < WORD_COUNT(length * bit_width); word++)
+        ((u64 *)output)[word] = number;
 }
 
 /* Returns elements first to first + size of argument, in bit_width bits. An integer fills the tile
  * on the call whose first is 0. */
-static const void *read_tile(Argument argument, size_t first, size_t size, int bit_width, Tile *tile) {
+static const void *read_tile(Argument argument, size_t first, size_t size, int bit_width,
+                             Tile *tile) {
     if (!argument.vector) {
         if (!first) fill_elements(tile, WORD_COUNT(size) * 64, bit_width, argument.number);
         return tile;
@@ -116,8 +136,9 @@ static void *get_tile_output(Vector *result, size_t first, int bit_width, Tile *
 
 static void write_tile(Vector *result, size_t first, size_t size, int bit_width, Tile *tile) {
     if (result->bit_width != bit_width)
-        get_typed(result->bit_width)->convert[get_width_index(bit_width)](
-            get_address(result->data, first, result->bit_width), tile, size);
+        get_typed(result->bit_width)
+            ->convert[get_width_index(bit_width)](
+                get_address(result->data, first, result->bit_width), tile, size);
 }
 
 #include "storage_functions.h"
@@ -145,8 +166,10 @@ FUNCTION(list_instruction_sets) {
     PyObject *names = PyList_New(supported_count);
     for (int index = 0; names && index < supported_count; index++) {
         PyObject *name = PyUnicode_FromString(supported[index]->name);
-        if (name) PyList_SET_ITEM(names, index, name);
-        else Py_CLEAR(names);
+        if (name)
+            PyList_SET_ITEM(names, index, name);
+        else
+            Py_CLEAR(names);
     }
     return names;
 }
@@ -165,17 +188,45 @@ FUNCTION(select_instruction_set) {
 
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL}
 static PyMethodDef methods[] = {
-    METHOD(list_instruction_sets), METHOD(select_instruction_set), METHOD(reset_peak_bytes),
-    METHOD(map_vector), METHOD(copy_vector), METHOD(fill_vector), METHOD(slice_vector),
-    METHOD(count_bits), METHOD(combine_bits), METHOD(find_bits), METHOD(set_bits), METHOD(rank_bits),
-    METHOD(combine_values), METHOD(multiply_values), METHOD(divide_values), METHOD(multiply_add_doubles), METHOD(release_memory), METHOD(clamp_values), METHOD(blend_values),
-    METHOD(match_range), METHOD(match_set), METHOD(compress_vector), METHOD(expand_vector),
-    METHOD(gather_values), METHOD(scatter_values), METHOD(sum_values), METHOD(accumulate_cells),
-    METHOD(scan_bits), METHOD(scan_runs), METHOD(broadcast_runs), METHOD(sort_runs),
-    METHOD(search_ranges), METHOD(mark_distinct), METHOD(mark_excess), {NULL, NULL, 0, NULL},
+    METHOD(list_instruction_sets),
+    METHOD(select_instruction_set),
+    METHOD(reset_peak_bytes),
+    METHOD(map_vector),
+    METHOD(copy_vector),
+    METHOD(fill_vector),
+    METHOD(slice_vector),
+    METHOD(count_bits),
+    METHOD(combine_bits),
+    METHOD(find_bits),
+    METHOD(set_bits),
+    METHOD(rank_bits),
+    METHOD(combine_values),
+    METHOD(multiply_values),
+    METHOD(divide_values),
+    METHOD(multiply_add_doubles),
+    METHOD(release_memory),
+    METHOD(clamp_values),
+    METHOD(blend_values),
+    METHOD(match_range),
+    METHOD(match_set),
+    METHOD(compress_vector),
+    METHOD(expand_vector),
+    METHOD(gather_values),
+    METHOD(scatter_values),
+    METHOD(sum_values),
+    METHOD(accumulate_cells),
+    METHOD(scan_bits),
+    METHOD(scan_runs),
+    METHOD(broadcast_runs),
+    METHOD(sort_runs),
+    METHOD(search_ranges),
+    METHOD(mark_distinct),
+    METHOD(mark_excess),
+    {NULL, NULL, 0, NULL},
 };
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1,
+                                        .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernels(void) {
     const Kernels *supported[3];

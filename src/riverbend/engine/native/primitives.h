@@ -36,14 +36,31 @@ KERNEL __m512i count_prefixes(u64 bits) {
 }
 #endif
 
+#ifndef AVX2
+/* Lists the bits of mask that move right by 1, 2, 4, ... 32 places when its zeros are removed
+ * (Warren, Hacker's Delight, section 7-4). */
+KERNEL void plan_moves(u64 *moves, u64 mask) {
+    u64 zeros = ~mask << 1;
+    for (int step = 0; step < 6; step++) {
+        u64 parity = zeros;
+        for (int shift = 1; shift < 64; shift *= 2) parity ^= parity << shift;
+        moves[step] = parity & mask;
+        mask = (mask ^ moves[step]) | moves[step] >> (1 << step);
+        zeros &= ~parity;
+    }
+}
+#endif
+
 KERNEL u64 extract_bits(u64 bits, u64 mask) {
 #ifdef AVX2
     return _pext_u64(bits, mask);
 #else
-    u64 result = 0;
-    for (int index = 0; mask; mask &= mask - 1, index++)
-        result |= (u64)((bits & mask & -mask) != 0) << index;
-    return result;
+    u64 moves[6];
+    if (!(bits &= mask)) return 0;
+    plan_moves(moves, mask);
+    for (int step = 0; step < 6; step++)
+        bits = (bits & ~moves[step]) | (bits & moves[step]) >> (1 << step);
+    return bits;
 #endif
 }
 
@@ -51,9 +68,12 @@ KERNEL u64 deposit_bits(u64 bits, u64 mask) {
 #ifdef AVX2
     return _pdep_u64(bits, mask);
 #else
-    u64 result = 0;
-    for (; mask; mask &= mask - 1, bits >>= 1) result |= mask & -mask & -(bits & 1);
-    return result;
+    u64 moves[6];
+    if (!mask || !bits) return 0;
+    plan_moves(moves, mask);
+    for (int step = 5; step >= 0; step--)
+        bits = (bits & ~moves[step]) | (bits << (1 << step) & moves[step]);
+    return bits & mask;
 #endif
 }
 
@@ -101,10 +121,12 @@ KERNEL size_t list_words(u32 *words, const u64 *mask, size_t first, size_t end) 
 #ifdef AVX512
     for (size_t word = first; word < end; word += 8) {
         __mmask8 nonzero = _bzhi_u32(255, MIN(end - word, 8));
-        if (mask) nonzero = _mm512_mask_test_epi64_mask(nonzero, LOAD(mask + word), LOAD(mask + word));
-        __m256i numbers = _mm256_add_epi32(_mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0),
-                                           _mm256_set1_epi32(word));
-        _mm256_storeu_si256((__m256i *)(words + count), _mm256_maskz_compress_epi32(nonzero, numbers));
+        if (mask)
+            nonzero = _mm512_mask_test_epi64_mask(nonzero, LOAD(mask + word), LOAD(mask + word));
+        __m256i numbers =
+            _mm256_add_epi32(_mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0), _mm256_set1_epi32(word));
+        _mm256_storeu_si256((__m256i *)(words + count),
+                            _mm256_maskz_compress_epi32(nonzero, numbers));
         count += POPCOUNT(nonzero);
     }
 #else

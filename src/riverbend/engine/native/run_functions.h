@@ -2,7 +2,9 @@
 
 FUNCTION(scan_bits) {
     PARSE("BBn");
-    COMPUTE(length, 1, kernels->scan_bits(result->data, arguments[0].data, arguments[1].data, length, arguments[2].number != 0));
+    COMPUTE(length, 1,
+            kernels->scan_bits(result->data, arguments[0].data, arguments[1].data, length,
+                               arguments[2].number != 0));
     return (PyObject *)result;
 }
 
@@ -10,26 +12,32 @@ FUNCTION(scan_runs) {
     PARSE("nVB");
     Argument input = arguments[1], starts = arguments[2];
     REQUIRE(arguments[0].number <= SCAN_OR && input.bit_width > 1 && has_first_start(starts));
-    COMPUTE(length, input.bit_width, get_typed(input.bit_width)->scan(result->data, input.data, starts.data, length, arguments[0].number));
+    COMPUTE(length, input.bit_width,
+            get_typed(input.bit_width)
+                ->scan(result->data, input.data, starts.data, length, arguments[0].number));
     return (PyObject *)result;
 }
 
 FUNCTION(broadcast_runs) {
     PARSE("vB");
     Argument input = arguments[0], starts = arguments[1];
-    REQUIRE(input.bit_width > 1 && has_first_start(starts) && count_set_bits(starts.vector) == input.length);
+    REQUIRE(input.bit_width > 1 && has_first_start(starts) &&
+            count_set_bits(starts.vector) == input.length);
     if (input.length == length) return Py_NewRef(input.vector);
-    COMPUTE(length, input.bit_width, get_typed(input.bit_width)->broadcast(result->data, input.data, starts.data, length));
+    COMPUTE(length, input.bit_width,
+            get_typed(input.bit_width)->broadcast(result->data, input.data, starts.data, length));
     return (PyObject *)result;
 }
 
 /* Like COMPUTE, with a second vector `scratch` that is freed afterwards. */
-#define COMPUTE_WITH_SCRATCH(result_length, result_width, scratch_length, scratch_width, ...)       \
+#define COMPUTE_WITH_SCRATCH(result_length, result_width, scratch_length, scratch_width, ...)      \
     Vector *scratch = allocate_vector(scratch_length, scratch_width);                              \
     Vector *result = scratch ? allocate_vector(result_length, result_width) : NULL;                \
     if (result) {                                                                                  \
-        Py_BEGIN_ALLOW_THREADS __VA_ARGS__;                                                        \
-        Py_END_ALLOW_THREADS clear_tail(result);                                                   \
+        Py_BEGIN_ALLOW_THREADS                                                                     \
+        __VA_ARGS__;                                                                               \
+        Py_END_ALLOW_THREADS                                                                       \
+        clear_tail(result);                                                                        \
     }                                                                                              \
     Py_XDECREF(scratch)
 
@@ -37,8 +45,10 @@ FUNCTION(sort_runs) {
     PARSE("VB");
     Argument keys = arguments[0];
     REQUIRE(keys.bit_width > 1);
-    COMPUTE_WITH_SCRATCH(length, 32, length, 32,
-                         get_typed(keys.bit_width)->sort(result->data, scratch->data, keys.data, arguments[1].data, length));
+    COMPUTE_WITH_SCRATCH(
+        length, 32, length, 32,
+        get_typed(keys.bit_width)
+            ->sort(result->data, scratch->data, keys.data, arguments[1].data, length));
     return (PyObject *)result;
 }
 
@@ -46,8 +56,10 @@ FUNCTION(search_ranges) {
     PARSE("vVII");
     Argument keys = arguments[0], targets = arguments[1];
     REQUIRE(keys.bit_width > 1 && targets.bit_width == keys.bit_width);
-    COMPUTE(length, 32, get_typed(keys.bit_width)->search(result->data, keys.data, keys.length, targets.data,
-                                                           arguments[2].data, arguments[3].data, length));
+    COMPUTE(length, 32,
+            get_typed(keys.bit_width)
+                ->search(result->data, keys.data, keys.length, targets.data, arguments[2].data,
+                         arguments[3].data, length));
     return (PyObject *)result;
 }
 
@@ -57,7 +69,8 @@ FUNCTION(mark_distinct) {
     REQUIRE(key_count > 0 && has_first_start(arguments[1]));
     COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
         memset(scratch->data, 0, key_count * sizeof(u32));
-        kernels->mark_distinct(result->data, arguments[0].data, arguments[1].data, length, scratch->data, key_count - 1);
+        kernels->mark_distinct(result->data, arguments[0].data, arguments[1].data, length,
+                               scratch->data, key_count - 1);
     });
     return (PyObject *)result;
 }
@@ -69,8 +82,8 @@ FUNCTION(mark_excess) {
     COMPUTE_WITH_SCRATCH(bit_count, 1, bit_count, 1, {
         memset(result->data, 0, get_byte_count(bit_count, 1));
         memset(scratch->data, 0, get_byte_count(bit_count, 1));
-        kernels->mark_excess(result->data, scratch->data, bit_count, arguments[0].data, arguments[1].data,
-                             arguments[2].data, length, limit);
+        kernels->mark_excess(result->data, scratch->data, bit_count, arguments[0].data,
+                             arguments[1].data, arguments[2].data, length, limit);
     });
     return (PyObject *)result;
 }

@@ -1,6 +1,8 @@
 /* The functions of module.c that create vectors and that work on bitmaps. */
 
-static int is_bit_width(u64 number) { return number == 1 || number == 8 || number == 16 || number == 32 || number == 64; }
+static int is_bit_width(u64 number) {
+    return number == 1 || number == 8 || number == 16 || number == 32 || number == 64;
+}
 
 FUNCTION(reset_peak_bytes) {
     size_t growth = peak_byte_count - live_byte_count;
@@ -26,7 +28,8 @@ FUNCTION(map_vector) {
     if (!owner) return NULL;
     Py_buffer *buffer = PyMemoryView_GET_BUFFER(owner);
     u64 *data = (u64 *)((uintptr_t)buffer->buf + offset);
-    int fits = PyBuffer_IsContiguous(buffer, 'C') && offset <= (u64)buffer->len && (uintptr_t)data % 8 == 0 &&
+    int fits = PyBuffer_IsContiguous(buffer, 'C') && offset <= (u64)buffer->len &&
+               (uintptr_t)data % 8 == 0 &&
                get_byte_count(length, bit_width) + PADDING <= buffer->len - offset &&
                (bit_width > 1 || length % 64 == 0 || data[length / 64] >> length % 64 == 0);
     Vector *result = fits ? create_view(owner, data, length, bit_width) : NULL;
@@ -74,13 +77,17 @@ static void copy_elements(Vector *output, size_t first, size_t end, Argument inp
     u64 *bits = input.data;
     if (input.bit_width > 1) {
         memcpy(get_address(output->data, first, input.bit_width),
-               get_address(input.data, start, input.bit_width), (end - first) * input.bit_width / 8);
+               get_address(input.data, start, input.bit_width),
+               (end - first) * input.bit_width / 8);
         return;
     }
-    for (; first < end && first % 64; first++, start++) set_bit(output->data, first, bits[start / 64] >> start % 64);
+    for (; first < end && first % 64; first++, start++)
+        set_bit(output->data, first, bits[start / 64] >> start % 64);
     if (first == end) return;
-    u64 *last_word = (u64 *)output->data + end / 64, tail = ~0ull << end % 64, previous = *last_word;
-    kernels->shift_bits((u64 *)output->data + first / 64, bits + start / 64, end - first, start % 64);
+    u64 *last_word = (u64 *)output->data + end / 64, tail = ~0ull << end % 64,
+        previous = *last_word;
+    kernels->shift_bits((u64 *)output->data + first / 64, bits + start / 64, end - first,
+                        start % 64);
     *last_word = (*last_word & ~tail) | (previous & tail);
 }
 
@@ -92,8 +99,9 @@ FUNCTION(slice_vector) {
     REQUIRE(length <= MAX_LENGTH && -MAX_LENGTH <= start && start <= MAX_LENGTH);
     int is_inside = start >= 0 && start + length <= input.length;
     if (is_inside && input.bit_width > 1)
-        return (PyObject *)create_view((PyObject *)input.vector, get_address(input.data, start, input.bit_width),
-                                       length, input.bit_width);
+        return (PyObject *)create_view((PyObject *)input.vector,
+                                       get_address(input.data, start, input.bit_width), length,
+                                       input.bit_width);
     int64_t first = MAX(-start, 0), end = MIN((int64_t)length, (int64_t)input.length - start);
     COMPUTE(length, input.bit_width, {
         if (!is_inside) fill_elements(result->data, length, input.bit_width, arguments[3].number);
@@ -109,13 +117,16 @@ FUNCTION(count_bits) {
 
 FUNCTION(combine_bits) {
     PARSE("nBB");
-    COMPUTE(length, 1, kernels->combine_bits(result->data, arguments[1].data, arguments[2].data, length, arguments[0].number));
+    COMPUTE(length, 1,
+            kernels->combine_bits(result->data, arguments[1].data, arguments[2].data, length,
+                                  arguments[0].number));
     return (PyObject *)result;
 }
 
 FUNCTION(find_bits) {
     PARSE("B");
-    COMPUTE(count_set_bits(arguments[0].vector), 32, kernels->find_bits(result->data, arguments[0].data, length));
+    COMPUTE(count_set_bits(arguments[0].vector), 32,
+            kernels->find_bits(result->data, arguments[0].data, length));
     return (PyObject *)result;
 }
 
@@ -125,7 +136,8 @@ FUNCTION(set_bits) {
     REQUIRE(bit_count > 0 || length == 0);
     COMPUTE(bit_count, 1, {
         memset(result->data, 0, get_byte_count(bit_count, 1));
-        kernels->set_bits(result->data, bit_count - 1, arguments[0].data, length, arguments[1].number);
+        kernels->set_bits(result->data, bit_count - 1, arguments[0].data, length,
+                          arguments[1].number);
     });
     return (PyObject *)result;
 }
@@ -134,6 +146,8 @@ FUNCTION(rank_bits) {
     PARSE("biI");
     Argument bits = arguments[0], ranks = arguments[1];
     REQUIRE((bits.length > 0 || length == 0) && ranks.length >= WORD_COUNT(bits.length));
-    COMPUTE(length, 32, kernels->rank_bits(result->data, bits.data, ranks.data, bits.length - 1, arguments[2].data, length));
+    COMPUTE(length, 32,
+            kernels->rank_bits(result->data, bits.data, ranks.data, bits.length - 1,
+                               arguments[2].data, length));
     return (PyObject *)result;
 }

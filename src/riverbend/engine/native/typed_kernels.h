@@ -54,7 +54,8 @@ KERNEL void TYPED(combine)(void *restrict output, const void *a, const void *b, 
                            LinearForm form) {
     const T a_factor = form.a_factor, b_factor = form.b_factor, step = form.step;
     T constant = form.constant;
-#define SUM(a_factor, b_factor) (1u * ((const T *)a)[index] * a_factor + 1u * ((const T *)b)[index] * b_factor + constant)
+#define SUM(a_factor, b_factor)                                                                    \
+    (1u * ((const T *)a)[index] * a_factor + 1u * ((const T *)b)[index] * b_factor + constant)
     if (step) {
         FOR_EACH_ELEMENT(index) {
             ((T *)output)[index] = SUM(a_factor, b_factor);
@@ -82,7 +83,8 @@ KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t lengt
 }
 
 KERNEL void TYPED(multiply)(void *restrict output, const void *a, const void *b, size_t length) {
-    FOR_EACH_ELEMENT(index) ((T *)output)[index] = 1u * ((const T *)a)[index] * ((const T *)b)[index];
+    FOR_EACH_ELEMENT(index)
+        ((T *)output)[index] = 1u * ((const T *)a)[index] * ((const T *)b)[index];
 }
 
 KERNEL void TYPED(clamp)(void *restrict output, const void *input, size_t length, u64 low, u64 high,
@@ -101,8 +103,8 @@ KERNEL void TYPED(blend)(void *restrict output, const u64 *mask, const void *a, 
         T *result = (T *)output + first;
 #ifdef AVX512
         FOR_EACH_REGISTER(lane)
-        STORE(result + lane, SIMD(mask_blend)(mask[first / 64] >> lane, LOAD(other + lane),
-                                              LOAD(chosen + lane)));
+            STORE(result + lane, SIMD(mask_blend)(mask[first / 64] >> lane, LOAD(other + lane),
+                                                  LOAD(chosen + lane)));
 #else
         u8 flags[64];
         unpack_flags(flags, mask[first / 64]);
@@ -125,7 +127,8 @@ KERNEL u64 TYPED(match_word)(const T *a, const T *b, T low, T span) {
     static const T zeros[64];
     u8 flags[64];
     b = b ? b : zeros;
-    for (int index = 0; index < 64; index++) flags[index] = -((T)(a[index] - b[index] - low) <= span);
+    for (int index = 0; index < 64; index++)
+        flags[index] = -((T)(a[index] - b[index] - low) <= span);
     return pack_flags(flags);
 #endif
 }
@@ -151,7 +154,8 @@ KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, si
     u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];
     T *next = output;
     for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
-        size_t count = list_words(words, mask, first, MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length)));
+        size_t count =
+            list_words(words, mask, first, MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length)));
         for (size_t index = 0; index < count; index++) {
             const T *values = (const T *)input + (size_t)words[index] * 64;
             u64 bits = mask[words[index]];
@@ -170,7 +174,8 @@ KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, si
     }
 }
 
-KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size_t length, u64 fill) {
+KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size_t length,
+                          u64 fill) {
     const T *next = input;
     for (size_t first = 0; first < length; first += 64) {
         T *result = (T *)output + first;
@@ -187,86 +192,6 @@ KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size
     }
 }
 
-/* Bit 0 of starts is set. */
-KERNEL void TYPED(broadcast)(void *output, const void *input, const u64 *starts, size_t length) {
-    ptrdiff_t run = -1;
-    for (size_t first = 0; first < length; first += 64) {
-        T *result = (T *)output + first;
-        u64 bits = starts[first / 64];
-#ifdef AVX512
-        FOR_EACH_REGISTER(lane) {
-            u64 part = bits >> lane & ALL_LANES;
-            __m512i values = LOAD((const T *)input + run + (part & 1));
-            STORE(result + lane, SIMD(permutexvar)(TYPED(widen_bytes)(count_prefixes(part & ~1ull)), values));
-            run += POPCOUNT(part);
-        }
-#else
-        for (int index = 0; index < 64; index++, bits >>= 1) {
-            run += bits & 1;
-            result[index] = ((const T *)input)[run];
-        }
-#endif
-    }
-}
-
-#ifdef AVX512
-KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operator) {
-    if (operator == SCAN_SUM) return SIMD(mask_add)(a, mask, a, b);
-    if (operator == SCAN_MIN) return SIMD_UNSIGNED(mask_min)(a, mask, a, b);
-    if (operator == SCAN_MAX) return SIMD_UNSIGNED(mask_max)(a, mask, a, b);
-    return _mm512_or_si512(a, SIMD(maskz_mov)(mask, b));
-}
-#endif
-
-KERNEL __attribute__((always_inline)) void
-TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, int operator) {
-#ifdef AVX512
-    const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
-    const u64 first_lanes = ~0ull / ALL_LANES;
-    __m512i carry = _mm512_setzero_si512();
-    for (size_t first = 0; first < length; first += 64) {
-        /* Bit i of masks[step] says that element i - 2**step is in the same run and register. */
-        u64 masks[6], continues = ~starts[first / 64];
-        masks[0] = continues & ~first_lanes;
-        for (int step = 1; 1 << step < LANE_COUNT; step++)
-            masks[step] = masks[step - 1] & masks[step - 1] << (1 << (step - 1));
-        FOR_EACH_REGISTER(lane) {
-            __m512i values = LOAD(input + first + lane);
-            for (int step = 0; 1 << step < LANE_COUNT; step++) {
-                __m512i earlier = SIMD(permutexvar)(SIMD(sub)(lanes, SIMD(set1)(1 << step)), values);
-                values = TYPED(apply)(values, masks[step] >> lane, earlier, operator);
-            }
-            u64 rest = continues >> lane;
-            values = TYPED(apply)(values, rest & ~(rest + 1), carry, operator);
-            carry = SIMD(permutexvar)(SIMD(set1)(LANE_COUNT - 1), values);
-            STORE(output + first + lane, values);
-        }
-    }
-#else
-    T total = 0;
-    for (size_t first = 0; first < length; first += 64) {
-        u64 bits = starts[first / 64];
-        for (size_t index = first; index < first + 64; index++, bits >>= 1) {
-            T value = input[index], reset = -(T)(bits & 1);
-            total = operator == SCAN_MIN ? total | reset : total & ~reset;
-            if (operator == SCAN_SUM) total += value;
-            if (operator == SCAN_MIN) total = MIN(total, value);
-            if (operator == SCAN_MAX) total = MAX(total, value);
-            if (operator == SCAN_OR) total |= value;
-            output[index] = total;
-        }
-    }
-#endif
-}
-
-KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size_t length,
-                        int operator) {
-    if (operator == SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM);
-    if (operator == SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN);
-    if (operator == SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX);
-    if (operator == SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR);
-}
-
 KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, const u32 *indexes,
                           size_t length) {
     for (size_t first = 0; first < length; first += 64) {
@@ -274,24 +199,31 @@ KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, co
         for (int index = 0; index < 64; index++) clamped[index] = MIN(indexes[first + index], last);
         /* Plain loads are faster than gather instructions, and volatile keeps them. */
 #pragma GCC unroll 16
-        for (int index = 0; index < 64; index++) ((T *)output)[first + index] = ((const volatile T *)table)[((volatile u32 *)clamped)[index]];
+        for (int index = 0; index < 64; index++)
+            ((T *)output)[first + index] =
+                ((const volatile T *)table)[((volatile u32 *)clamped)[index]];
     }
 }
 
-KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count,
-                             const u8 *low_bytes, const u8 *high_bytes, size_t length) {
+KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH],
+                             size_t page_count, const u8 *low_bytes, const u8 *high_bytes,
+                             size_t length) {
     for (size_t first = 0; first < length; first += 64) {
         u8 found[BITS / 8][64];
         for (int byte = 0; byte < BITS / 8; byte++) {
 #ifdef AVX512
             __m512i low = LOAD(low_bytes + first), result = lookup_bytes(bytes[byte], low);
             for (size_t page = 1; page < page_count; page++)
-                result = _mm512_mask_mov_epi8(result, _mm512_cmpeq_epi8_mask(LOAD(high_bytes + first), _mm512_set1_epi8(page)),
-                                              lookup_bytes(bytes[byte] + 256 * page, low));
+                result = _mm512_mask_mov_epi8(
+                    result,
+                    _mm512_cmpeq_epi8_mask(LOAD(high_bytes + first), _mm512_set1_epi8(page)),
+                    lookup_bytes(bytes[byte] + 256 * page, low));
             STORE(found[byte], result);
 #else
             for (int index = 0; index < 64; index++)
-                found[byte][index] = bytes[byte][low_bytes[first + index] + 256 * (page_count > 1 ? high_bytes[first + index] : 0)];
+                found[byte][index] =
+                    bytes[byte][low_bytes[first + index] +
+                                256 * (page_count > 1 ? high_bytes[first + index] : 0)];
 #endif
         }
         for (int index = 0; index < 64; index++) {
@@ -308,82 +240,21 @@ KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 
         ((T *)output)[MIN(indexes[index], last)] = ((const T *)input)[index];
 }
 
-KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, const void *targets,
-                          const u32 *lows, const u32 *highs, size_t length) {
-    const T *keys = key_array;
-    for (size_t index = 0; index < length; index++) {
-        u32 high = MIN(highs[index], key_count), low = MIN(lows[index], high), count = high - low;
-        T target = ((const T *)targets)[index];
-#ifdef AVX512
-        for (; count > LANE_COUNT; count -= count / 2)
-            low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
-        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + low), SIMD(set1)(target));
-        output[index] = low + POPCOUNT(_bzhi_u64(less, count));
-#else
-        for (; count > 1; count -= count / 2) low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
-        output[index] = low + (count & (keys[low] < target));
-#endif
-    }
-}
-
-/* Sorts at most SHORT_RUN_LENGTH keys by counting, for each, the keys that precede it. */
-KERNEL void TYPED(sort_short)(u32 *output, const T *keys, size_t first, size_t end) {
-    for (size_t index = first; index < end; index++) {
-        size_t rank = first;
-#ifdef AVX512
-        __m512i key = SIMD(set1)(keys[index]);
-        size_t own = index - (index - first) % LANE_COUNT, lane = first;
-        for (; lane < own; lane += LANE_COUNT) rank += POPCOUNT(SIMD_COMPARE(cmple)(LOAD(keys + lane), key));
-        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + own), key) | _bzhi_u64(SIMD_COMPARE(cmpeq)(LOAD(keys + own), key), index - own);
-        for (lane = own; lane + LANE_COUNT < end; less = SIMD_COMPARE(cmplt)(LOAD(keys + lane), key)) {
-            rank += POPCOUNT(less);
-            lane += LANE_COUNT;
-        }
-        rank += POPCOUNT(_bzhi_u64(less, end - lane));
-#else
-        for (size_t other = first; other < end; other++)
-            rank += (keys[other] < keys[index]) | ((keys[other] == keys[index]) & (other < index));
-#endif
-        output[rank] = index;
-    }
-}
-
-KERNEL void TYPED(sort)(u32 *output, u32 *scratch, const void *key_array, const u64 *starts,
-                        size_t length) {
-    const T *keys = key_array;
-    for (size_t first = 0, end; first < length; first = end) {
-        end = find_run_end(starts, first, length);
-        for (size_t low = first; low < end; low += SHORT_RUN_LENGTH)
-            TYPED(sort_short)(output, keys, low, MIN(low + SHORT_RUN_LENGTH, end));
-        for (size_t width = SHORT_RUN_LENGTH; width < end - first; width *= 2) {
-            memcpy(scratch + first, output + first, (end - first) * sizeof(u32));
-            for (size_t low = first; low + width < end; low += 2 * width) {
-                size_t middle = low + width, high = MIN(middle + width, end);
-                size_t left = low, right = middle, next = low;
-                while (left < middle && right < high) {
-                    int is_right = keys[scratch[right]] < keys[scratch[left]];
-                    output[next++] = scratch[is_right ? right : left];
-                    right += is_right;
-                    left += !is_right;
-                }
-                memcpy(output + next, scratch + left, (middle - left) * sizeof(u32));
-            }
-        }
-    }
-}
-
 KERNEL void TYPED(extract_planes)(Plane *planes, const void *input, int bit_count) {
     for (int word = 0; word < PLANE_WORD_COUNT; word++) {
         const T *values = (const T *)input + word * 64;
         for (int shift = 0; shift < MIN(bit_count, BITS); shift += 8) {
             u8 bytes[64];
-            for (int index = 0; index < 64; index++) bytes[index] = (T)(values[index] >> (shift & (BITS - 1)));
+            for (int index = 0; index < 64; index++)
+                bytes[index] = (T)(values[index] >> (shift & (BITS - 1)));
             for (int bit = 0; bit < MIN(bit_count - shift, 8); bit++) {
 #ifdef AVX512
-                planes[shift + bit][word] = _mm512_test_epi8_mask(LOAD(bytes), _mm512_set1_epi8(1 << bit));
+                planes[shift + bit][word] =
+                    _mm512_test_epi8_mask(LOAD(bytes), _mm512_set1_epi8(1 << bit));
 #else
                 u8 flags[64];
-                for (int index = 0; index < 64; index++) flags[index] = -((bytes[index] & (u8)(1 << bit)) != 0);
+                for (int index = 0; index < 64; index++)
+                    flags[index] = -((bytes[index] & (u8)(1 << bit)) != 0);
                 planes[shift + bit][word] = pack_flags(flags);
 #endif
             }
@@ -399,14 +270,18 @@ KERNEL u64 TYPED(sum)(const void *input, size_t length) {
 #else
         u64 part = 0;
 #endif
-        for (size_t index = first; index < MIN(first + 65536, length); index++) part += ((const T *)input)[index];
+        for (size_t index = first; index < MIN(first + 65536, length); index++)
+            part += ((const T *)input)[index];
         total += part;
     }
     return total;
 }
 
+#include "run_kernels.h"
+
 static const TypedKernels TYPED(kernels) = {
-    .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32), TYPED(from_u64)},
+    .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32),
+                TYPED(from_u64)},
     .combine = TYPED(combine),
     .multiply = TYPED(multiply),
     .divide = TYPED(divide),

@@ -3,17 +3,22 @@
 FUNCTION(combine_values) {
     PARSE("wVnXnnn");
     int width = arguments[0].number;
-    LinearForm form = {arguments[2].number, arguments[4].number, arguments[5].number, arguments[6].number};
+    LinearForm form = {arguments[2].number, arguments[4].number, arguments[5].number,
+                       arguments[6].number};
     Tile a, b;
     if (form.a_factor == 1 && !(form.b_factor | form.constant | form.step)) {
-        COMPUTE(length, width, get_typed(width)->convert[get_width_index(arguments[1].bit_width)](result->data, arguments[1].data, length));
+        COMPUTE(length, width,
+                get_typed(width)->convert[get_width_index(arguments[1].bit_width)](
+                    result->data, arguments[1].data, length));
         return (PyObject *)result;
     }
-    COMPUTE(length, width, FOR_EACH_TILE {
-        get_typed(width)->combine(get_address(result->data, first, width), read_tile(arguments[1], first, size, width, &a),
-                                  read_tile(arguments[3], first, size, width, &b), size, form);
-        form.constant += TILE_LENGTH * form.step;
-    });
+    COMPUTE(
+        length, width, FOR_EACH_TILE() {
+            get_typed(width)->combine(get_address(result->data, first, width),
+                                      read_tile(arguments[1], first, size, width, &a),
+                                      read_tile(arguments[3], first, size, width, &b), size, form);
+            form.constant += TILE_LENGTH * form.step;
+        });
     return (PyObject *)result;
 }
 
@@ -22,10 +27,13 @@ FUNCTION(divide_values) {
     int width = MAX(arguments[1].bit_width, 8);
     REQUIRE(arguments[2].number > 0 && arguments[2].number < 1ull << 62);
     Tile input, output;
-    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
-        get_typed(width)->divide(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &input), size, arguments[2].number);
-        write_tile(result, first, size, width, &output);
-    });
+    COMPUTE(
+        length, arguments[0].number, FOR_EACH_TILE() {
+            get_typed(width)->divide(get_tile_output(result, first, width, &output),
+                                     read_tile(arguments[1], first, size, width, &input), size,
+                                     arguments[2].number);
+            write_tile(result, first, size, width, &output);
+        });
     return (PyObject *)result;
 }
 
@@ -33,30 +41,38 @@ FUNCTION(multiply_values) {
     PARSE("wVV");
     int width = arguments[0].number;
     Tile a, b;
-    COMPUTE(length, width, FOR_EACH_TILE get_typed(width)->multiply(
-        get_address(result->data, first, width), read_tile(arguments[1], first, size, width, &a),
-        read_tile(arguments[2], first, size, width, &b), size));
+    COMPUTE(length, width,
+            FOR_EACH_TILE() get_typed(width)->multiply(
+                get_address(result->data, first, width),
+                read_tile(arguments[1], first, size, width, &a),
+                read_tile(arguments[2], first, size, width, &b), size));
     return (PyObject *)result;
 }
 
 FUNCTION(multiply_add_doubles) {
     PARSE("VVV");
-    REQUIRE(arguments[0].bit_width == 64 && arguments[1].bit_width == 64 && arguments[2].bit_width == 64);
+    REQUIRE(arguments[0].bit_width == 64 && arguments[1].bit_width == 64 &&
+            arguments[2].bit_width == 64);
     const double *a = arguments[0].data, *b = arguments[1].data, *c = arguments[2].data;
-    COMPUTE(length, 64, for (size_t index = 0; index < length; index++) ((double *)result->data)[index] = fma(a[index], b[index], c[index]));
+    COMPUTE(length, 64,
+            for (size_t index = 0; index < length; index++)((double *)result->data)[index] =
+                fma(a[index], b[index], c[index]));
     return (PyObject *)result;
 }
 
 FUNCTION(clamp_values) {
     PARSE("wVnnn");
     u64 low = arguments[2].number, high = arguments[3].number;
-    int width = MAX(MAX(arguments[1].bit_width, (int)arguments[0].number), get_number_width(low | high));
+    int width =
+        MAX(MAX(arguments[1].bit_width, (int)arguments[0].number), get_number_width(low | high));
     Tile input, output;
-    COMPUTE(length, arguments[0].number, FOR_EACH_TILE {
-        get_typed(width)->clamp(get_tile_output(result, first, width, &output), read_tile(arguments[1], first, size, width, &input),
-                                size, low, high, arguments[4].number);
-        write_tile(result, first, size, width, &output);
-    });
+    COMPUTE(
+        length, arguments[0].number, FOR_EACH_TILE() {
+            get_typed(width)->clamp(get_tile_output(result, first, width, &output),
+                                    read_tile(arguments[1], first, size, width, &input), size, low,
+                                    high, arguments[4].number);
+            write_tile(result, first, size, width, &output);
+        });
     return (PyObject *)result;
 }
 
@@ -64,9 +80,11 @@ FUNCTION(blend_values) {
     PARSE("wBXX");
     int width = arguments[0].number;
     Tile a, b;
-    COMPUTE(length, width, FOR_EACH_TILE get_typed(width)->blend(
-        get_address(result->data, first, width), get_address(arguments[1].data, first, 1),
-        read_tile(arguments[2], first, size, width, &a), read_tile(arguments[3], first, size, width, &b), size));
+    COMPUTE(length, width,
+            FOR_EACH_TILE() get_typed(width)->blend(
+                get_address(result->data, first, width), get_address(arguments[1].data, first, 1),
+                read_tile(arguments[2], first, size, width, &a),
+                read_tile(arguments[3], first, size, width, &b), size));
     return (PyObject *)result;
 }
 
@@ -81,10 +99,11 @@ FUNCTION(match_range) {
         if (a.bit_width == width && (!b.vector || b.bit_width == width))
             get_typed(width)->match(result->data, a.data, b.data, mask.data, length, low, high);
         else
-            FOR_EACH_TILE get_typed(width)->match(
-                get_address(result->data, first, 1), read_tile(a, first, size, width, &a_tile),
-                b.vector ? read_tile(b, first, size, width, &b_tile) : NULL,
-                mask.vector ? get_address(mask.data, first, 1) : NULL, size, low, high);
+            FOR_EACH_TILE()
+                get_typed(width)->match(
+                    get_address(result->data, first, 1), read_tile(a, first, size, width, &a_tile),
+                    b.vector ? read_tile(b, first, size, width, &b_tile) : NULL,
+                    mask.vector ? get_address(mask.data, first, 1) : NULL, size, low, high);
     });
     return (PyObject *)result;
 }
@@ -94,8 +113,10 @@ FUNCTION(match_set) {
     Argument set = arguments[1];
     REQUIRE(set.length > 0 && arguments[0].bit_width <= 16);
     Tile codes;
-    COMPUTE(length, 1, FOR_EACH_TILE kernels->match_set(
-        get_address(result->data, first, 1), read_tile(arguments[0], first, size, 16, &codes), set.data, set.length - 1, size));
+    COMPUTE(length, 1,
+            FOR_EACH_TILE() kernels->match_set(get_address(result->data, first, 1),
+                                               read_tile(arguments[0], first, size, 16, &codes),
+                                               set.data, set.length - 1, size));
     return (PyObject *)result;
 }
 
@@ -104,8 +125,10 @@ FUNCTION(compress_vector) {
     Argument input = arguments[0], mask = arguments[1];
     if (count_set_bits(mask.vector) == length) return Py_NewRef(input.vector);
     COMPUTE(count_set_bits(mask.vector), input.bit_width, {
-        if (input.bit_width == 1) kernels->compress_bits(result->data, input.data, mask.data, length);
-        else get_typed(input.bit_width)->compress(result->data, input.data, mask.data, length);
+        if (input.bit_width == 1)
+            kernels->compress_bits(result->data, input.data, mask.data, length);
+        else
+            get_typed(input.bit_width)->compress(result->data, input.data, mask.data, length);
     });
     return (PyObject *)result;
 }
@@ -118,8 +141,10 @@ FUNCTION(expand_vector) {
     if (input.length == length) return Py_NewRef(input.vector);
     REQUIRE(input.bit_width == 1 ? fill == 0 : get_number_width(fill) <= input.bit_width);
     COMPUTE(length, input.bit_width, {
-        if (input.bit_width == 1) kernels->expand_bits(result->data, input.data, mask.data, length);
-        else get_typed(input.bit_width)->expand(result->data, input.data, mask.data, length, fill);
+        if (input.bit_width == 1)
+            kernels->expand_bits(result->data, input.data, mask.data, length);
+        else
+            get_typed(input.bit_width)->expand(result->data, input.data, mask.data, length, fill);
     });
     return (PyObject *)result;
 }
@@ -130,16 +155,20 @@ static void translate_indexes(Vector *result, Argument table, size_t page_count,
     size_t byte_count = table.bit_width / 8, length = indexes.length;
     for (size_t byte = 0; byte < byte_count; byte++)
         for (size_t index = 0; index < 256 * page_count; index++)
-            bytes[byte][index] = ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
+            bytes[byte][index] =
+                ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
     if (indexes.bit_width == 8) {
         get_typed(table.bit_width)->translate(result->data, bytes, 1, indexes.data, NULL, length);
         return;
     }
     Tile clamped, low_bytes, high_bytes;
-    FOR_EACH_TILE {
-        get_typed(16)->clamp(&clamped, get_address(indexes.data, first, 16), size, 0, table.length - 1, 0);
+    FOR_EACH_TILE() {
+        get_typed(16)->clamp(&clamped, get_address(indexes.data, first, 16), size, 0,
+                             table.length - 1, 0);
         kernels->split_bytes((u8 *)&low_bytes, (u8 *)&high_bytes, (u16 *)&clamped, size);
-        get_typed(table.bit_width)->translate(get_address(result->data, first, table.bit_width), bytes, page_count, (u8 *)&low_bytes, (u8 *)&high_bytes, size);
+        get_typed(table.bit_width)
+            ->translate(get_address(result->data, first, table.bit_width), bytes, page_count,
+                        (u8 *)&low_bytes, (u8 *)&high_bytes, size);
     }
 }
 
@@ -148,14 +177,18 @@ FUNCTION(gather_values) {
     Argument table = arguments[0], indexes = arguments[1];
     REQUIRE(table.bit_width > 1 && indexes.bit_width <= 32 && (table.length > 0 || length == 0));
     size_t page_count = indexes.bit_width == 8 ? 1 : (table.length + 255) / 256;
-    int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) && length >= 2048 * page_count &&
-                        page_count * 256 <= MAX_TRANSLATED_LENGTH && page_count * table.bit_width / 8 <= kernels->max_page_count;
+    int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
+                        length >= 2048 * page_count && page_count * 256 <= MAX_TRANSLATED_LENGTH &&
+                        page_count * table.bit_width / 8 <= kernels->max_page_count;
     Tile tile;
     COMPUTE(length, table.bit_width, {
-        if (is_translated) translate_indexes(result, table, page_count, indexes);
-        else FOR_EACH_TILE get_typed(table.bit_width)->gather(
-            get_address(result->data, first, table.bit_width), table.data, table.length - 1,
-            read_tile(indexes, first, size, 32, &tile), size);
+        if (is_translated)
+            translate_indexes(result, table, page_count, indexes);
+        else
+            FOR_EACH_TILE()
+                get_typed(table.bit_width)
+                    ->gather(get_address(result->data, first, table.bit_width), table.data,
+                             table.length - 1, read_tile(indexes, first, size, 32, &tile), size);
     });
     return (PyObject *)result;
 }
@@ -166,7 +199,8 @@ FUNCTION(scatter_values) {
     REQUIRE(input.bit_width > 1);
     COMPUTE(length, input.bit_width, {
         memset(result->data, 0, get_byte_count(length, input.bit_width));
-        get_typed(input.bit_width)->scatter(result->data, length - 1, input.data, arguments[1].data, length);
+        get_typed(input.bit_width)
+            ->scatter(result->data, length - 1, input.data, arguments[1].data, length);
     });
     return (PyObject *)result;
 }
@@ -176,12 +210,15 @@ FUNCTION(sum_values) {
     Argument input = arguments[0];
     if (input.bit_width == 1) return PyLong_FromSize_t(count_set_bits(input.vector));
     u64 total;
-    Py_BEGIN_ALLOW_THREADS total = get_typed(input.bit_width)->sum(input.data, length);
-    Py_END_ALLOW_THREADS return PyLong_FromUnsignedLongLong(total);
+    Py_BEGIN_ALLOW_THREADS
+    total = get_typed(input.bit_width)->sum(input.data, length);
+    Py_END_ALLOW_THREADS
+    return PyLong_FromUnsignedLongLong(total);
 }
 
 /* Adds up whole planes of rows, and returns how many rows that is. */
-static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cells, Argument values, int value_bit_count) {
+static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cells, Argument values,
+                                   int value_bit_count) {
     enum { PLANE_LENGTH = 64 * PLANE_WORD_COUNT };
     size_t length = cells.length / PLANE_LENGTH * PLANE_LENGTH;
     _Alignas(64) u64 partial_totals[256][8];
@@ -190,35 +227,45 @@ static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cell
     memset(partial_totals, 0, cell_count * sizeof(partial_totals[0]));
     memset(value_planes[0], 255, sizeof(Plane));
     for (size_t first = 0; first < length; first += PLANE_LENGTH) {
-        get_typed(8)->extract_planes(cell_planes, read_tile(cells, first, PLANE_LENGTH, 8, &tile), 64 - __builtin_clzll((cell_count - 1) | 1));
+        get_typed(8)->extract_planes(cell_planes, read_tile(cells, first, PLANE_LENGTH, 8, &tile),
+                                     64 - __builtin_clzll((cell_count - 1) | 1));
         if (values.bit_width == 1)
             memcpy(value_planes[0], get_address(values.data, first, 1), sizeof(Plane));
         else if (values.vector)
-            get_typed(values.bit_width)->extract_planes(value_planes, get_address(values.data, first, values.bit_width), value_bit_count);
-        kernels->accumulate_planes(partial_totals, cell_count, cell_planes, value_planes, value_bit_count);
+            get_typed(values.bit_width)
+                ->extract_planes(value_planes, get_address(values.data, first, values.bit_width),
+                                 value_bit_count);
+        kernels->accumulate_planes(partial_totals, cell_count, cell_planes, value_planes,
+                                   value_bit_count);
     }
     for (size_t cell = 0; cell < cell_count; cell++)
         for (int lane = 0; lane < 8; lane++) totals[cell] += partial_totals[cell][lane];
     return length;
 }
 
-static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values, u64 value_bit_count) {
+static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values,
+                           u64 value_bit_count) {
     u64 replicas[4 * MAX_REPLICATED_CELL_COUNT];
     size_t length = cells.length, start = 0;
     value_bit_count = values.vector ? MIN(value_bit_count, (u64)values.bit_width) : 1;
     if ((cell_count + 4) * MAX(value_bit_count, 1) <= kernels->max_pass_count)
         start = accumulate_by_planes(totals, cell_count, cells, values, value_bit_count);
-    size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count ? cell_count : 0;
+    size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count
+                        ? cell_count
+                        : 0;
     memset(replicas, 0, 4 * stride * sizeof(u64));
     Tile cell_tile, clamped, value_tile;
     for (size_t first = start; first < length; first += TILE_LENGTH) {
         size_t size = MIN(length - first, TILE_LENGTH);
-        get_typed(32)->clamp(&clamped, read_tile(cells, first, size, 32, &cell_tile), size, 0, cell_count - 1, 0);
+        get_typed(32)->clamp(&clamped, read_tile(cells, first, size, 32, &cell_tile), size, 0,
+                             cell_count - 1, 0);
         kernels->accumulate(stride ? replicas : totals, stride, (u32 *)&clamped,
-                            values.vector ? read_tile(values, first, size, 64, &value_tile) : NULL, size);
+                            values.vector ? read_tile(values, first, size, 64, &value_tile) : NULL,
+                            size);
     }
     for (size_t replica = 0; replica < 4; replica++)
-        for (size_t cell = 0; cell < stride; cell++) totals[cell] += replicas[replica * stride + cell];
+        for (size_t cell = 0; cell < stride; cell++)
+            totals[cell] += replicas[replica * stride + cell];
 }
 
 FUNCTION(accumulate_cells) {
@@ -230,8 +277,11 @@ FUNCTION(accumulate_cells) {
     Py_buffer totals;
     if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;
     int fits = totals.len >= 8 && totals.len <= MAX_LENGTH && (uintptr_t)totals.buf % 8 == 0;
-    Py_BEGIN_ALLOW_THREADS if (fits) accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1], arguments[2].number);
-    Py_END_ALLOW_THREADS PyBuffer_Release(&totals);
+    Py_BEGIN_ALLOW_THREADS
+    if (fits)
+        accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1], arguments[2].number);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&totals);
     REQUIRE(fits);
     Py_RETURN_NONE;
 }

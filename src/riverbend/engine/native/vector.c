@@ -38,7 +38,8 @@ Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width) {
 }
 
 Vector *allocate_vector(size_t length, int bit_width) {
-    if (length > MAX_LENGTH) return (Vector *)PyErr_Format(PyExc_ValueError, "length %zu is too large", length);
+    if (length > MAX_LENGTH)
+        return (Vector *)PyErr_Format(PyExc_ValueError, "length %zu is too large", length);
     Vector *vector = create_view(NULL, NULL, length, bit_width);
     if (!vector) return NULL;
     size_t size = get_byte_count(length, bit_width) + PADDING;
@@ -48,7 +49,8 @@ Vector *allocate_vector(size_t length, int bit_width) {
         PyObject_Free(vector);
         return (Vector *)PyErr_NoMemory();
     }
-    vector->data = (void *)(((uintptr_t)vector->allocation + ALIGNMENT - 1) & -(uintptr_t)ALIGNMENT);
+    vector->data =
+        (void *)(((uintptr_t)vector->allocation + ALIGNMENT - 1) & -(uintptr_t)ALIGNMENT);
     live_byte_count += size;
     peak_byte_count = MAX(peak_byte_count, live_byte_count);
     return vector;
@@ -78,8 +80,7 @@ static PyMemberDef members[] = {
 };
 
 PyTypeObject VectorType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "riverbend.engine._kernels.Vector",
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "riverbend.engine._kernels.Vector",
     .tp_basicsize = sizeof(Vector),
     .tp_dealloc = (destructor)free_vector,
     .tp_as_buffer = &buffer_procedures,

@@ -82,6 +82,10 @@ class Aggregation:
         self._values: dict[object, Operand] = {}
         pairs = zip(aggregation.table.components, aggregation.contributions, strict=True)
         self._outputs = [self._bind_component(binder, *pair) for pair in pairs]
+        self._indexed_sources = {
+            total: self.source.find_indexed_filter(total.conjuncts)
+            for total in self._patient_totals
+        }
 
     def _bind_component(
         self, binder: Binder, component: Component, contribution: plan.Contribution
@@ -160,11 +164,16 @@ class Aggregation:
             )
         return additions
 
+    def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
+        """Return those of the source's rows that satisfy the conjuncts of total."""
+        source = self._indexed_sources[total]
+        return source.execute(block, None) if source else filter_rows(rows, total.conjuncts)
+
     def _count_patients(self, block: Block, rows: Rows) -> list[Addition]:
         cell, limit = self._cells.operand, self._aggregation.max_cells
         if cell is None:
             return [
-                Addition(totals, None, filter_rows(rows, total.conjuncts).count_runs())
+                Addition(totals, None, self._filter_patients(block, rows, total).count_runs())
                 for total, totals in self._patient_totals.items()
             ]
         is_single, is_sorted = self.source.max_row_count == 1, self.source.is_sorted(cell)
@@ -179,7 +188,12 @@ class Aggregation:
         for total, totals in self._patient_totals.items():
             counted = first_rows
             if total.conjuncts:
-                counted = filter_rows(rows, total.conjuncts)
+                is_complete = excess is None
+                counted = (
+                    self._filter_patients(block, rows, total)
+                    if is_complete
+                    else filter_rows(rows, total.conjuncts)
+                )
                 counted = counted if is_single else select_distinct(counted, [cell], is_sorted)
             additions.append(Addition(totals, counted.get_vector(cell), 1))
         return additions

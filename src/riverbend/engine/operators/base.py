@@ -41,6 +41,11 @@ class Operator:
         """Implement add_filter. A subclass may pass the conjuncts to its input."""
         return Filter(self, conjuncts)
 
+    def find_indexed_filter(self, predicates: Sequence[Predicate]) -> "Operator | None":
+        """Return add_filter(predicates) if a projection makes it cheaper than reading a column."""
+        operator = self.add_filter(predicates)
+        return operator if operator.cost < self.cost / 2 else None
+
     def inherit_facts(self, source: "Operator") -> None:
         """Copy all attributes of source."""
         self.tokens, self.patient_tokens = source.tokens, source.patient_tokens

@@ -22,7 +22,6 @@ from riverbend.engine.operators.rows import (
     is_sparse,
     restrict_rows,
 )
-from riverbend.engine.operators.scans import Scan
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
 from riverbend.engine.scalars.tables import Term, to_operand
@@ -159,12 +158,10 @@ class PatientGroup(Operator):
     def __init__(self, source: Operator, reductions: dict[Operand, Reduction]) -> None:
         self._source = source
         self._reductions = reductions
-        self._scans: dict[tuple[Predicate, ...], Operator] = {}
-        if isinstance(source, Scan):
-            for conjuncts in {item.conjuncts for item in reductions.values()}:
-                scan = source.add_filter(conjuncts)
-                if scan.cost < source.cost / 2:
-                    self._scans[conjuncts] = scan
+        conditions = {item.conjuncts for item in reductions.values()}
+        self._scans = {
+            item: scan for item in conditions if (scan := source.find_indexed_filter(item))
+        }
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         return PatientRows(

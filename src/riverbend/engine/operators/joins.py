@@ -61,6 +61,8 @@ class Join(Operator):
         join.left = self.left.add_filter(
             [item for item in conjuncts if item.tokens <= self.left.tokens]
         )
+        join.cost += join.left.cost - self.left.cost
+        join.selectivity = min(join.selectivity, join.left.selectivity)
         others = [item for item in conjuncts if not item.tokens <= self.left.tokens]
         return Filter(join, others) if others else join
 
