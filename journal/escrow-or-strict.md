@@ -43,9 +43,9 @@ Escrow is the default, and strict release stays as its fallback and as a policy.
   from about 1% of the burst to 17%.
 - Strict release had the higher median in all 9 pairs. It needs five commits in sequence and escrow three.
   The p99 differences are within the noise of this machine.
-- Both void about the same amount. A void comes from a hold that is committed and not yet claimed when the pause
-  starts, and that window is the same in both. A strict void costs nothing, and an escrow void uses allowance for
-  the rest of the year.
+- Both void amounts of the same order, 0.13 per pause under escrow and 0.21 under strict release on average.
+  A void comes from a hold that is committed and not yet claimed when the pause starts. A strict void costs
+  nothing, and an escrow void uses allowance for the rest of the year.
 - At 5 ms, one pause at 250 runs a second used 4% to 7% of the allowance. So about 17 such pauses a year, or three
   on very slow disks, turn a dataset strict. The default of a tenth is adequate but not generous.
 - No escrow trial fell back to strict release, even with 50 ms fsyncs.

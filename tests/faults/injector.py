@@ -22,6 +22,10 @@ from tests.faults.disk_faults import FaultyDisk, compile_library
 RECOVERY_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
+# A critical log record, or an uncaught exception with its indented lines and its message.
+_CRASH_PATTERN = re.compile(
+    r'^(?:.*"level":"critical".*|Fatal Python error.*|Traceback.*\n(?: .*\n)*.*)', re.MULTILINE
+)
 _DISK_ERROR_PATTERN = re.compile(r"Errno (5|28)\]|disk is full|disk I/O error")
 
 
@@ -55,16 +59,14 @@ class FaultyCluster(LocalCluster):
         return super().start(name)
 
     def list_crashes(self):
-        """Return the log lines of crashes that no injected disk error explains.
-
-        A restart would otherwise hide them.
-        """
+        """Return the crashes that no injected disk error explains. A restart would hide them."""
         return [
-            f"{name}: {line}"
+            f"{name}: {crash}"
             for name, disk in self.disks.items()
-            for line in self.get_config_path(name).with_name("node.log").read_text().splitlines()
-            if line.startswith(("Traceback", "Fatal Python error")) or '"level":"critical"' in line
-            if not (disk.get_injected_error_count() and _DISK_ERROR_PATTERN.search(line))
+            for crash in _CRASH_PATTERN.findall(
+                self.get_config_path(name).with_name("node.log").read_text()
+            )
+            if not (disk.get_injected_error_count() and _DISK_ERROR_PATTERN.search(crash))
         ]
 
 

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+from riverbend.deploy.provisioning import ClusterSettings
+from tests.faults.injector import FaultyCluster
 from tests.faults.scenario import RUNS_PER_SECOND
 from tests.faults.soak import run_soak
 
@@ -31,3 +33,18 @@ def test_a_used_deployment_is_loaded_and_checked_from_its_profiles(cluster, tmp_
     with run_command("check", path) as process:
         assert "VIOLATION released_partials_are_charged" in process.stdout.read()
     assert process.returncode == 1
+
+
+def test_only_an_injected_disk_error_excuses_a_crash(tmp_path):
+    cluster = FaultyCluster.provision(tmp_path, ClusterSettings(hospital_count=1))
+    cluster.attach_disks()
+    traceback = "Traceback (most recent call last):\n  File x\n"
+    disk_errors = f'{traceback}OSError: [Errno 28] full\n{{"level":"critical","m":"[Errno 5]"}}\n'
+    for name in cluster.disks:
+        cluster.get_config_path(name).with_name("node.log").write_text('{"level":"info"}\n')
+    assert cluster.list_crashes() == []
+    log_path = cluster.get_config_path("hub-1").with_name("node.log")
+    log_path.write_text(f"{traceback}KeyError: 1\n{disk_errors}")
+    assert len(cluster.list_crashes()) == 3
+    cluster.disks["hub-1"].get_injected_error_count = lambda: 1
+    assert cluster.list_crashes() == [f"hub-1: {traceback}KeyError: 1"]
