@@ -43,6 +43,7 @@ def execute_everywhere(plan, snapshot, part_count=1):
         (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES})", MAX_PATIENT_RELATION_ROWS),
         (f"{COUNT} WHERE (SELECT avg(b.age) {MATCHES}) > 1", MAX_PATIENT_RELATION_ROWS),
         (f"{COUNT} WHERE (SELECT median(b.age) {MATCHES}) > 1", 4096),
+        (f"{COUNT} WHERE a.age = 1 OR EXISTS (SELECT 1 {MATCHES})", 4096),
         (SELF_JOIN, 4096),
         (f"{COUNT}, range(2000)", 8388),
         (f"{SELF_JOIN}, range(400)", 204),

@@ -73,6 +73,13 @@ def _evaluate_bound(bound: int, patient_row_count: int) -> int:
     return _evaluate_bound(higher_terms, patient_row_count) * patient_row_count + constant
 
 
+def _holds_pairs(join: Join) -> bool:
+    """Return whether DuckDB keeps every matching pair, although the result does not have them."""
+    if join.kind == "mark":
+        return join.condition is not None
+    return any(item.function not in _STREAMING_AGGREGATES for item in join.aggregates)
+
+
 class CardinalityAnalysis:
     """Computes cardinalities. The binder adds each scan of a cell table to `cell_scans`."""
 
@@ -217,9 +224,7 @@ class CardinalityAnalysis:
         bounds = set()
         for node in walk_relation(relation):
             bounds.add(self.get_cardinality(node).row_count)
-            if isinstance(node, Join) and any(
-                item.function not in _STREAMING_AGGREGATES for item in node.aggregates
-            ):
+            if isinstance(node, Join) and _holds_pairs(node):
                 bounds.add(self._count_pairs(node))
         limit = limits.MAX_PATIENT_RELATION_ROWS
         return bisect.bisect_right(
