@@ -18,7 +18,7 @@ from riverbend.transport import sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 
-VICTIM = "hospital-01"
+TARGET = "hospital-01"
 REQUEST = {
     "title": "Visits",
     "purpose": "Test",
@@ -31,7 +31,7 @@ REQUEST = {
 
 
 class Scenario:
-    """Three requests: approved by both hospitals, by the victim alone, and by the other alone."""
+    """Three requests: approved by both hospitals, by the target alone, and by the other alone."""
 
     def __init__(self, cluster):
         self.cluster = cluster
@@ -49,8 +49,8 @@ class Scenario:
             result = rika.wait_for_result(rika.submit_run(self.request_ids["12"]).id)
         assert result.state == "complete"
         self.released_run = result.signed_run
-        with self.cluster.connect(f"{VICTIM}-owner-1") as owner:
-            while owner.get_budget(f"{VICTIM}/visits").held:
+        with self.cluster.connect(f"{TARGET}-owner-1") as owner:
+            while owner.get_budget(f"{TARGET}/visits").held:
                 time.sleep(0.05)
         cluster.stop(*cluster.get_node_names("hub"), force=True)
 
@@ -79,11 +79,11 @@ class Scenario:
         return self.sign(signer, "run", run)
 
     def feed_run(self, run, integration=None):
-        """Return the victim's answer to run, and the change in its number of debits."""
-        with self.cluster.connect(f"{VICTIM}-owner-1") as owner:
-            debit_count = len(owner.list_debits(f"{VICTIM}/visits"))
+        """Return the target's answer to run, and the change in its number of debits."""
+        with self.cluster.connect(f"{TARGET}-owner-1") as owner:
+            debit_count = len(owner.list_debits(f"{TARGET}/visits"))
             answer = asyncio.run(asyncio.wait_for(self.serve_run(run, integration), 120))
-            return answer, len(owner.list_debits(f"{VICTIM}/visits")) - debit_count
+            return answer, len(owner.list_debits(f"{TARGET}/visits")) - debit_count
 
     async def serve_run(self, run, integration):
         config = self.cluster.load_node_config("hub-1")
@@ -97,7 +97,7 @@ class Scenario:
 
         async def pull_work(caller, call):
             await asyncio.sleep(0.05)
-            is_new = caller.group == VICTIM and call.run_sequence < sequence
+            is_new = caller.group == TARGET and call.run_sequence < sequence
             runs = [hub_calls.OpenRun(sequence, 100.0, run)] if is_new else []
             return hub_calls.Work(runs, [], 0, 0.05, time.time(), None)
 
@@ -145,7 +145,7 @@ def test_the_mock_hub_gets_a_partial_for_a_valid_run(scenario):
 
 
 def test_a_forged_approval_releases_nothing(scenario):
-    own_approval = scenario.endorse("1", VICTIM)
+    own_approval = scenario.endorse("1", TARGET)
     genuine = scenario.endorse("1", "hospital-02")
     for forged in [
         own_approval,
@@ -153,8 +153,8 @@ def test_a_forged_approval_releases_nothing(scenario):
         scenario.endorse("12", "hospital-02"),
         scenario.endorse("1", "hospital-02", kind="reject"),
         scenario.endorse("1", "hospital-02", node="hub-1"),
-        scenario.endorse("1", "hospital-02", node=f"{VICTIM}-1"),
-        scenario.endorse("1", "hospital-02", data_owner=f"{VICTIM}-owner-1"),
+        scenario.endorse("1", "hospital-02", node=f"{TARGET}-1"),
+        scenario.endorse("1", "hospital-02", data_owner=f"{TARGET}-owner-1"),
         scenario.endorse("1", "hospital-02", data_owner="hospital-02-operator"),
     ]:
         integration = hub_calls.Integration(scenario.requests["1"], [own_approval, forged])
@@ -162,7 +162,7 @@ def test_a_forged_approval_releases_nothing(scenario):
 
 
 def test_a_signed_approval_that_the_own_log_lacks_releases_nothing(scenario):
-    endorsements = [scenario.endorse("2", hospital) for hospital in (VICTIM, "hospital-02")]
+    endorsements = [scenario.endorse("2", hospital) for hospital in (TARGET, "hospital-02")]
     integration = hub_calls.Integration(scenario.requests["2"], endorsements)
     assert_declined(scenario.feed_run(scenario.create_run("2"), integration), "not_integrated")
 
@@ -171,7 +171,7 @@ def test_a_request_altered_by_one_byte_releases_nothing(scenario):
     payload = scenario.requests["1"].payload.replace(b"age > 40", b"age > 41")
     assert payload != scenario.requests["1"].payload
     altered = scenario.sign("rika", "request", msgspec.Raw(payload))
-    endorsements = [scenario.endorse("1", hospital) for hospital in (VICTIM, "hospital-02")]
+    endorsements = [scenario.endorse("1", hospital) for hospital in (TARGET, "hospital-02")]
     integration = hub_calls.Integration(altered, endorsements)
     assert_declined(scenario.feed_run(scenario.create_run("1"), integration), "not_integrated")
 
@@ -195,18 +195,18 @@ def test_an_altered_or_unauthorized_run_releases_nothing(scenario):
 
 
 def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
-    victim_address = scenario.cluster.load_node_config(f"{VICTIM}-1").get_own_member().address
-    dataset = f"{VICTIM}/visits"
+    target_address = scenario.cluster.load_node_config(f"{TARGET}-1").get_own_member().address
+    dataset = f"{TARGET}/visits"
     decision = DecisionDocument(
         request_id=scenario.request_ids["2"], dataset=dataset, kind="approve"
     )
 
-    async def call_victim(name, call):
+    async def call_target(name, call):
         credentials = Credentials(load_config(scenario.cluster.get_profile_path(name), Profile))
-        await GroupClient([victim_address], credentials, VICTIM).call(call, 30)
+        await GroupClient([target_address], credentials, TARGET).call(call, 30)
 
-    own_decision = scenario.sign(f"{VICTIM}-owner-1", "decision", decision)
-    for name in ["rika", "admin", "hospital-02-owner-1", f"{VICTIM}-operator"]:
+    own_decision = scenario.sign(f"{TARGET}-owner-1", "decision", decision)
+    for name in ["rika", "admin", "hospital-02-owner-1", f"{TARGET}-operator"]:
         for call in [
             owner_calls.Decide(scenario.sign(name, "decision", decision)),
             owner_calls.Decide(own_decision),
@@ -217,12 +217,12 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             ),
         ]:
             with pytest.raises(riverbend.PermissionDeniedError):
-                asyncio.run(call_victim(name, call))
+                asyncio.run(call_target(name, call))
     for name, call in [
-        (f"{VICTIM}-owner-2", owner_calls.Decide(own_decision)),
-        (f"{VICTIM}-owner-1", owner_calls.RemoveDataOwner(bytes(16), f"{VICTIM}-owner-2")),
-        (f"{VICTIM}-owner-1", owner_calls.GetBudget("hospital-02/visits")),
-        ("admin", calls.RemoveMember(f"{VICTIM}-2")),
+        (f"{TARGET}-owner-2", owner_calls.Decide(own_decision)),
+        (f"{TARGET}-owner-1", owner_calls.RemoveDataOwner(bytes(16), f"{TARGET}-owner-2")),
+        (f"{TARGET}-owner-1", owner_calls.GetBudget("hospital-02/visits")),
+        ("admin", calls.RemoveMember(f"{TARGET}-2")),
     ]:
         with pytest.raises(riverbend.PermissionDeniedError):
-            asyncio.run(call_victim(name, call))
+            asyncio.run(call_target(name, call))

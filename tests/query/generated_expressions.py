@@ -93,14 +93,14 @@ class ExpressionGenerator:
     def choose(self, *options):
         return self.random.choice(options)
 
-    def happens(self, chance):
+    def draw_chance(self, chance):
         return self.random.random() < chance
 
     def generate_value(self, kind, columns, depth):
         """Return SQL of the given kind, with at most `depth` levels of operators."""
-        if depth <= 0 or self.happens(0.35):
+        if depth <= 0 or self.draw_chance(0.35):
             names = [name for name, column_kind in columns.items() if column_kind == kind]
-            if names and self.happens(0.8):
+            if names and self.draw_chance(0.8):
                 return self.choose(*names)
             if kind == "boolean":
                 return self.generate_condition(columns, 0)
@@ -108,20 +108,20 @@ class ExpressionGenerator:
         if kind == "boolean":
             return self.generate_condition(columns, depth - 1)
         templates = self.choose(TEMPLATES[kind], TEMPLATES[kind], SELECTIONS)
-        if not self.is_portable and self.happens(0.25):
+        if not self.is_portable and self.draw_chance(0.25):
             templates = PARTIAL_TEMPLATES[kind]
         return self.fill_template(self.choose(*templates), kind, columns, depth - 1)
 
     def generate_condition(self, columns, depth):
-        if depth > 0 and self.happens(0.4):
+        if depth > 0 and self.draw_chance(0.4):
             return self.fill_template(self.choose(*CONNECTIVES), "boolean", columns, depth)
         kinds = [kind for kind in columns.values() if kind != "boolean"]
         flags = [name for name, kind in columns.items() if kind == "boolean"]
-        if flags and self.happens(0.3):
+        if flags and self.draw_chance(0.3):
             return self.choose(*flags, *LITERALS["boolean"])
         kind = self.choose(*kinds or ["integer"])
         templates = [item for item in TEMPLATES["boolean"] if kind in item or "same" in item]
-        if not self.is_portable and self.happens(0.05):
+        if not self.is_portable and self.draw_chance(0.05):
             templates = PARTIAL_TEMPLATES["boolean"]
         return self.fill_template(self.choose(*templates), kind, columns, depth - 1)
 
@@ -144,5 +144,5 @@ class ExpressionGenerator:
             "since": datetime.date(2019, 6, 1) + datetime.timedelta(self.random.randint(0, 900)),
             "pattern": self.choose(*PARAMETER_DOMAINS["pattern"]["values"]),
             "codes": tuple(self.random.sample(codes, self.random.randint(1, 4))),
-            "flag": self.happens(0.7),
+            "flag": self.draw_chance(0.7),
         }

@@ -84,7 +84,7 @@ class QueryGenerator(ExpressionGenerator):
         return items + [(self.generate_value(kind, columns, 2), kind) for kind in kinds]
 
     def generate_where(self, columns, chance=0.6):
-        return f" WHERE {self.generate_condition(columns, 2)}" if self.happens(chance) else ""
+        return f" WHERE {self.generate_condition(columns, 2)}" if self.draw_chance(chance) else ""
 
     def generate_order(self, columns):
         names = self.random.sample(sorted(columns), len(columns))
@@ -133,25 +133,25 @@ class QueryGenerator(ExpressionGenerator):
             options.append((f"{self.choose('median', 'stddev', 'var_pop')}({number})", "double"))
             options.append((f"sum({self.generate_value('double', columns, 1)})", "double"))
         sql, result_kind = self.choose(*options)
-        if self.happens(0.3):
+        if self.draw_chance(0.3):
             sql += f" FILTER (WHERE {self.generate_condition(columns, 1)})"
         return sql, result_kind
 
     def add_group(self):
         table = self.choose_table()
         columns = table.qualify("a")
-        keys = self.generate_items(columns, 1)[:2] if self.happens(0.5) else []
+        keys = self.generate_items(columns, 1)[:2] if self.draw_chance(0.5) else []
         aggregates = [self.generate_aggregate(columns) for _ in range(self.random.randint(1, 3))]
         positions = ", ".join(str(index + 1) for index in range(len(keys) + 1))
         rest = f"FROM {table.name} a{self.generate_where(columns)} GROUP BY {positions}"
-        if self.happens(0.3):
+        if self.draw_chance(0.3):
             rest += f" HAVING {self.generate_condition(dict(aggregates), 0)}"
         self.add_cte(keys + aggregates, rest)
 
     def generate_frame(self, columns):
         """Return ORDER BY and a frame."""
         sortable = [name for name, kind in columns.items() if kind in ("integer", "date")]
-        if sortable and self.happens(0.3):
+        if sortable and self.draw_chance(0.3):
             name = self.choose(*sortable)
             distance = "INTERVAL 40 DAY" if columns[name] == "date" else self.choose("2", "20")
             start, end = self.choose(
@@ -173,7 +173,7 @@ class QueryGenerator(ExpressionGenerator):
         table = self.choose_table()
         columns = table.qualify("a")
         partition = "PARTITION BY a.patient_id"
-        if self.happens(0.3):
+        if self.draw_chance(0.3):
             partition += f", {self.choose(*columns)}"
         ordered = f"OVER ({partition} ORDER BY {self.generate_order(columns)})"
         name = self.choose(*columns)
@@ -196,7 +196,7 @@ class QueryGenerator(ExpressionGenerator):
         )
         rest = f"FROM {table.name} a{self.generate_where(columns)}"
         items = self.generate_items(columns, 3)
-        if self.happens(0.3):
+        if self.draw_chance(0.3):
             rest += f" QUALIFY row_number() {ordered} {self.choose('= 1', '<= 2', '> 1')}"
             window = window if not self.is_portable else items[0]
         self.add_cte([*items, window], rest)
@@ -207,14 +207,14 @@ class QueryGenerator(ExpressionGenerator):
         pairs = [(x, y) for x in left for y in right if left[x] == right[y]]
         for _ in range(self.random.randint(0, 2) if pairs else 0):
             first, second = self.choose(*pairs)
-            if left[first] == "date" and self.happens(0.5):
+            if left[first] == "date" and self.draw_chance(0.5):
                 link += (
                     f" AND {second} BETWEEN {first} + 1 AND {first} + {self.choose(30, '$days')}"
                 )
             else:
                 link += f" AND {first} {self.choose('=', '<', '>=', '<>')} {second}"
         for columns in (right, left | right):
-            if self.happens(0.3):
+            if self.draw_chance(0.3):
                 link += f" AND {self.generate_condition(columns, 1)}"
         return link
 
@@ -227,7 +227,7 @@ class QueryGenerator(ExpressionGenerator):
             f"FROM {left.name} a {kind} JOIN {right.name} b ON {self.generate_link(first, second)}"
         )
         patients = {"RIGHT": "b.patient_id", "FULL": "coalesce(a.patient_id, b.patient_id)"}
-        if kind == "LEFT" and self.happens(0.3):
+        if kind == "LEFT" and self.draw_chance(0.3):
             rest += f" WHERE b.patient_id IS {self.choose('NULL', 'NOT NULL')}"
         else:
             rest += self.generate_where(columns, 0.4)
@@ -256,7 +256,7 @@ class QueryGenerator(ExpressionGenerator):
             ),
         )
         items, rest = self.generate_items(first, 3), f"FROM {left.name} a"
-        if item[1] == "boolean" and self.happens(0.6):
+        if item[1] == "boolean" and self.draw_chance(0.6):
             self.add_cte(items, f"{rest} WHERE {item[0]}")
         else:
             self.add_cte([*items, item], rest + self.generate_where(first, 0.4))
@@ -284,14 +284,14 @@ class QueryGenerator(ExpressionGenerator):
     def generate_key(self, columns, name):
         kind = self.choose("boolean", "boolean", "integer", "integer", "text", "date", "double")
         value = self.generate_value(kind, columns, 1)
-        if kind != "boolean" and not self.is_portable and self.happens(0.6):
+        if kind != "boolean" and not self.is_portable and self.draw_chance(0.6):
             declarations = {
                 "integer": {"min": -2, "max": self.choose(3, 60)},
                 "double": {"values": [0, 0.5, 1, 2]},
                 "text": {"values": ["F", "E11.9", "inpatient", "E", "home", "absent"]},
                 "date": {"min": "2020-01-01", "max": "2020-03-01"},
             }
-            self.keys[name] = declarations[kind] | {"includes_null": self.happens(0.5)}
+            self.keys[name] = declarations[kind] | {"includes_null": self.draw_chance(0.5)}
             return value
         templates = {"integer": "{} // 10 % 5", "date": "year({})", "double": "sign({})"}
         return templates.get(kind, "{}").format(value)
@@ -309,9 +309,9 @@ class QueryGenerator(ExpressionGenerator):
             f"{self.choose(*functions)}({number})",
             f"{self.choose(*functions)}({number})",
         )
-        if not sql.startswith("count") and not self.is_portable and self.happens(0.7):
+        if not sql.startswith("count") and not self.is_portable and self.draw_chance(0.7):
             self.bounds[name] = self.choose([0, 30], [-5, 2.5], [40, 60], [-300, -1], [0, 10**12])
-        return f"{sql} FILTER (WHERE {condition})" if self.happens(0.2) else sql
+        return f"{sql} FILTER (WHERE {condition})" if self.draw_chance(0.2) else sql
 
     def generate_sql(self):
         steps = [self.add_projection, self.add_set_operation, self.add_constant_join]

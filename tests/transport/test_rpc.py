@@ -86,14 +86,14 @@ def test_a_call_passes_a_dead_and_a_silent_replica(issue):
 def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):
     user = issue("rika", "researcher", "consortium")
     other_authority = CertificateAuthority.create(tmp_path / "other")
-    stranger = Credentials(other_authority.issue_identity("hub-9", "hub", "hub", tmp_path))
+    foreign_node = Credentials(other_authority.issue_identity("hub-9", "hub", "hub", tmp_path))
 
     async def dial(server):
         (address,) = choose_addresses(1)
         await start_server(address, server, None)
         await sockets.dial(address, user, "hub")
 
-    for server in (issue("hospital-01-1", "owner", "hospital-01"), stranger):
+    for server in (issue("hospital-01-1", "owner", "hospital-01"), foreign_node):
         with pytest.raises(UnavailableError):
             asyncio.run(dial(server))
 
@@ -105,10 +105,10 @@ def test_a_signature_binds_payload_kind_and_role(issue):
     for kind, forged in [
         ("request", signed),
         ("run", msgspec.structs.replace(signed, payload=b"Payload")),
-        ("run", msgspec.structs.replace(signed, certificate=b"junk")),
+        ("run", msgspec.structs.replace(signed, certificate=b"invalid")),
         ("decision", user.sign("decision", b"payload")),
     ]:
         with pytest.raises(PermissionDeniedError):
             verifier.verify(kind, forged)
     with pytest.raises(InvalidRequestError):
-        verifier.load_revocation_list(b"junk")
+        verifier.load_revocation_list(b"invalid")

@@ -9,6 +9,7 @@ from riverbend.aggregator.margins import compute_margin
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.release import CellTable, Component, Measure, ReleaseSpec
 from riverbend.protocol.scalars import format_scalar
+from riverbend.protocol.text import format_count
 
 REFERENCE_ROW_COUNT = 10_000
 
@@ -78,7 +79,7 @@ def _describe_measure(measure: Measure, component: Component) -> str:
 def describe_release(release: ReleaseSpec) -> list[str]:
     """Return sentences that tell a data owner what one run releases from her dataset."""
     sentences = [
-        f"Each run releases {_format_count(release.value_count, 'number')} per dataset, "
+        f"Each run releases {format_count(release.value_count, 'number')} per dataset, "
         "with noise added, and no patient records."
     ]
     for table in release.tables:
@@ -90,7 +91,7 @@ def _describe_table(table: CellTable) -> list[str]:
     sentences = []
     if table.keys:
         keys = " and ".join(
-            f"{key.name} ({_format_count(len(key.values), 'value')})" for key in table.keys
+            f"{key.name} ({format_count(len(key.values), 'value')})" for key in table.keys
         )
         sentences.append(
             f"Results are broken down by {keys}. "
@@ -101,9 +102,9 @@ def _describe_table(table: CellTable) -> list[str]:
 
 def _describe_component(component: Component) -> str:
     if component.kind == "patient_count":
-        groups = _format_count(component.max_contributions, "group")
+        groups = format_count(component.max_contributions, "group")
         return f"A count of patients: {component.label}. A patient counts in at most {groups}."
-    limit = f"A patient contributes at most {_format_count(component.max_contributions, 'row')}"
+    limit = f"A patient contributes at most {format_count(component.max_contributions, 'row')}"
     if component.kind == "count":
         return f"A count: {component.label}. {limit}."
     subject = {
@@ -122,7 +123,3 @@ def describe_range(component: Component) -> str:
         for end in (component.lower, component.upper)
     )
     return f"the range {lower} to {upper}"
-
-
-def _format_count(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"

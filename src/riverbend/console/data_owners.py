@@ -8,7 +8,7 @@ from decimal import Decimal
 from aiohttp import web
 
 from riverbend.audit.export import stream_ledger
-from riverbend.client.formatting import format_csv, tabulate_estimates
+from riverbend.client.formatting import SHORT_ID_LENGTH, format_csv, tabulate_estimates
 from riverbend.client.models import Budget, Request
 from riverbend.client.request_text import list_declarations
 from riverbend.console.drawing import draw_spending
@@ -129,12 +129,12 @@ async def _apply_decisions(
                 decided.append(await decide_request(request_id))
             except UnavailableError as error:
                 failures.append(
-                    f"Request {request_id[:12]}: the decision may still apply, and it is safe to "
-                    f"repeat it ({error})"
+                    f"Request {request_id[:SHORT_ID_LENGTH]}: the decision may still apply, and it "
+                    f"is safe to repeat it ({error})"
                 )
                 return
             except RiverbendError as error:
-                failures.append(f"Request {request_id[:12]}: {error}")
+                failures.append(f"Request {request_id[:SHORT_ID_LENGTH]}: {error}")
 
     await asyncio.gather(*(decide_remaining() for _ in range(_CONCURRENT_DECISION_COUNT)))
     if skipped_count := len(list(remaining_ids)):

@@ -16,7 +16,7 @@ from markupsafe import Markup, escape
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.formatting import describe_exclusion, format_value, is_number
 from riverbend.protocol import errors
-from riverbend.protocol.text import escape_for_terminal, quote_value
+from riverbend.protocol.text import escape_for_terminal, format_count, quote_value
 
 T = TypeVar("T")
 
@@ -69,7 +69,7 @@ class Console:
         self.templates.filters.update(
             amount=_format_amount,
             code=_mark_non_ascii,
-            count=_format_count,
+            count=format_count,
             exclusion=describe_exclusion,
             sentence=_format_sentence,
             time=_format_time,
@@ -169,10 +169,6 @@ def _mark_non_ascii(code: str) -> Markup:
 
 def _format_amount(amount: Decimal) -> str:
     return f"{amount.normalize():,f}"
-
-
-def _format_count(count: int, noun: str = "") -> str:
-    return f"{count:,} {noun}{'s' if noun and count != 1 else ''}".rstrip()
 
 
 def _format_sentence(message: str) -> str:

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from riverbend.audit.export import format_result
 from riverbend.client.charts import build_chart, list_chart_columns
-from riverbend.client.formatting import Rows, tabulate_estimates
+from riverbend.client.formatting import SHORT_ID_LENGTH, Rows, tabulate_estimates
 from riverbend.client.models import Dataset
 from riverbend.client.researcher import DEFAULT_DEADLINE_SECONDS
 from riverbend.console.drawing import draw_chart
@@ -182,7 +182,7 @@ async def download_result(request: web.Request) -> web.Response:
     result = await client.wait_for_result(run.id)
     is_csv = extension == "csv"
     headers = get_download_headers(
-        f"run-{run.id[:12]}.{extension}", "text/csv" if is_csv else "application/jsonl"
+        f"run-{run.id[:SHORT_ID_LENGTH]}.{extension}", "text/csv" if is_csv else "application/jsonl"
     )
     text = result.to_csv() if is_csv else format_result(result)
     return web.Response(body=text.encode(), headers=headers)

@@ -73,6 +73,11 @@ def escape_csv_cell(value: object) -> object:
     return "'" + text if _FORMULA_PATTERN.match(text) else text
 
 
+def format_count(count: int, noun: str = "") -> str:
+    """Return count with thousands separators, and noun in the singular or the plural."""
+    return f"{count:,} {noun}{'s' if noun and count != 1 else ''}".rstrip()
+
+
 def quote_value(value: object) -> str:
     """Return a short, terminal-safe rendering of a user's value for an error message."""
     if isinstance(value, int) and value.bit_length() > 128:
