@@ -34,5 +34,5 @@ structure has one row per patient.
 
 ## Open
 
-One patient whose own quadratic join does not fit in memory makes the execution fail, and a large
-one makes it slow. Both depend on the data, like run time in general.
+A large patient makes a quadratic join slow, which depends on the data like run time in general.
+[The design review](design-review.md) bounds the rows that such a join holds.

@@ -1,0 +1,72 @@
+# Design review
+
+A model that wrote none of the code read it against these criteria: one job per package and file, a
+release rule that can be read at once, no logic twice, no dead code, and no reimplemented dependency.
+It read `protocol`, `privacy`, `aggregator`, `deploy`, `cli`, `audit`, `console` and the importer nearly
+whole, and the central files of `consensus`, `owner`, `hub` and `client`. Of `query` and `engine` it read
+the parts that decide memory use. All source went through a clone detector, vulture, and scripts that
+list equal names and parameters that no caller sets.
+
+## A failure that revealed one patient
+
+**Problem.** Import admits 100,000 rows of one patient, and the compiler admits a join of visits with
+visits. The kernels pass a patient with over 2^25 pairs to DuckDB, which ran out of memory. The run then
+showed `failed` and was not charged. With a filter that selects one person, that is a free and exact bit.
+A patient of 20,000 rows reproduced it under a limit of 4 GB.
+
+| Option | Verdict |
+|---|---|
+| Lower the import limit | It would have to be 204 rows for the largest accepted join, and would refuse real data for every statistic |
+| Catch the error and skip the patient | Whether she fits depends on what else is in memory. Removing one patient could then change the contribution of others |
+| Keep her first rows | Both executors would have to cut patients in the middle, including in projections and stored bitmaps |
+| **Leave her out, by her stored row count** | Chosen. It depends on that patient alone, so the sensitivity is unchanged |
+
+The compiler already bounds each operator's rows by a polynomial in a patient's row count n. It now solves
+for the largest n at which none holds more than 2^24 rows: 4,096 for a self-join. Patients are stored in
+ascending order of row count, so the kernels need one binary search per segment, and only in a snapshot
+that has such a patient. Synthetic patients have at most 1,500 rows.
+
+| Self-join, one large patient; CPU time on a shared machine, one run | Time | Peak memory of the process |
+|---|--:|--:|
+| 20,000 rows, before | fails after 8.8 s | 4,105 MB |
+| 20,000 rows, after | under 0.01 s | 195 MB |
+| 4,096 rows, kernels | 0.19 s | 310 MB |
+| 4,096 rows, DuckDB | 7.7 s | 1,558 MB |
+
+**Wrong guess.** The first version exempted every `EXISTS`, expecting DuckDB to stream it. With 400 million
+pairs and a limit of 450 MB, semi joins, anti joins and correlated means did stream. An `EXISTS` under `OR`
+ran out of memory, so it counts as a join.
+
+**What remains.** The limit counts rows, not bytes, so a join that carries long computed texts can still
+exhaust memory. A limit in bytes would charge 256 for each stored text and leave out ordinary patients.
+A streamed join also stays slow (12 s for that mean). The manual lists memory and time as outside the
+guarantee. A dry run does not count the patients that are left out.
+
+## Logic that was written twice
+
+| Logic | Copies | Now |
+|---|--:|---|
+| Parsing a user's TOML | 2 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys |
+| Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
+| The paths within a data directory | 11 | Properties of `NodeConfig` |
+| A node's role from its group | 4 | `get_node_role` |
+| Paging, counting approvals, awaited owners, short ids, plurals, loading a certificate, a quantile's rank | 2 or 3 each | One function or constant each |
+
+The clone detector reported 77 pairs. The 60 longest were mostly import lists, struct fields and command
+signatures; equal names found the real copies. One dead method and three parameters that nothing set were
+removed.
+
+## Kept on purpose
+
+- The audit's replay and the fault checker repeat the budget rules, and the DuckDB rendering repeats the
+  kernels. Each is a check only because it is separate.
+- The aggregator has its own operators, because each value carries up to 999 replicates.
+- The terminal table is not Rich's, which cuts ids at the terminal's width.
+- `owner/release.py` is the release rule, in 145 lines. Its bookkeeping is in `debits.py`.
+
+## Stored formats
+
+Every stored and wire format had a checked version. Nothing tested that files written earlier still open,
+so `tests/formats/` now keeps a 39 kB cluster per release. Two replicas in it were stopped, and so hold a
+checkpoint; four were killed, and replay their logs. The test requires that none reports damage, since a
+replica that cannot read its files would otherwise recover from a peer unnoticed.
