@@ -123,6 +123,7 @@ def print_check(
     if check.fallback_reason:
         notes.append(f"Hospitals would use DuckDB, which is slower: {check.fallback_reason}")
     _print_section("Notes", notes)
+    _print_section("Warnings", check.warnings)
     print_text("\nThe request is valid. Nothing was submitted or spent.")
 
 

@@ -73,6 +73,7 @@ def render_check(check: "RequestCheck") -> str:
     return _join_parts(
         _render_text(check.title, "h4"),
         _render_fields({"datasets": len(check.datasets)} | {n: getattr(check, n) for n in names}),
+        _render_section("Warnings", check.warnings),
         _render_section("Release", check.summary),
         _render_section("Expected noise (95%, per cell, if every dataset contributes)", margins),
     )

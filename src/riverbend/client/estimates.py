@@ -42,6 +42,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     # For a run at the request's epsilon to which every dataset contributes.
     errors: list[ErrorEstimate]
     summary: list[str]
+    # Probable mistakes in the SQL.
+    warnings: list[str]
     # Why owners would execute it with DuckDB, which is slower; None if they would not.
     fallback_reason: str | None
 
@@ -69,6 +71,7 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.engine.executor import get_fallback_reason
     from riverbend.query.compiler import compile_statistic
+    from riverbend.query.warnings import list_warnings
 
     plan = compile_statistic(draft.statistic, schema)
     release = plan.release
@@ -84,6 +87,7 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
         columns_read=list(plan.columns_read),
         errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
         summary=describe_release(release),
+        warnings=list_warnings(plan, schema),
         fallback_reason=get_fallback_reason(plan),
     )
 
