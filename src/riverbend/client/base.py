@@ -14,7 +14,13 @@ from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.config import HUB_GROUP, Profile, load_config
 from riverbend.protocol.documents import RequestDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from riverbend.protocol.request_file import parse_dataset_names
 from riverbend.protocol.statistic import check_count
 from riverbend.protocol.text import quote_value
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Endpoint, GroupClient
@@ -108,10 +114,12 @@ class BaseClient:
 
     async def resolve_id(self, kind: Literal["request", "run"], prefix: str) -> str:
         """Return the whole id for an id or a unique prefix of one."""
-        if not isinstance(prefix, str) or not _ID_PATTERN.fullmatch(
-            prefix := prefix.strip().lower()
-        ):
-            raise InvalidRequestError(f"a {kind} id is hexadecimal text, got {quote_value(prefix)}")
+        if not isinstance(prefix, str) or not (prefix := prefix.strip().lower()):
+            raise InvalidRequestError(
+                f"expected the id of a {kind}, such as {kind}.id, got {quote_value(prefix)}"
+            )
+        if not _ID_PATTERN.fullmatch(prefix):
+            raise NotFoundError(f"no {kind} has the id {quote_value(prefix)}; ids are hexadecimal")
         if len(prefix) == _ID_LENGTHS[kind]:
             return prefix
         return await self.call_hub(hub_calls.ResolveId(kind, prefix))
@@ -135,7 +143,7 @@ class BaseClient:
 
     async def list_datasets(self, names: Sequence[str] | None = None) -> list[models.Dataset]:
         """Return the named datasets, or all, with schemas and remaining budgets."""
-        call = hub_calls.ListDatasets(None if names is None else list(names))
+        call = hub_calls.ListDatasets(None if names is None else list(parse_dataset_names(names)))
         return models.ModelList(map(models.build_dataset, await self.call_hub(call)))
 
     async def get_request(self, request_id: str) -> models.Request:

@@ -12,10 +12,15 @@ from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import ConflictError, NotFoundError, PermissionDeniedError
+from riverbend.protocol.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+)
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.statistic import check_count
-from riverbend.protocol.text import check_prose
+from riverbend.protocol.text import check_prose, quote_value
 
 # "default" restores the default escrow allowance, or removes a cap.
 PolicyAmount = Epsilon | Literal["default"] | None
@@ -29,6 +34,8 @@ class DataOwnerClient(BaseClient):
     ) -> tuple[models.Request, str]:
         """Return the request after the decision, and the state of this hospital's dataset in it."""
         self._require_role(f"{kind} requests", "data_owner")
+        if not isinstance(reason, str):
+            raise InvalidRequestError(f"reason must be text, got {quote_value(reason)}")
         check_count(len(reason), "the length of reason", MAX_REASON_LENGTH, 0)
         check_prose(reason, "reason")
         request_id = await self.resolve_id("request", request_id)

@@ -16,7 +16,7 @@ from riverbend.protocol.config import HUB_GROUP, Member
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.protocol.files import read_file
-from riverbend.protocol.request_file import check_dataset_name
+from riverbend.protocol.request_file import check_dataset_name, parse_dataset_names
 from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import load_certificate
 
@@ -57,6 +57,12 @@ class OperatorClient(BaseClient):
 
     async def remove_member(self, name: str) -> None:
         """Remove a replica from the group."""
+        statuses = filter(None, (await self.get_group_status()).values())
+        names = sorted({member.name for status in statuses for member in status.replica.members})
+        if names and name not in names:
+            raise NotFoundError(
+                f"{self._get_operated_group()} has no replica {name!r}, only {', '.join(names)}"
+            )
         await self._call_group(calls.RemoveMember(name))
 
     async def vouch(self, address: str) -> None:
@@ -73,7 +79,8 @@ class OperatorClient(BaseClient):
     ) -> None:
         """List a data owner's key, for the given datasets or else for all of the hospital's."""
         der = load_certificate(Path(certificate_path)).public_bytes(Encoding.DER)
-        await self.call_hospital(owner_calls.AddDataOwner(os.urandom(16), der, tuple(datasets)))
+        names = parse_dataset_names(datasets)
+        await self.call_hospital(owner_calls.AddDataOwner(os.urandom(16), der, names))
 
     async def remove_data_owner(self, name: str) -> None:
         """Remove a data owner. Her earlier decisions stand."""

@@ -25,7 +25,12 @@ from riverbend.protocol.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from riverbend.protocol.request_file import RequestDraft, RequestSource, load_request_draft
+from riverbend.protocol.request_file import (
+    RequestDraft,
+    RequestSource,
+    load_request_draft,
+    parse_dataset_names,
+)
 from riverbend.protocol.schema import Schema
 from riverbend.protocol.statistic import check_count, encode_parameters
 from riverbend.protocol.text import check_prose, quote_value
@@ -133,10 +138,9 @@ class ResearcherClient(BaseClient):
         idempotency_key: str | None = None,
     ) -> RunDocument:
         partial_key = self._partial_key.public_key().public_bytes_raw()
-        if isinstance(datasets, str) or not all(isinstance(name, str) for name in datasets or ()):
-            raise InvalidRequestError(
-                f"datasets must be a list of names, got {quote_value(datasets)}"
-            )
+        datasets = None if datasets is None else parse_dataset_names(datasets)
+        if not isinstance(parameters or {}, Mapping):
+            raise InvalidRequestError(f"parameters must be a dict, got {quote_value(parameters)}")
         if not isinstance(deadline_seconds, numbers.Real | Decimal):
             raise InvalidRequestError("deadline_seconds must be a number")
         documents.check_deadline(float(deadline_seconds))

@@ -84,8 +84,11 @@ class Result:
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows as a data frame. This needs the notebook extra."""
-        import pandas
-
+        try:
+            import pandas
+        except ImportError as error:
+            message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
+            raise ImportError(message) from error
         return pandas.DataFrame(self.rows, columns=self.columns)
 
     def to_csv(self) -> str:

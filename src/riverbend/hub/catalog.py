@@ -135,7 +135,7 @@ class Catalog:
         ).fetchall()
         prefix = quote_value(call.prefix)
         if not rows:
-            raise NotFoundError(f"no {call.kind} of {caller.name} has an id that starts {prefix}")
+            raise NotFoundError(f"{caller.name} may see no {call.kind} whose id starts {prefix}")
         if len(rows) > 1:
             raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
         return str(rows[0][0])

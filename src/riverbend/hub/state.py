@@ -71,6 +71,11 @@ class HubState:
                 self.store.store_revocations(command)
         return None
 
+    def has_owner(self, owner: str) -> bool:
+        """Return whether owner has ever opened a session, or is removed."""
+        row = self.store.execute("SELECT 1 FROM owners WHERE name = ?", (owner,)).fetchone()
+        return row is not None or owner in self._removed_owners
+
     def list_receipts(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Signed]]:
         """Return up to limit of an owner's receipts, from last_sequence backward."""
         receipts: list[tuple[int, Signed]] = []

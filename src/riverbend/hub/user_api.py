@@ -158,4 +158,7 @@ class UserApi:
         await self._node.commit_revocations(call.revocation_list)
 
     async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
+        await self._read_barrier()
+        if not self._node.state.has_owner(call.owner):
+            raise NotFoundError(f"no hospital {quote_value(call.owner)} has joined the network")
         await self._node.commit_command(commands.SetOwnerRemoved(call.owner, call.is_removed))

@@ -113,7 +113,9 @@ def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> 
     try:
         config = msgspec.toml.decode(file_path.read_text("utf-8-sig"), type=config_type)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"cannot read {path}: {error}") from None
+        kind = "profile" if config_type is Profile else "node configuration"
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise InvalidRequestError(f"cannot read {path} as a {kind}: {cause}") from None
     absolute_paths = {
         field: os.path.normpath(file_path.parent / getattr(config, field))
         for field in _PATH_FIELDS

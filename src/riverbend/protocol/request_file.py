@@ -6,7 +6,7 @@ import numbers
 import os
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 
@@ -94,6 +94,10 @@ def load_request_draft(source: RequestSource) -> RequestDraft:
     """Return the validated draft of a TOML file, or of a mapping with the same keys."""
     if isinstance(source, Mapping):
         return _parse_draft(source)
+    if not isinstance(source, str | os.PathLike) or "\n" in str(source):
+        raise InvalidRequestError(
+            f"a request is the path of a file or a dict, got {quote_value(source)}"
+        )
     try:
         return _parse_draft(_read_toml(Path(source).expanduser()))
     except InvalidRequestError as error:
@@ -128,6 +132,15 @@ def check_dataset_name(name: str) -> None:
     _check_names([name], "dataset", _DATASET_PATTERN, "hospital-01/visits")
 
 
+def parse_dataset_names(names: Iterable[str]) -> tuple[str, ...]:
+    """Return a caller's dataset names. A single string would iterate as characters."""
+    if isinstance(names, Iterable) and not isinstance(names, str):
+        items = tuple(names)
+        if all(isinstance(item, str) for item in items):
+            return items
+    raise InvalidRequestError(f"datasets must be a list of names, got {quote_value(names)}")
+
+
 def _check_names(names: Sequence[str], label: str, pattern: re.Pattern[str], example: str) -> None:
     for name in names:
         if not pattern.fullmatch(name):
@@ -160,8 +173,10 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = _parse_table(source, "the request")
     for section in ("parameters", "bounds", "keys"):
-        for key in _parse_table(table.get(section, {}), section):
-            if key in _REQUIRED_KEYS and key not in table:
+        for key, value in _parse_table(table.get(section, {}), section).items():
+            # No section takes a plain number, so this is not a column that is named revision.
+            is_revision = key == "revision" and isinstance(value, int)
+            if (key in _REQUIRED_KEYS or is_revision) and key not in table:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
