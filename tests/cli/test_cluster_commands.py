@@ -72,7 +72,7 @@ def test_cluster_life_cycle(cli, directory):
     assert not list_processes(directory)
     assert not any(Path(node["witness_directory"]).exists() for node in nodes.values())
 
-    assert "keeps its own budget" in cli.run("cluster", "up", directory, "--budget=7").stderr
+    assert "Ignored: --budget" in cli.run("cluster", "up", directory, "--budget=7").stderr
     budget = cli.read_json("dataset", "budget", owner)
     assert (budget["limit"], budget["request_cap"]) == ("2.5", "1")
 
@@ -89,7 +89,7 @@ def test_from_files_imports_in_name_order_and_can_be_repeated_after_an_error(
     (data_directory / "b.CSV").write_text("wrong,header\n1,2\n")
     command = ("cluster", "up", directory, "--from-files", data_directory)
     assert "b.CSV" in cli.read_error(3, *command)
-    assert "hospital_count is 3" in cli.read_error(3, *command, "--hospitals=3")
+    assert "--hospitals is 3" in cli.read_error(3, *command, "--hospitals=3")
     pyarrow.csv.write_csv(table, data_directory / "b.CSV")
     cli.run(*command)
     cluster = LocalCluster(directory)
@@ -98,14 +98,31 @@ def test_from_files_imports_in_name_order_and_can_be_repeated_after_an_error(
     assert (paths[0] / "manifest.json").stat().st_nlink == 3
 
 
+def test_from_files_takes_a_mapping_and_names_the_file_of_each_dataset(cli, directory, tmp_path):
+    data_directory = tmp_path / "files"
+    data_directory.mkdir()
+    table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 50, seed=0))
+    pyarrow.csv.write_csv(table.rename_columns({"patient_id": "MRN"}), data_directory / "a.csv")
+    mapping_path = tmp_path / "mapping.toml"
+    mapping_path.write_text('[columns]\npatient_id = "MRN"\n')
+    command = ("cluster", "up", directory, "--from-files", data_directory)
+    assert "mapping file" in cli.read_error(3, *command)
+    assert "--from-files and --rows exclude" in cli.read_error(3, *command, "--rows=10")
+    assert "hospital-01/visits holds a.csv" in cli.run(*command, "--mapping", mapping_path).stderr
+    assert open_snapshot(LocalCluster(directory).get_snapshot_path("hospital-01")).row_count == 50
+    assert (directory / ".gitignore").read_text() == "*\n"
+
+
 @pytest.mark.parametrize(
     ("option", "expected_message"),
     [
-        ("--replicas=2", "replica_count must be from 3 to 5"),
-        ("--hospitals=0", "hospital_count must be from 1"),
+        ("--replicas=2", "--replicas must be from 3 to 5"),
+        ("--hospitals=0", "--hospitals must be from 1"),
         ("--budget=nan", "budget"),
-        ("--rows=-1", "total_rows must be from"),
+        ("--rows=-1", "--rows must be from"),
         ("--schema=missing.toml", "missing.toml"),
+        ("--from-files=missing", "missing is not a directory"),
+        ("--mapping=omop_5_3", "--mapping requires --from-files"),
     ],
 )
 def test_invalid_option_creates_nothing(cli, tmp_path, option, expected_message):

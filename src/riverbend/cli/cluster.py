@@ -1,16 +1,17 @@
 """`riverbend cluster`: a whole network on one machine."""
 
+import re
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import typer
 
-from riverbend.cli.options import FormatOption
+from riverbend.cli.options import FormatOption, MappingOption
 from riverbend.cli.output import print_note, print_rows, print_text, show_progress
 from riverbend.deploy.cluster import LocalCluster
-from riverbend.deploy.cluster_data import list_data_files
-from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.deploy.cluster_data import find_mapping_file, list_data_files
+from riverbend.deploy.provisioning import ClusterSettings, validate_settings
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import load_schema
 
@@ -18,6 +19,19 @@ app = typer.Typer()
 
 DirectoryArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster's directory.")]
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="As in `cluster status`.")]
+# The option of `up` for each field of ClusterSettings.
+_OPTION_NAMES = {
+    "hospital_count": "--hospitals",
+    "replica_count": "--replicas",
+    "hub_replica_count": "--hub-replicas",
+    "researcher_count": "--researchers",
+    "budget": "--budget",
+    "seed": "--seed",
+    "total_rows": "--rows",
+    "data_files": "--from-files",
+    "mapping_path": "--mapping",
+    "schema": "--schema",
+}
 
 
 @app.command("up")
@@ -41,10 +55,11 @@ def start_cluster(
     schema: Annotated[
         str | None, typer.Option(metavar="FILE", help="A schema file, or a shipped schema's name.")
     ] = None,
+    mapping_name: MappingOption = None,
 ) -> None:
     """Create a cluster or restart an existing one, and wait until it is ready."""
-    if rows is not None and from_files:
-        raise InvalidRequestError("--rows and --from-files exclude each other")
+    if mapping_name and not from_files:
+        raise InvalidRequestError("--mapping requires --from-files")
     options = {
         "hospital_count": hospitals,
         "replica_count": replicas,
@@ -54,26 +69,41 @@ def start_cluster(
         "seed": seed,
         "total_rows": rows,
         "data_files": list_data_files(from_files) if from_files else None,
+        "mapping_path": find_mapping_file(mapping_name) if mapping_name else None,
         "schema": load_schema(schema) if schema else None,
     }
     fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
     if LocalCluster.exists(directory):
         cluster = LocalCluster(directory)
         if names := [name for name in fields if fields[name] != getattr(cluster.settings, name)]:
-            print_note(f"{directory} exists, so it keeps its own {', '.join(names)}.")
+            ignored_options = ", ".join(_OPTION_NAMES[name] for name in names)
+            print_note(f"{directory} exists and keeps its settings. Ignored: {ignored_options}.")
         # After a failure the nodes stay up, since a group may be waiting for `node vouch`.
         with show_progress("Starting nodes") as on_progress:
             cluster.up(on_progress)
     else:
         if from_files:
             fields.setdefault("hospital_count", len(fields["data_files"]))
-        cluster = _create_cluster(directory, ClusterSettings(**fields))
+        cluster = _create_cluster(directory, _build_settings(fields))
+        for dataset, path in zip(cluster.datasets, cluster.settings.data_files, strict=False):
+            print_note(f"{dataset} holds {Path(path).name}")
     print_text(
         f"{len(cluster.hospitals)} hospitals and the hub are ready, on "
         f"{len(cluster.get_node_names())} nodes. Try:\n"
         f"  riverbend dataset list --profile {directory / 'profiles' / 'rika.toml'}\n"
         f"  riverbend cluster down {directory}"
     )
+
+
+def _build_settings(fields: dict[str, Any]) -> ClusterSettings:
+    """Return valid settings, or raise an error that names options in place of fields."""
+    settings = ClusterSettings(**fields)
+    try:
+        validate_settings(settings)
+    except InvalidRequestError as error:
+        message = re.sub(r"\w+", lambda word: _OPTION_NAMES.get(word[0], word[0]), str(error))
+        raise InvalidRequestError(message) from None
+    return settings
 
 
 def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:

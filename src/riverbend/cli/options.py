@@ -16,12 +16,11 @@ from riverbend.protocol.text import escape_for_terminal, quote_value
 _DEFAULT_TABLE_LIMIT = 50
 _DEFAULT_EXPORT_LIMIT = 1000
 
-ProfileOption = Annotated[
-    Path,
-    typer.Option(
-        "--profile", envvar="RIVERBEND_PROFILE", metavar="FILE", help="Your profile file."
-    ),
-]
+_PROFILE_OPTION = typer.Option(
+    "--profile", envvar="RIVERBEND_PROFILE", metavar="FILE", help="Your profile file."
+)
+ProfileOption = Annotated[Path, _PROFILE_OPTION]
+OptionalProfileOption = Annotated[Path | None, _PROFILE_OPTION]
 FormatOption = Annotated[OutputFormat, typer.Option("--format", help="The output format.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
 LimitOption = Annotated[
@@ -46,6 +45,10 @@ ParametersOption = Annotated[
     typer.Option(
         "--param", metavar="NAME=VALUE", help="Repeatable. A list is separated by commas."
     ),
+]
+MappingOption = Annotated[
+    str | None,
+    typer.Option("--mapping", metavar="FILE", help="A file or a shipped mapping's name."),
 ]
 
 CertificateOption = Annotated[

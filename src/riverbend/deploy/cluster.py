@@ -279,6 +279,7 @@ class LocalCluster:
         self.down(force=True)
         for name in ("data", "nodes", "profiles", "keys", "authority"):
             shutil.rmtree(self.directory / name, ignore_errors=True)
+        (self.directory / ".gitignore").unlink(missing_ok=True)
         (self.directory / MANIFEST_NAME).unlink()
 
     def wait_until_ready(

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from riverbend.deploy.provisioning import DEFAULT_ROWS_PER_HOSPITAL, ClusterSettings
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.toml_files import find_file
 
 # Receives the description of a step, its completed count and its total (0 if unknown).
 ProgressCallback = Callable[[str, int, int], None]
@@ -20,6 +21,8 @@ _ESTIMATED_BYTES_PER_ROW = 50
 
 def list_data_files(directory: Path) -> list[str]:
     """Return the CSV, compressed CSV and Parquet files in directory, in name order."""
+    if not directory.is_dir():
+        raise InvalidRequestError(f"{directory} is not a directory with one file per hospital")
     paths = [
         path
         for path in sorted(directory.iterdir())
@@ -30,6 +33,13 @@ def list_data_files(directory: Path) -> list[str]:
     if not paths:
         raise InvalidRequestError(f"{directory} contains no .csv, .tsv or .parquet file")
     return [str(path.absolute()) for path in paths]
+
+
+def find_mapping_file(name: str) -> str:
+    """Return the absolute path of a mapping file, or of the shipped mapping of that name."""
+    from riverbend.engine.importing.mapping import MAPPING_DIRECTORY
+
+    return str(find_file(name, MAPPING_DIRECTORY).absolute())
 
 
 def estimate_row_counts(settings: ClusterSettings) -> list[int]:
@@ -105,9 +115,11 @@ def _import_file(
     settings: ClusterSettings, index: int, output_directory: Path, on_progress: ProgressCallback
 ) -> str:
     from riverbend.engine.importing.importer import import_files
+    from riverbend.engine.importing.mapping import load_mapping
 
     path = Path(settings.data_files[index])
     on_progress(f"Importing {path.name}", index, len(settings.data_files))
-    snapshot_id = import_files([path], settings.schema, output_directory).snapshot_id
-    assert snapshot_id is not None
-    return snapshot_id
+    mapping = load_mapping(settings.mapping_path) if settings.mapping_path else None
+    report = import_files([path], settings.schema, output_directory, mapping=mapping)
+    assert report.snapshot_id is not None
+    return report.snapshot_id

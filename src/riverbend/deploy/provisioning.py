@@ -60,6 +60,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     row_counts: list[int] = []
     snapshot_paths: list[str] = []
     data_files: list[str] = []
+    # The mapping file for every one of data_files.
+    mapping_path: str = ""
 
     def get_hospital_names(self) -> list[str]:
         """Return hospital-01, hospital-02 and so on."""
@@ -144,6 +146,8 @@ def provision_network(
     for name, group in node_groups.items():
         groups.setdefault(group, []).append(members[name])
 
+    # The directory holds private keys and patient rows, and is often created inside a work tree.
+    (directory / ".gitignore").write_text("*\n")
     authority = CertificateAuthority.create(directory / "authority")
     hub_addresses = [member.address for member in groups[HUB_GROUP]]
     for name, group in node_groups.items():
