@@ -1,5 +1,6 @@
 """`riverbend audit`: what left a hospital, exports, and their offline verification."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +12,7 @@ from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.reports import LedgerReport, ResultReport
 from riverbend.audit.verify import verify_export
 from riverbend.cli.dataset import DatasetArgument, resolve_dataset_name
-from riverbend.cli.options import CaCertificateOption, FormatOption, ProfileOption
+from riverbend.cli.options import FormatOption, OptionalProfileOption, ProfileOption
 from riverbend.cli.output import (
     print_csv,
     print_json,
@@ -24,6 +25,7 @@ from riverbend.cli.output import (
 from riverbend.cli.results import print_estimates
 from riverbend.cli.run import wait_for_result
 from riverbend.client.formatting import SHORT_ID_LENGTH
+from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.errors import InvalidRequestError
 
 app = typer.Typer()
@@ -42,6 +44,7 @@ def export_file(
         str | None,
         typer.Option("--run", metavar="RUN_ID", help="Export this run's result, as a researcher."),
     ] = None,
+    output_format: FormatOption = "table",
 ) -> None:
     """Export your hospital's ledger, or a result with its signed partials."""
     with connect(profile) as client:
@@ -55,16 +58,27 @@ def export_file(
             path = path or Path(f"{client.group}-ledger.jsonl")
             with show_progress("Reading the ledger") as on_progress:
                 export_ledger(client, path, lambda *counts: on_progress("Entries", *counts))
-    print_text(f"Wrote {path}. Check it with: riverbend audit verify {path} --ca-certificate FILE")
+    if output_format == "table":
+        print_text(f"Wrote {path}. Check it with: riverbend audit verify {shlex.quote(str(path))}")
+    else:
+        print_record({"path": str(path)}, output_format)
 
 
 @app.command("verify")
 def verify_file(
     path: Annotated[Path, typer.Argument(metavar="FILE", help="A ledger or result export.")],
-    ca_certificate: CaCertificateOption,
+    ca_certificate: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="The consortium's ca.pem. Default: the profile's."),
+    ] = None,
+    profile: OptionalProfileOption = None,
     output_format: FormatOption = "table",
 ) -> None:
     """Verify an export offline. A failure names the entry, and the exit code is not 0."""
+    if ca_certificate is None:
+        if profile is None:
+            raise InvalidRequestError("pass --ca-certificate, or a --profile that names it")
+        ca_certificate = Path(load_config(profile, Profile).ca_certificate)
     with show_progress("Verifying") as on_progress:
         report = verify_export(path, ca_certificate, lambda *counts: on_progress("Bytes", *counts))
     if output_format != "table":

@@ -15,7 +15,7 @@ from riverbend.cli.options import (
     note_truncation,
 )
 from riverbend.cli.output import print_note, print_record, print_rows, show_progress
-from riverbend.client.models import Dataset
+from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError
@@ -122,8 +122,10 @@ def list_debits(
         for row in rows:
             if (value_count := len(row["partial"] or ())) > _MAX_TABLE_VALUES:
                 row["partial"] = [*row["partial"][:_MAX_TABLE_VALUES], f"... ({value_count:,})"]
-    columns = ["position", "recorded_at", "run_id", "request_id", "researcher", "epsilon", "state"]
-    print_rows(rows, [*columns, "partial"], output_format)
+        columns = ["position", "recorded_at", "run_id", "request_id", "researcher", "epsilon"]
+        print_rows(rows, [*columns, "state", "partial"], output_format)
+    else:
+        print_rows(rows, Debit.__struct_fields__, output_format)
     note_truncation(debits, limit)
 
 

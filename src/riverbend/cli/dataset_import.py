@@ -10,7 +10,12 @@ import msgspec
 import typer
 
 from riverbend import connect
-from riverbend.cli.options import FormatOption, parse_assignments
+from riverbend.cli.options import (
+    FormatOption,
+    MappingOption,
+    OptionalProfileOption,
+    parse_assignments,
+)
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
 from riverbend.client.synchronous import Client
 from riverbend.protocol.documents import get_owner
@@ -29,15 +34,6 @@ FilesArgument = Annotated[
     list[Path],
     typer.Argument(metavar="FILE", help="CSV, compressed CSV or Parquet: all of the rows."),
 ]
-OperatorProfileOption = Annotated[
-    Path | None,
-    typer.Option(
-        "--profile",
-        envvar="RIVERBEND_PROFILE",
-        metavar="FILE",
-        help="An operator's profile. A dry run needs none.",
-    ),
-]
 DatasetOption = Annotated[
     str | None, typer.Option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
 ]
@@ -48,10 +44,6 @@ SchemaOption = Annotated[
         metavar="FILE",
         help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
     ),
-]
-MappingOption = Annotated[
-    str | None,
-    typer.Option("--mapping", metavar="FILE", help="A file or a shipped mapping's name."),
 ]
 ColumnsOption = Annotated[
     list[str] | None,
@@ -67,7 +59,7 @@ WorkDirectoryOption = Annotated[
 
 def import_dataset(
     paths: FilesArgument,
-    profile: OperatorProfileOption = None,
+    profile: OptionalProfileOption = None,
     dataset: DatasetOption = None,
     schema_name: SchemaOption = None,
     mapping_name: MappingOption = None,
@@ -79,7 +71,10 @@ def import_dataset(
     on_invalid: Annotated[
         Literal["stop", "skip"], typer.Option(help="What an invalid row causes.")
     ] = "stop",
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check every row.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Check only; no profile.")] = False,
+    allow_empty: Annotated[
+        bool, typer.Option("--allow-empty", help="Publish files that have only a header.")
+    ] = False,
     budget: Annotated[str, typer.Option(metavar="EPSILON", help="Of a new dataset only.")] = "10",
     work_directory: WorkDirectoryOption = None,
     output_format: FormatOption = "table",
@@ -119,6 +114,10 @@ def import_dataset(
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         if client and dataset and report.snapshot_id:
+            if not report.row_count and not allow_empty:
+                raise InvalidRequestError(
+                    f"the files have no rows; pass --allow-empty to make {dataset} empty"
+                )
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             client.publish_dataset(dataset, report.snapshot_id, budget)
@@ -150,7 +149,11 @@ def _find_current_dataset(client: Client | None, name: str | None) -> tuple[str 
 def _check_target(client: Client, dataset: str) -> str:
     """Refuse before the files are read what the hospital would refuse afterwards."""
     check_dataset_name(dataset)
-    if client.role != "operator" or get_owner(dataset) != client.group:
+    if client.role != "operator":
+        raise PermissionDeniedError(
+            f"{client.name} has the role {client.role}, and only an operator can import"
+        )
+    if get_owner(dataset) != client.group:
         raise PermissionDeniedError(f"only an operator of its hospital can import {dataset}")
     return dataset
 

@@ -11,7 +11,7 @@ from riverbend.cli.output import (
     print_table,
     print_text,
 )
-from riverbend.client.formatting import Rows, tabulate_estimates
+from riverbend.client.formatting import Rows, describe_exclusion, tabulate_estimates
 
 if TYPE_CHECKING:
     from riverbend.client.result import Result
@@ -38,7 +38,7 @@ def print_result(result: "Result", output_format: OutputFormat) -> None:
     if result.contributors:
         print_line(f"Contributors: {', '.join(result.contributors)}")
     for owner, reason in result.excluded.items():
-        print_line(f"Excluded: {owner} ({reason})")
+        print_line(f"Excluded: {owner} ({reason}). {describe_exclusion(reason)}")
 
 
 def print_estimates(

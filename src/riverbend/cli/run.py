@@ -153,6 +153,8 @@ def list_runs(
     with connect(profile) as client, show_progress("Calling the hub"):
         runs = fetch_pages(client.list_runs, limit + 1, request_id=request_id)
     columns = ["id", "state", "submitted_at", "request_id", "epsilon", "title", "parameters"]
+    if output_format == "csv":
+        columns = [name for name in Run.__struct_fields__ if name != "owners"]
     print_rows([_describe_run(run) for run in runs[:limit]], columns, output_format)
     note_truncation(runs, limit)
 

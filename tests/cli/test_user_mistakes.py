@@ -1,0 +1,122 @@
+"""A typical mistake gets a message that names it, and never a report of success."""
+
+import pyarrow
+import pyarrow.csv
+import pytest
+
+import riverbend
+from riverbend.engine.synthetic import generate_batches
+from riverbend.protocol.request_file import load_request_draft
+from riverbend.protocol.schema import load_default_schema
+
+REQUEST = {
+    "title": "Visits",
+    "purpose": "A test of mistakes",
+    "datasets": ["hospital-01/visits"],
+    "epsilon": 1,
+    "max_runs": 10,
+    "max_rows_per_patient": 1,
+    "sql": "SELECT COUNT(*) AS n FROM visits",
+}
+
+
+@pytest.fixture
+def get_profile(cluster):
+    return lambda name: f"--profile={cluster.get_profile_path(name)}"
+
+
+@pytest.fixture(scope="module")
+def request_id(cluster):
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
+        return owner.approve_request(rika.submit_request(REQUEST).id).id
+
+
+@pytest.mark.parametrize(
+    ("user", "command"),
+    [
+        ("hospital-01-operator", "group remove hospital-01-9"),
+        ("hospital-01-operator", "data-owner remove nobody"),
+        ("admin", "group remove hub-9"),
+        ("admin", "hospital remove hospital-1"),
+        ("admin", "hospital admit hospital-1"),
+        ("rika", "request show no-such-request"),
+        ("rika", "run show no-such-run"),
+    ],
+)
+def test_unknown_name_is_not_found(cli, get_profile, user, command):
+    arguments = command.split()
+    assert arguments[-1] in cli.read_error(4, *arguments, get_profile(user))
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_prefixes"),
+    [
+        ("visit_type = 'Inpatient'", ["visit_type is never 'Inpatient'. Its values are 'outp"]),
+        ("'f' <> sex", ["sex is never 'f'"]),
+        ("sex IN ('F', 'male', 'X')", ["sex is never 'X'", "sex is never 'male'"]),
+        ("patient_id IN (SELECT patient_id FROM visits WHERE sex = 'W')", ["sex is never 'W'"]),
+        ("sex = 'F' AND diagnosis_code = 'any' AND upper(visit_type) = 'INPATIENT'", []),
+    ],
+)
+def test_check_warns_of_a_text_that_a_column_never_holds(cluster, condition, expected_prefixes):
+    with cluster.connect("rika") as rika:
+        check = rika.check_request(REQUEST | {"sql": f"{REQUEST['sql']} WHERE {condition}"})
+    for warning, prefix in zip(check.warnings, expected_prefixes, strict=True):
+        assert warning.startswith(prefix)
+    assert ("is never" in check._repr_html_()) == bool(expected_prefixes)
+
+
+def test_arguments_of_the_wrong_type_are_invalid(cluster, request_id):
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
+        calls = [
+            ("list of names", lambda: rika.list_datasets("hospital-01/visits")),
+            ("list of names", lambda: rika.submit_run(request_id, datasets=5)),
+            ("must be a dict", lambda: rika.submit_run(request_id, ["E11%"])),
+            ("such as request.id", lambda: rika.submit_run(rika.get_request(request_id))),
+            ("path of a file or a dict", lambda: rika.submit_request(None)),
+            ("path of a file or a dict", lambda: rika.submit_request('title = "a"\nepsilon = 1')),
+            ("reason must be text", lambda: owner.reject_request(request_id, reason=None)),
+        ]
+        for message, call in calls:
+            with pytest.raises(riverbend.InvalidRequestError, match=message):
+                call()
+        run = rika.submit_run(request_id, datasets=iter(REQUEST["datasets"]))
+        assert run.datasets == REQUEST["datasets"]
+
+
+def test_revision_at_the_end_of_a_file_is_explained():
+    with pytest.raises(riverbend.InvalidRequestError, match=r"revision is inside \[keys\]"):
+        load_request_draft(REQUEST | {"keys": {"revision": 2}})
+
+
+def test_export_without_rows_does_not_empty_a_dataset(cli, get_profile, tmp_path):
+    table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 10, seed=0))
+    pyarrow.csv.write_csv(table[:0], tmp_path / "header.csv")
+    command = ("dataset", "import", tmp_path / "header.csv", get_profile("hospital-03-operator"))
+    assert "--allow-empty" in cli.read_error(3, *command)
+    assert cli.read_json(*command, "--allow-empty")["row_count"] == 0
+
+
+def test_verify_takes_the_ca_certificate_from_a_profile(cli, get_profile, tmp_path):
+    path, owner = tmp_path / "ledger.jsonl", get_profile("hospital-01-owner-1")
+    assert cli.read_json("audit", "export", "--output", path, owner) == {"path": str(path)}
+    assert cli.read_json("audit", "verify", path, owner)["hospital"] == "hospital-01"
+    assert "--ca-certificate" in cli.read_error(3, "audit", "verify", path)
+
+
+def test_csv_header_does_not_depend_on_the_row_count(cli, get_profile, request_id):
+    cli.run("run", "submit", request_id, get_profile("rika"))
+    for command, users in (
+        (("run", "list"), ("rika", "researcher-0001")),
+        (("dataset", "ledger"), ("hospital-01-owner-1", "hospital-02-owner-1")),
+    ):
+        lines, empty_lines = (
+            cli.run(*command, "--format=csv", get_profile(user)).stdout.splitlines()
+            for user in users
+        )
+        assert len(lines) > 1 and empty_lines == lines[:1]
+
+
+def test_other_file_as_a_profile_is_named_as_such(cli, cluster):
+    command = ("request", "list", "--profile", cluster.get_config_path("hub-1"))
+    assert "as a profile" in cli.read_error(3, *command)
