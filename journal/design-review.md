@@ -48,11 +48,11 @@ guarantee. A dry run does not count the patients that are left out.
 |---|--:|---|
 | Parsing a user's TOML | 2 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys |
 | Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
-| The paths within a data directory | 11 | Properties of `NodeConfig` |
+| The paths within a data directory | 10 | Properties of `NodeConfig` |
 | A node's role from its group | 4 | `get_node_role` |
 | Paging, counting approvals, awaited owners, short ids, plurals, loading a certificate, a quantile's rank | 2 or 3 each | One function or constant each |
 
-The clone detector reported 77 pairs. The 60 longest were mostly import lists, struct fields and command
+The clone detector reported 77 pairs. The first 60 were mostly import lists, struct fields and command
 signatures; equal names found the real copies. One dead method and three parameters that nothing set were
 removed.
 
@@ -66,7 +66,8 @@ removed.
 
 ## Stored formats
 
-Every stored and wire format had a checked version. Nothing tested that files written earlier still open,
-so `tests/formats/` now keeps a 39 kB cluster per release. Two replicas in it were stopped, and so hold a
+Every stored and wire format had a version. One reader ignored it: a replica would install a snapshot of
+an unknown version, which its workers then refused. Nothing tested that files written earlier still open, so
+`tests/formats/` now keeps a 39 kB cluster per release. Two replicas in it were stopped, and so hold a
 checkpoint; four were killed, and replay their logs. The test requires that none reports damage, since a
 replica that cannot read its files would otherwise recover from a peer unnoticed.
