@@ -3,8 +3,8 @@
 A model that wrote none of the code read it against these criteria: one job per package and file, a
 release rule that can be read at once, no logic twice, no dead code, and no reimplemented dependency.
 It read `protocol`, `privacy`, `aggregator`, `deploy`, `cli`, `audit`, `console` and the importer nearly
-whole, and the central files of `consensus`, `owner`, `hub` and `client`. Of `query` and `engine` it read
-the parts that decide memory use. All source went through a clone detector, vulture, and scripts that
+whole, and the central files of `consensus`, `query`, `owner`, `hub` and `client`. Of `engine` it read
+the executors, the joins and the snapshot writer. All source went through a clone detector, vulture, and scripts that
 list equal names and parameters that no caller sets.
 
 ## A failure that revealed one patient
@@ -50,7 +50,7 @@ guarantee. A dry run does not count the patients that are left out.
 | Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
 | The paths within a data directory | 10 | Properties of `NodeConfig` |
 | A node's role from its group | 4 | `get_node_role` |
-| Paging, counting approvals, awaited owners, short ids, plurals, loading a certificate, a quantile's rank | 2 or 3 each | One function or constant each |
+| Paging, counting approvals, awaited owners, short ids, plurals, loading a certificate, a quantile's rank, an existence test, the constants 0 and 1 | 2 to 6 each | One function or constant each |
 
 The clone detector reported 77 pairs. The first 60 were mostly import lists, struct fields and command
 signatures; equal names found the real copies. One dead method and three parameters that nothing set were

@@ -18,7 +18,6 @@ from riverbend.query.aggregate_calls import AggregateCall
 from riverbend.query.refusals import RefusalError
 from riverbend.query.scopes import Block
 
-_ONE = build.make_constant(1)
 # A floating-point sum depends on the order of its terms, and so on how an executor batches other
 # patients' rows. One patient's doubles are therefore summed in fixed point.
 _FIXED_POINT = ValueType("decimal", 6)
@@ -47,6 +46,11 @@ class AggregateLowering:
             self._outputs[template] = output
             self.aggregates.append(Aggregate(output, function, argument, **options))
         return self._outputs[template]
+
+    def add_existence_test(self, condition: Expression | None = None) -> Expression:
+        """Add a count, and return the test that any row meets `condition`."""
+        count = self.add_aggregate("count", None, condition=condition)
+        return build.make_comparison("greater", count, build.ZERO)
 
     def lower_call(self, call: AggregateCall) -> Expression:
         """Return the value of `call` in terms of the columns of `aggregates`."""
@@ -181,7 +185,7 @@ class AggregateLowering:
         )
         if first == second:
             spread = build.make_operation("abs", DOUBLE, spread)  # Rounding can make it negative.
-        degrees = count if name.endswith("pop") else build.make_subtract(count, _ONE)
+        degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
         return build.make_divide(spread, build.make_multiply(count, degrees))
 
     def _lower_regression(self, call: AggregateCall) -> Expression:
@@ -218,5 +222,5 @@ def mark_first_rows(
 ) -> Expression:
     """Return a test for one row of each distinct `values`, per group, that meets `condition`."""
     partition_by = [*keys, *values, *([] if condition is None else [condition])]
-    is_first = build.make_comparison("equal", add_row_number(block, partition_by), _ONE)
+    is_first = build.make_comparison("equal", add_row_number(block, partition_by), build.ONE)
     return build.make_and(condition, is_first)

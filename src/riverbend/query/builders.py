@@ -27,6 +27,8 @@ from riverbend.query.refusals import RefusalError
 TRUE = Constant(True, BOOLEAN)
 FALSE = Constant(False, BOOLEAN)
 NULL = Constant(None, INTEGER)
+ZERO = Constant(0, INTEGER)
+ONE = Constant(1, INTEGER)
 MAX_INTEGER = 2**63 - 1
 # A literal or a product with more decimal places is a double.
 MAX_SCALE = 9
@@ -89,7 +91,7 @@ def make_cast(value: Expression, target: ValueType) -> Expression:
     if DATE in (source, target):
         raise _make_type_error(source, target)
     if target == BOOLEAN:
-        return make_comparison("not_equal", value, make_constant(0))
+        return make_comparison("not_equal", value, ZERO)
     if source == BOOLEAN:
         return make_cast(Operation("cast", (value,), INTEGER), target)
     if isinstance(value, Constant) and isinstance(value.value, int):
@@ -176,7 +178,7 @@ def make_call(function: str, *arguments: Expression) -> Expression:
                 "for a prefix from a table, use starts_with"
             )
     coerced = tuple(map(coerce_value, arguments, signature.argument_types))
-    if function in ("substring", "slice") and coerced[1] == make_constant(1):
+    if function in ("substring", "slice") and coerced[1] == ONE:
         # One spelling of a prefix, so that a filter on it narrows a key.
         length = coerced[2].value if isinstance(coerced[2], Constant) else None
         if isinstance(length, int) and 0 <= length < 2**31:
@@ -320,7 +322,7 @@ def make_negation(value: Expression) -> Expression:
     value = require_number(value)
     if isinstance(value, Constant) and isinstance(value.value, int | float):
         return Constant(-value.value, value.type)
-    return make_subtract(make_constant(0), value)
+    return make_subtract(ZERO, value)
 
 
 def _make_numeric(operator: Operator, left: Expression, right: Expression) -> Expression:

@@ -102,13 +102,13 @@ def _generate_series(block: Block, node: exp.Expr) -> list[Expression]:
     arguments = node.expressions
     if not 1 <= len(arguments) <= 3:
         raise RefusalError("give it a start, an end and optionally a step")
-    ends = [build.make_constant(0), *map(block.bind, arguments[:2])][-2:]
+    ends = [build.ZERO, *map(block.bind, arguments[:2])][-2:]
     value_type = DATE if DATE in (ends[0].type, ends[1].type) else INTEGER
     description = "each argument (filter a wider series with WHERE)"
     start, stop = (
         evaluate_constant(build.coerce_value(end, value_type), description) for end in ends
     )
-    step = date_binder.Interval(days=build.make_constant(1))
+    step = date_binder.Interval(days=build.ONE)
     if arguments[2:]:
         step = date_binder.bind_interval(block, arguments[2])
     months, days = (evaluate_constant(part, description) for part in step)
@@ -132,7 +132,7 @@ def bind_variable_series(block: Block, node: exp.Expr) -> tuple[BoundQuery, Expr
     """Return the integers that the series `node` may hold, and the test that a row's does."""
     if len(node.expressions) not in (1, 2):
         raise RefusalError(_VARIABLE_SERIES_ADVICE)
-    ends = [build.make_constant(0), *map(block.bind_final, node.expressions)][-2:]
+    ends = [build.ZERO, *map(block.bind_final, node.expressions)][-2:]
     domains = [block.compilation.inference.infer_domain(end, block.relation) for end in ends]
     values = Domain(domains[0].low, domains[1].high).list_values(INTEGER)
     if not values or any(end.type != INTEGER for end in ends):

@@ -38,14 +38,13 @@ DATE_PART_FUNCTIONS = (
 )
 _INTERVAL_FUNCTIONS = {f"to_{unit}s": unit for unit in (*_MONTHS_PER_UNIT, *_DAYS_PER_UNIT)}
 _INTERVAL_TEXT_PATTERN = re.compile(r"\s*([+-]?[0-9]{1,9})\s*([a-zA-Z]+)\s*")
-_ZERO = build.make_constant(0)
 
 
 class Interval(NamedTuple):
     """Whole months, then whole days."""
 
-    months: Expression = _ZERO
-    days: Expression = _ZERO
+    months: Expression = build.ZERO
+    days: Expression = build.ZERO
 
 
 def _normalize_unit(text: str) -> str:
@@ -117,20 +116,26 @@ def _make_interval(count: Expression, unit_text: str) -> Interval:
 
 
 def _add(left: Expression, right: Expression) -> Expression:
-    return left if right == _ZERO else right if left == _ZERO else build.make_add(left, right)
+    return (
+        left
+        if right == build.ZERO
+        else right
+        if left == build.ZERO
+        else build.make_add(left, right)
+    )
 
 
 def _multiply(part: Expression, factor: Expression) -> Expression:
-    if part == _ZERO or factor == build.make_constant(1):
+    if part == build.ZERO or factor == build.ONE:
         return part
-    return factor if part == build.make_constant(1) else build.make_multiply(part, factor)
+    return factor if part == build.ONE else build.make_multiply(part, factor)
 
 
 def add_interval(value: Expression, interval: Interval) -> Expression:
     """Return `value`, a date or a number of days, plus `interval`."""
-    if value.type != INTEGER or interval.months != _ZERO:
+    if value.type != INTEGER or interval.months != build.ZERO:
         value = build.coerce_value(value, DATE)
-    if interval.months != _ZERO:
+    if interval.months != build.ZERO:
         value = Operation("add_months", (value, interval.months), DATE)
     return _add(value, interval.days)
 
@@ -139,7 +144,7 @@ def bind_arithmetic(block: Block, node: exp.Expr) -> Expression:
     """Return the expression for +, -, * or an interval."""
     if is_interval(node):
         interval = bind_interval(block, node)
-        if interval.months != _ZERO:
+        if interval.months != build.ZERO:
             raise RefusalError(
                 "months and years vary in length, so they can only be added to a date; "
                 "write `later <= earlier + INTERVAL 1 YEAR`, or INTERVAL 365 DAY"
@@ -232,9 +237,9 @@ def _check_unit(unit: str) -> None:
 
 def make_time_bucket(width: Interval, value: Expression, origin: Expression | None) -> Expression:
     """Return time_bucket: the start of the period of `width` that holds the date `value`."""
-    if _ZERO not in width:
+    if build.ZERO not in width:
         raise RefusalError("the width must be in days or in months, not both")
-    unit, size = ("day", width.days) if width.months == _ZERO else ("month", width.months)
+    unit, size = ("day", width.days) if width.months == build.ZERO else ("month", width.months)
     origin = origin or build.make_constant(datetime.date(2000, 1, 3 if unit == "day" else 1))
     remainder = build.make_modulo(make_date_difference(unit, origin, value), size)
     offset = build.make_negation(build.make_modulo(build.make_add(remainder, size), size))

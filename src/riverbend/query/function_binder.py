@@ -38,7 +38,6 @@ MISPLACED_AGGREGATE = (
 _FORMAT_FIELD_PATTERN = re.compile(r"%s|%(?:0([1-9]))?d|\{\}")
 _ANY_COUNT = 1_000
 _EMPTY, _SPACE = Constant("", TEXT), Constant(" ", TEXT)
-_ZERO, _ONE = build.make_constant(0), build.make_constant(1)
 _REST_OF_TEXT = build.make_constant(2**31 - 1)
 
 
@@ -65,7 +64,7 @@ def _make_concat(*values: Expression) -> Expression:
 
 def _make_concat_with_separator(separator: Expression, *values: Expression) -> Expression:
     joined = _make_concat(*(make_concatenation(separator, value) for value in values))
-    start = build.make_add(build.make_call("length", separator), _ONE)
+    start = build.make_add(build.make_call("length", separator), build.ONE)
     return build.make_call("substring", joined, start, _REST_OF_TEXT)
 
 
@@ -88,7 +87,7 @@ def _make_formatted(template: Expression, *values: Expression) -> Expression:
 
 def _pad_with_zeros(number: Expression, width: int) -> Expression:
     """Return `number` as text of at least `width` characters, as %0Nd does."""
-    is_negative = build.make_comparison("less", number, _ZERO)
+    is_negative = build.make_comparison("less", number, build.ZERO)
     digits = build.make_cast(_make_absolute(number), TEXT)
     length = build.make_subtract(build.make_constant(width), is_negative)
     length = build.make_variadic("greatest", length, build.make_call("length", digits))
@@ -103,7 +102,7 @@ def _make_whole(operator: Operator, value: Expression) -> Expression:
     return build.make_cast(result, ValueType("decimal")) if value.type.kind == "decimal" else result
 
 
-def _make_round(value: Expression, places: Expression = _ZERO) -> Expression:
+def _make_round(value: Expression, places: Expression = build.ZERO) -> Expression:
     value, places = build.require_number(value), build.coerce_value(places, INTEGER)
     count = places.value if isinstance(places, Constant) else None
     if isinstance(count, int) and count >= 0 and value.type != DOUBLE:
@@ -125,13 +124,13 @@ def _make_round(value: Expression, places: Expression = _ZERO) -> Expression:
 def _make_truncated(value: Expression) -> Expression:
     if value.type == INTEGER:
         return value
-    is_negative = build.make_comparison("less", value, _ZERO)
+    is_negative = build.make_comparison("less", value, build.ZERO)
     return build.make_case(is_negative, _make_whole("ceil", value), _make_whole("floor", value))
 
 
 def _make_sign(value: Expression) -> Expression:
-    is_positive = build.make_comparison("greater", value, _ZERO)
-    return build.make_subtract(is_positive, build.make_comparison("less", value, _ZERO))
+    is_positive = build.make_comparison("greater", value, build.ZERO)
+    return build.make_subtract(is_positive, build.make_comparison("less", value, build.ZERO))
 
 
 def _make_absolute(value: Expression) -> Expression:
@@ -198,7 +197,7 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     ("starts_with prefix", 2, 2, make_starts_with),
     ("ends_with suffix", 2, 2, _define_call("ends_with")),
     ("strpos instr", 2, 2, _define_call("strpos")),
-    ("regexp_extract", 2, 3, _define_call("regexp_extract", _ZERO)),
+    ("regexp_extract", 2, 3, _define_call("regexp_extract", build.ZERO)),
     ("regexp_replace", 3, 4, _define_call("regexp_replace", _EMPTY)),
     ("strptime try_strptime", 2, 2, _define_call("strptime")),
     ("printf format", 1, 16, _make_formatted),
@@ -324,7 +323,7 @@ def bind_text_syntax(block: Block, node: exp.Expr) -> Expression:
 
     text = block.bind(node.this)
     if isinstance(node, exp.Substring):
-        start = bind_argument(node, "start", _ONE)
+        start = bind_argument(node, "start", build.ONE)
         return build.make_call(
             "substring", text, start, bind_argument(node, "length", _REST_OF_TEXT)
         )
@@ -339,9 +338,9 @@ def bind_text_syntax(block: Block, node: exp.Expr) -> Expression:
         raise RefusalError("write a slice as text[start:end]")
     (index,) = node.expressions
     if not isinstance(index, exp.Slice):
-        return build.make_call("substring", text, block.bind(index), _ONE)
+        return build.make_call("substring", text, block.bind(index), build.ONE)
     start, end = (
-        bind_argument(index, "this", _ONE),
+        bind_argument(index, "this", build.ONE),
         bind_argument(index, "expression", _REST_OF_TEXT),
     )
     return build.make_call("slice", text, start, end)

@@ -22,8 +22,6 @@ from riverbend.query.optimizer import get_names
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.scopes import Compilation
 
-_ZERO = build.make_constant(0)
-
 
 def rewrite_patient_joins(relation: Relation, compilation: Compilation) -> Relation:
     """Return `relation` with each subquery's join made as cheap as it can be."""
@@ -65,7 +63,7 @@ def _aggregate_before_join(join: Join, compilation: Compilation) -> Relation:
         if item.function.startswith("count"):
             count = compilation.create_column("count", INTEGER)
             definitions.append(
-                Definition(item.output, build.make_variadic("coalesce", count, _ZERO))
+                Definition(item.output, build.make_variadic("coalesce", count, build.ZERO))
             )
             item = replace(item, output=count)
         aggregates.append(item)
@@ -100,7 +98,7 @@ def lower_output_joins(relation: Relation, compilation: Compilation) -> Relation
     group = Group(Join("left", left, right, join.condition), (key,), aggregates)
     # The group hides the left columns, so their names are free to be defined again.
     definitions = [Definition(column, copy) for column, copy in copies]
-    has_match = build.make_comparison("greater", match_count, _ZERO)
+    has_match = build.make_comparison("greater", match_count, build.ZERO)
     if join.mark is not None:
         definitions.append(Definition(join.mark, has_match))
     rows = Project(group, tuple(definitions))

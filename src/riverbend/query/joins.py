@@ -221,12 +221,12 @@ def _keep_nearest_match(block: Block, join: Join, kind: str) -> None:
         if not right_names.isdisjoint(get_column_names(item.expression)):
             nearest = lowering.add_aggregate("first", item.expression, order_by=order_by)
             block.fields[index] = replace(item, expression=nearest)
-    match_count = lowering.add_aggregate("count", None)
+    has_match = lowering.add_existence_test()
     aggregates = tuple(lowering.aggregates)
     block.relation = Join("aggregate", join.left, join.right, join.condition, None, aggregates)
     block.links.extend_source(block.relation)
     if kind == "inner":
-        block.add_filter(build.make_comparison("greater", match_count, build.make_constant(0)))
+        block.add_filter(has_match)
 
 
 def _bind_full_join(block: Block, copy: Block, join: exp.Join) -> Block:

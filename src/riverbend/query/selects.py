@@ -100,7 +100,7 @@ def _apply_distinct(
     keys = [_bind_output_reference(block, node, items, fields) for node in nodes]
     block.require_per_patient(keys, "add {unit} to DISTINCT ON")
     row_number = add_row_number(block, keys, block.order_by)
-    block.add_filter(build.make_comparison("equal", row_number, build.make_constant(1)))
+    block.add_filter(build.make_comparison("equal", row_number, build.ONE))
     return fields
 
 

@@ -34,8 +34,6 @@ from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.scopes import SINGLE_ROW, Block, Environment, Field, open_block
 from riverbend.query.selects import bind_fields, bind_having, bind_order_by, get_limit
 
-_ZERO = build.make_constant(0)
-
 
 @dataclass
 class Subquery:
@@ -102,7 +100,7 @@ class Subquery:
             )
             for item in self.fields
         )
-        has_row = build.make_comparison("greater", lowering.add_aggregate("count", None), _ZERO)
+        has_row = lowering.add_existence_test()
         self.add_join("aggregate", aggregates=tuple(lowering.aggregates))
         return Subquery(self.outer, None, fields, has_row)
 
@@ -203,7 +201,7 @@ def _aggregate_subquery(
         key = inner.bind(group.expressions[0])
         inner.require_per_patient([key], "group by {unit}")
         key_outputs[key] = Constant(0, key.type)
-        has_row = build.make_comparison("greater", lowering.add_aggregate("count", None), _ZERO)
+        has_row = lowering.add_existence_test()
     aggregates: tuple[Aggregate, ...] = tuple(lowering.aggregates)
     subquery.add_join("aggregate", aggregates=aggregates)
     # What follows the aggregation is computed on the outer rows.
@@ -294,12 +292,7 @@ def bind_any_subquery(
             "all others; use EXISTS or NOT EXISTS"
         )
     lowering = AggregateLowering(inner, None)
-    has_match, is_unknown = (
-        build.make_comparison(
-            "greater", lowering.add_aggregate("count", None, condition=part), _ZERO
-        )
-        for part in (test, build.make_is_null(test))
-    )
+    has_match, is_unknown = map(lowering.add_existence_test, (test, build.make_is_null(test)))
     subquery.add_join("aggregate", link, test, aggregates=tuple(lowering.aggregates))
     return build.make_case(has_match, build.TRUE, is_unknown, build.NULL, build.FALSE)
 

@@ -33,7 +33,6 @@ WINDOW_FUNCTION_NAMES = {
     "nth_value": (2, 2),
 }
 _FRAME_AGGREGATES = ("count", "count_distinct", "sum", "min", "max", "product")
-_ZERO, _ONE = build.make_constant(0), build.make_constant(1)
 _MAX_OFFSET = 10**15
 
 
@@ -119,7 +118,7 @@ def _bind_specification(block: Block, node: exp.Window) -> _Specification:
 
 def _bind_frame(block: Block, clauses: dict[str, Any], order_by: tuple[SortKey, ...]) -> Frame:
     if "spec" not in clauses:
-        return Frame("range", None, _ZERO) if order_by else Frame()
+        return Frame("range", None, build.ZERO) if order_by else Frame()
     arguments = clauses["spec"].args
     unit = str(arguments.get("kind")).lower()
     if unit not in ("rows", "range"):
@@ -130,7 +129,7 @@ def _bind_frame(block: Block, clauses: dict[str, Any], order_by: tuple[SortKey, 
         bound, side = arguments.get(end), str(arguments.get(f"{end}_side") or "current").lower()
         sides.append({"preceding": -1, "following": 1}.get(side, 0))
         if not isinstance(bound, exp.Expr):
-            offsets.append(None if str(bound).upper() == "UNBOUNDED" else _ZERO)
+            offsets.append(None if str(bound).upper() == "UNBOUNDED" else build.ZERO)
             continue
         offset_type = INTEGER if unit == "rows" else _get_range_type(order_by)
         distance = _convert_offset(block, block.bind_final(bound), offset_type)
@@ -176,16 +175,16 @@ def require_public_count(block: Block, value: Expression, description: str) -> E
 
 def _lower_shift(window: _Specification, call: AggregateCall) -> Expression:
     value, defaults = call.arguments[0], call.arguments[2:]
-    distance = call.arguments[1] if call.arguments[1:] else _ONE
+    distance = call.arguments[1] if call.arguments[1:] else build.ONE
     distance = require_public_count(window.block, distance, "the offset")
     offset = build.make_negation(distance) if call.name == "lag" else distance
     if not call.ignores_nulls:
         shifted = window.add_function("shift", value, offset=offset)
         if not defaults:
             return shifted
-        is_inside = build.make_is_present(window.add_function("shift", _ONE, offset=offset))
+        is_inside = build.make_is_present(window.add_function("shift", build.ONE, offset=offset))
         return build.make_case(is_inside, shifted, defaults[0])
-    if distance != _ONE:
+    if distance != build.ONE:
         raise RefusalError("IGNORE NULLS is supported with an offset of 1 only")
     is_lag = call.name == "lag"
     frame = Frame("rows", None, offset) if is_lag else Frame("rows", offset, None)
@@ -207,26 +206,26 @@ def _lower_nth_value(window: _Specification, call: AggregateCall) -> Expression:
 
 def _lower_ranking(window: _Specification, call: AggregateCall) -> Expression:
     if call.name == "cume_dist":
-        peers_end = Frame("range", None, _ZERO) if window.order_by else Frame()
+        peers_end = Frame("range", None, build.ZERO) if window.order_by else Frame()
         return build.make_divide(window.add_function("count", frame=peers_end), window.count_rows())
     if call.name == "percent_rank":
-        rank = build.make_subtract(window.add_function("rank"), _ONE)
-        last_rank = build.make_subtract(window.count_rows(), _ONE)
-        return build.make_divide(rank, build.make_variadic("greatest", last_rank, _ONE))
+        rank = build.make_subtract(window.add_function("rank"), build.ONE)
+        last_rank = build.make_subtract(window.count_rows(), build.ONE)
+        return build.make_divide(rank, build.make_variadic("greatest", last_rank, build.ONE))
     if call.name != "ntile":
         return window.add_function(call.name)
     tile_count = require_public_count(window.block, call.arguments[0], "the number of tiles")
-    index = build.make_subtract(window.add_function("row_number"), _ONE)
+    index = build.make_subtract(window.add_function("row_number"), build.ONE)
     row_count = window.count_rows()
     size = build.make_integer_divide(row_count, tile_count)
     # The first row_count % tile_count tiles have one more row.
-    in_large_tile = build.make_integer_divide(index, build.make_add(size, _ONE))
+    in_large_tile = build.make_integer_divide(index, build.make_add(size, build.ONE))
     small_index = build.make_subtract(index, build.make_modulo(row_count, tile_count))
     tile = build.make_variadic(
         "greatest", in_large_tile, build.make_integer_divide(small_index, size)
     )
     return build.make_add(
-        build.make_variadic("least", tile, build.make_subtract(tile_count, _ONE)), _ONE
+        build.make_variadic("least", tile, build.make_subtract(tile_count, build.ONE)), build.ONE
     )
 
 
