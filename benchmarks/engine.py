@@ -182,7 +182,7 @@ def main() -> int:
             options.rows,
             options.seed,
             Path(name),
-            thread_count=4,
+            max_worker_count=4,
             variant=options.variant,
         )
         return 0 if run_benchmark(open_snapshot(path), options) else 1

@@ -128,9 +128,9 @@ def test_workers_write_the_same_snapshots_as_one_process(tmp_path, monkeypatch):
     datasets = [(300_000, 1, tmp_path / "a"), (0, 2, tmp_path / "b"), (1, 3, tmp_path / "c")]
     progress = []
     ids = create_synthetic_snapshots(
-        SCHEMA, datasets, lambda *p: progress.append(p), thread_count=2
+        SCHEMA, datasets, lambda *p: progress.append(p), max_worker_count=2
     )
-    assert ids == create_synthetic_snapshots(SCHEMA, datasets, thread_count=1)
+    assert ids == create_synthetic_snapshots(SCHEMA, datasets, max_worker_count=1)
     assert progress == sorted(progress) and progress[-1] == (300_001, 300_001)
     snapshot = open_snapshot(tmp_path / "a" / ids[0])
     snapshot.verify()
@@ -144,5 +144,5 @@ def test_interruption_leaves_no_files(tmp_path):
 
     datasets = [(5_000_000, seed, tmp_path) for seed in range(3)]
     with pytest.raises(KeyboardInterrupt):
-        create_synthetic_snapshots(SCHEMA, datasets, interrupt, thread_count=2)
+        create_synthetic_snapshots(SCHEMA, datasets, interrupt, max_worker_count=2)
     assert list(tmp_path.iterdir()) == []

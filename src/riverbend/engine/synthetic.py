@@ -71,12 +71,12 @@ def create_synthetic_snapshot(
     row_count: int,
     seed: int,
     output_directory: str | os.PathLike[str],
-    thread_count: int = 1,
+    max_worker_count: int = 1,
     variant: int = 0,
 ) -> str:
     """Write the rows of generate_batches to output_directory/<snapshot_id>; return snapshot_id."""
     datasets = [(row_count, seed, output_directory)]
-    return create_synthetic_snapshots(schema, datasets, None, variant, thread_count)[0]
+    return create_synthetic_snapshots(schema, datasets, None, variant, max_worker_count)[0]
 
 
 def create_synthetic_snapshots(
@@ -84,12 +84,12 @@ def create_synthetic_snapshots(
     datasets: Sequence[tuple[int, int, str | os.PathLike[str]]],
     on_progress: Callable[[int, int], None] | None = None,
     variant: int = 0,
-    thread_count: int | None = None,
+    max_worker_count: int | None = None,
 ) -> list[str]:
     """Write a snapshot for each (row_count, seed, output_directory), and return their ids.
 
-    Up to thread_count segments are written at once, by default one per core. on_progress is called
-    on the calling thread, with the generated and the total row count.
+    Up to max_worker_count segments are written at once, by default one per core. on_progress is
+    called on the calling thread, with the generated and the total row count.
     """
     total_rows = sum(row_count for row_count, _, _ in datasets)
     generated_rows = 0
@@ -110,7 +110,9 @@ def create_synthetic_snapshots(
             ]
         tasks = [task for group in tasks_by_directory.values() for task in group]
         worker_count = min(
-            thread_count or _count_usable_cores(), len(tasks), total_rows // _MIN_ROWS_PER_WORKER
+            max_worker_count or _count_usable_cores(),
+            len(tasks),
+            total_rows // _MIN_ROWS_PER_WORKER,
         )
         if worker_count > 1:
             segments = _write_in_workers(tasks, worker_count, add_generated_rows)
