@@ -228,6 +228,6 @@ def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
             except BlockingIOError:
                 raise InvalidRequestError(f"another node uses {config.data_directory}") from None
             sys.exit(uvloop.run(serve(config_path, config)))
-    except RiverbendError as error:
+    except (RiverbendError, OSError) as error:
         _logger.critical("cannot run the node: %s", error)
         sys.exit(1)

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from riverbend.engine.executor import PreparedStatistic, prepare_statistic
+from riverbend.engine.executor import PreparedStatistic, prepare_statistic, release_scratch_memory
 from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
@@ -108,11 +108,13 @@ class _Worker:
             self._refill_noise()
 
     def _refill_noise(self) -> None:
-        """Draw noise while idle, one short batch per loop iteration."""
+        """Draw noise while idle, one short batch per loop iteration, and then free memory."""
         delay_seconds = self._last_task_time + _IDLE_SECONDS - time.monotonic()
         self._is_refill_scheduled = delay_seconds > 0 or refill_reserve(self._reserve_count)
         if self._is_refill_scheduled:
             asyncio.get_running_loop().call_later(max(delay_seconds, 0), self._refill_noise)
+        else:
+            release_scratch_memory()
 
     def _run_task(self, task: object) -> object:
         match task:
