@@ -1,10 +1,11 @@
 """Mutation of typed messages. Most mutants keep their types, so they pass the decoder."""
 
+import copy
 import enum
 from decimal import Decimal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr
 
 from riverbend.protocol.encoding import Signed, encode
 
@@ -30,6 +31,14 @@ class Unsigned(msgspec.Struct):
     document: object
 
 
+def replace_fields(struct, fields):
+    """Unlike msgspec's replace, this skips the validation in __post_init__."""
+    struct = copy.copy(struct)
+    for name, value in fields.items():
+        force_setattr(struct, name, value)
+    return struct
+
+
 def sign_documents(value, credentials=None):
     """Replace each Unsigned by a Signed. Without credentials, the signature is empty."""
     if isinstance(value, Unsigned):
@@ -37,7 +46,7 @@ def sign_documents(value, credentials=None):
         return credentials.sign(value.kind, payload) if credentials else Signed(payload, b"", b"")
     if isinstance(value, msgspec.Struct):
         fields = msgspec.structs.asdict(value)
-        return replace(value, **{k: sign_documents(v, credentials) for k, v in fields.items()})
+        return replace_fields(value, {k: sign_documents(v, credentials) for k, v in fields.items()})
     if isinstance(value, list | tuple):
         return type(value)(sign_documents(item, credentials) for item in value)
     return value
@@ -62,7 +71,7 @@ def mutate_value(value, rng, known_texts=()):
         if not value.__struct_fields__:
             return value
         name = rng.choice(value.__struct_fields__)
-        return replace(value, **{name: mutate_value(getattr(value, name), rng, known_texts)})
+        return replace_fields(value, {name: mutate_value(getattr(value, name), rng, known_texts)})
     if isinstance(value, dict):
         items = _mutate_items(list(value.items()) or [("name", "0")], rng, known_texts)
         pairs = (item for item in items if isinstance(item, tuple) and len(item) == 2)

@@ -4,7 +4,7 @@ import re
 
 from msgspec.structs import replace
 
-from riverbend.engine.executor import get_fallback_reason
+from riverbend.engine.fallback import get_fallback_reason
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.errors import InvalidRequestError

@@ -62,6 +62,10 @@ class ComputePartial(Call[Computed], frozen=True):
     exact_parts: list[bytes] = []
     estimated_seconds: float = 0.0
 
+    def __post_init__(self) -> None:
+        if self.part_index >= self.part_count:
+            raise ValueError(f"part_index {self.part_index} is not below {self.part_count}")
+
 
 class ReloadCertificate(Call[None], frozen=True):
     """Read the node's certificate again."""
