@@ -9,6 +9,7 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor, reference
+from riverbend.engine.fallback import get_fallback_reason
 from riverbend.engine.operators import ranges
 from riverbend.engine.vectors import UnsupportedError
 from riverbend.protocol.errors import InvalidRequestError
@@ -80,7 +81,7 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
 @pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
 def test_request_file(path, synthetic_snapshot):
     plan, parameters = load_case(path)
-    assert executor.get_fallback_reason(plan) is None
+    assert get_fallback_reason(plan) is None
     assert_same_values(plan, synthetic_snapshot, parameters)
 
 
@@ -103,7 +104,7 @@ def test_every_documented_construct(tmp_path):
             plan = compile_sql(sql, 3)
         except InvalidRequestError:
             continue
-        if executor.get_fallback_reason(plan) is None:
+        if get_fallback_reason(plan) is None:
             assert_same_values(plan, snapshot, {}, sql)
             compared_count += 1
     assert compared_count >= 150
@@ -174,6 +175,14 @@ def test_a_patients_quantile_is_equal_in_the_last_bit(function, synthetic_snapsh
     assert assert_same_values(plan, synthetic_snapshot, {}).all()
 
 
+def test_a_lookup_accepts_codes_that_are_wider_than_their_encoding(synthetic_snapshot):
+    plan = compile_sql("""
+        SELECT count(*) FROM (FROM visits QUALIFY
+          row_number() OVER (PARTITION BY patient_id ORDER BY age) % 3 = 0
+          OR sum(sex = 'F') OVER (PARTITION BY patient_id ORDER BY age) % 2 = 1)""")
+    assert assert_same_values(plan, synthetic_snapshot, {}) > 0
+
+
 def test_an_empty_snapshot_gives_zeros(tmp_path):
     plan, parameters = load_case(REQUEST_PATHS[0])
     values = executor.prepare_statistic(plan, write_synthetic_rows(tmp_path, 0, 100)).execute(
@@ -185,7 +194,7 @@ def test_an_empty_snapshot_gives_zeros(tmp_path):
 def test_text_from_a_decimal_falls_back_and_says_so(synthetic_snapshot):
     plan = compile_sql("SELECT count(*) FROM visits WHERE total_cost::VARCHAR LIKE '%7'")
     prepared = executor.prepare_statistic(plan, synthetic_snapshot)
-    assert "builds text" in executor.get_fallback_reason(plan)
+    assert "builds text" in get_fallback_reason(plan)
     with pytest.raises(UnsupportedError):
         prepared.execute_natively({})
     assert (

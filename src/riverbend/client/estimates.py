@@ -69,7 +69,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
 
 def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
-    from riverbend.engine.executor import get_fallback_reason
+    from riverbend.engine.fallback import get_fallback_reason
     from riverbend.query.compiler import compile_statistic
     from riverbend.query.warnings import list_warnings
 

@@ -65,8 +65,8 @@ def divide_values(bit_width: int, values: Vector, divisor: int, /) -> Vector:
     """Return values // divisor, for values below 2**62 and quotients below 2**50."""
 
 def multiply_values(bit_width: int, a: Vector, b: Vector, /) -> Vector: ...
-def multiply_add_doubles(a: Vector, b: Vector, c: Vector, /) -> Vector:
-    """Return a * b + c with one rounding. All vectors hold the bits of doubles."""
+def compute_doubles(function: int, a: Vector, b: Vector, c: Vector, /) -> Vector:
+    """Return log (0), log2, log10 or exp of a, pow(a, b) or fma(a, b, c), as bits of doubles."""
 
 def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:
     """Return min(max(values, low), high) + addend."""
@@ -80,7 +80,7 @@ def match_range(
     """Return where a - b is in the cyclic range low to high and mask, if a vector, is set."""
 
 def match_set(codes: Vector, members: Vector, /) -> Vector:
-    """Return the bit of members for each code of at most 16 bits."""
+    """Return the bit of members for each code, modulo 2**16."""
 
 def compress_vector(vector: Vector, mask: Vector, /) -> Vector:
     """Return the elements where mask is set."""

@@ -4,7 +4,6 @@ import bisect
 import contextlib
 from collections.abc import Iterator
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,10 +18,9 @@ from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.vectors import UnsupportedError
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import Call, Column, Parameter, walk_expression
-from riverbend.protocol.relations import Aggregate, WindowFunction
-from riverbend.protocol.release import MAX_PATIENT_COUNT, CellTable
-from riverbend.query.plan import Plan
+from riverbend.protocol.expressions import Parameter
+from riverbend.protocol.release import MAX_PATIENT_COUNT
+from riverbend.query.plan import Plan, walk_plan
 
 # A block grows or shrinks until its intermediate results take about this many bytes.
 TARGET_BLOCK_BYTES = 3 << 20
@@ -93,7 +91,7 @@ class PreparedStatistic:
 
 
 def _create_sample_parameters(plan: Plan) -> Parameters:
-    nodes = (node for node in _walk_nodes(plan.aggregations) if isinstance(node, Parameter))
+    nodes = (node for node in walk_plan(plan) if isinstance(node, Parameter))
     return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
 
 
@@ -145,32 +143,3 @@ def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:
 def release_scratch_memory() -> None:
     """Free the buffers that executions reuse. The next one then takes a few milliseconds more."""
     kernels.release_memory()
-
-
-def get_fallback_reason(plan: Plan) -> str | None:
-    """Return why DuckDB is likely to execute plan instead of the kernels, or None.
-
-    Text is stored as codes of a dictionary that is built before the rows are read, so a function
-    that returns text must have few possible inputs.
-    """
-    nodes = list(_walk_nodes(plan.aggregations))
-    sums = {
-        node.output
-        for node in nodes
-        if isinstance(node, Aggregate | WindowFunction) and node.function == "sum"
-    }
-    for call in (node for node in nodes if isinstance(node, Call) and node.type.kind == "text"):
-        columns = {node for node in walk_expression(call) if isinstance(node, Column)}
-        kinds = [column.type.kind for column in columns if column.type.kind != "boolean"]
-        if columns & sums or "decimal" in kinds or "double" in kinds:
-            return f"{call.function} builds text from a sum or a decimal number"
-        if len(kinds) > 2 or (len(kinds) == 2 and "date" in kinds and "text" not in kinds):
-            return f"{call.function} builds text from a date and a number, or from three columns"
-    return None
-
-
-def _walk_nodes(node: object) -> Iterator[object]:
-    yield node
-    if isinstance(node, msgspec.Struct | tuple) and not isinstance(node, CellTable):
-        for child in node if isinstance(node, tuple) else msgspec.structs.astuple(node):
-            yield from _walk_nodes(child)

@@ -13,6 +13,8 @@ from riverbend.engine._kernels import Vector
 AND, OR, AND_NOT, OR_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b1011, 0b0101
 # Operators for scan_runs.
 SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
+# Functions of compute_doubles, by number.
+_MATH_FUNCTIONS = ("log", "log2", "log10", "exp", "pow", "fma")
 UNSIGNED_TYPES: dict[int, type[np.unsignedinteger[Any]]] = {
     8: np.uint8,
     16: np.uint16,
@@ -36,6 +38,13 @@ def to_numpy(vector: Vector) -> NDArray[Any]:
     """Return a read-only array of unsigned integers."""
     vector = widen_vector(vector)
     return np.frombuffer(memoryview(vector), UNSIGNED_TYPES[vector.bit_width])
+
+
+def call_math_function(name: str, *arguments: NDArray[Any]) -> NDArray[Any]:
+    """Apply a function of the C library, as DuckDB does. NumPy's can differ in the last bit."""
+    vectors = [from_numpy(item.view(np.uint64)) for item in np.broadcast_arrays(*arguments)]
+    vectors += vectors[:1] * (3 - len(vectors))
+    return to_numpy(kernels.compute_doubles(_MATH_FUNCTIONS.index(name), *vectors)).view(np.float64)
 
 
 def concatenate_vectors(vectors: Sequence[Vector]) -> Vector:

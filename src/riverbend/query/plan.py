@@ -4,6 +4,8 @@ The operators are in protocol/relations.py and the expressions in protocol/expre
 compiler pushes filters down to the scans and removes unused columns; it leaves parameters symbolic.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 from riverbend.protocol.expressions import Expression
@@ -63,3 +65,14 @@ class Plan(msgspec.Struct, frozen=True):
     aggregations: tuple[Aggregation, ...]
     release: ReleaseSpec
     columns_read: tuple[str, ...]
+
+
+def walk_plan(plan: Plan) -> Iterator[object]:
+    """Yield every relation, expression and other node of the patient-local part of `plan`."""
+    stack: list[object] = [plan.aggregations]
+    while stack:
+        yield (node := stack.pop())
+        if isinstance(node, tuple):
+            stack.extend(node)
+        elif isinstance(node, msgspec.Struct) and not isinstance(node, CellTable):
+            stack.extend(msgspec.structs.astuple(node))

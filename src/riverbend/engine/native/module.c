@@ -203,7 +203,7 @@ static PyMethodDef methods[] = {
     METHOD(combine_values),
     METHOD(multiply_values),
     METHOD(divide_values),
-    METHOD(multiply_add_doubles),
+    METHOD(compute_doubles),
     METHOD(release_memory),
     METHOD(clamp_values),
     METHOD(blend_values),

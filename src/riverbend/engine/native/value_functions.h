@@ -49,14 +49,33 @@ FUNCTION(multiply_values) {
     return (PyObject *)result;
 }
 
-FUNCTION(multiply_add_doubles) {
-    PARSE("VVV");
-    REQUIRE(arguments[0].bit_width == 64 && arguments[1].bit_width == 64 &&
-            arguments[2].bit_width == 64);
-    const double *a = arguments[0].data, *b = arguments[1].data, *c = arguments[2].data;
-    COMPUTE(length, 64,
-            for (size_t index = 0; index < length; index++)((double *)result->data)[index] =
-                fma(a[index], b[index], c[index]));
+static double apply_math_function(u64 function, double a, double b, double c) {
+    switch (function) {
+    case 0:
+        return log(a);
+    case 1:
+        return log2(a);
+    case 2:
+        return log10(a);
+    case 3:
+        return exp(a);
+    case 4:
+        return pow(a, b);
+    default:
+        return fma(a, b, c);
+    }
+}
+
+FUNCTION(compute_doubles) {
+    PARSE("nVVV");
+    REQUIRE(arguments[1].bit_width == 64 && arguments[2].bit_width == 64 &&
+            arguments[3].bit_width == 64);
+    const double *a = arguments[1].data, *b = arguments[2].data, *c = arguments[3].data;
+    COMPUTE(length, 64, {
+        for (size_t index = 0; index < length; index++)
+            ((double *)result->data)[index] =
+                apply_math_function(arguments[0].number, a[index], b[index], c[index]);
+    });
     return (PyObject *)result;
 }
 
@@ -111,7 +130,7 @@ FUNCTION(match_range) {
 FUNCTION(match_set) {
     PARSE("Vb");
     Argument set = arguments[1];
-    REQUIRE(set.length > 0 && arguments[0].bit_width <= 16);
+    REQUIRE(set.length > 0);
     Tile codes;
     COMPUTE(length, 1,
             FOR_EACH_TILE() kernels->match_set(get_address(result->data, first, 1),
@@ -175,7 +194,7 @@ static void translate_indexes(Vector *result, Argument table, size_t page_count,
 FUNCTION(gather_values) {
     PARSE("vV");
     Argument table = arguments[0], indexes = arguments[1];
-    REQUIRE(table.bit_width > 1 && indexes.bit_width <= 32 && (table.length > 0 || length == 0));
+    REQUIRE(table.bit_width > 1 && (table.length > 0 || length == 0));
     size_t page_count = indexes.bit_width == 8 ? 1 : (table.length + 255) / 256;
     int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
                         length >= 2048 * page_count && page_count * 256 <= MAX_TRANSLATED_LENGTH &&

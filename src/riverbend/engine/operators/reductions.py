@@ -47,6 +47,7 @@ from riverbend.engine.vectors import (
     SCAN_SUM,
     UnsupportedError,
     add_vectors,
+    call_math_function,
     convert_vector,
     from_numpy,
     to_numpy,
@@ -283,8 +284,7 @@ def _compute_quantiles(reduction: Reduction, argument: Operand, rows: Rows) -> V
         for item in (np.floor(ranks), np.ceil(ranks))
     )
     # DuckDB fuses this multiplication and addition, which decides the last bit.
-    operands = (from_numpy(item.view(np.uint64)) for item in (low, 1 - weights, high * weights))
-    values = to_numpy(kernels.multiply_add_doubles(*operands)).view(np.float64)
+    values = call_math_function("fma", low, 1 - weights, high * weights)
     return reduction.encoding.encode_vector(Array(values), len(values))
 
 

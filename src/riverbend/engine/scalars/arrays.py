@@ -5,7 +5,6 @@ only for the operations that have no kernel, such as those on doubles.
 """
 
 import bisect
-import math
 import re
 from collections.abc import Callable, Sequence
 from functools import partial, reduce
@@ -14,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from riverbend.engine.vectors import call_math_function
 from riverbend.protocol.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
 
 Values = NDArray[Any]
@@ -193,23 +193,6 @@ def _round_half_away(values: Values) -> Values:
     return result
 
 
-def _call_c_library(function: Callable[..., float], *arguments: Values) -> Values:
-    """Apply a function of `math`: NumPy's own versions can differ from DuckDB's in the last bit."""
-
-    def apply_total(*numbers: float) -> float:
-        try:
-            return function(*numbers)
-        except (ValueError, OverflowError):
-            return math.nan
-
-    if len(arguments) == 1 or len(arguments[1]) == 1:
-        distinct, inverse = np.unique(arguments[0], return_inverse=True)
-        others = [item[0] for item in arguments[1:]]
-        return np.array([apply_total(item, *others) for item in distinct.tolist()], float)[inverse]
-    columns = (item.tolist() for item in np.broadcast_arrays(*arguments))
-    return np.array(list(map(apply_total, *columns)), float)
-
-
 def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Values:
     if target.kind == "double":
         doubles: Values = values.astype(np.float64, copy=False)
@@ -229,14 +212,23 @@ def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Value
     return Array((values - remainder) // factor + carry)
 
 
+def _convert_dates(numbers: Values, source_type: str, target_type: str) -> Values:
+    """Convert between datetime units. That is slow, so each number is converted only once."""
+    lowest, highest = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
+    if highest - lowest >= len(numbers) // 2:
+        return numbers.astype(source_type).astype(target_type).astype(np.int64)
+    table = np.arange(lowest, highest + 1).astype(source_type).astype(target_type)
+    return table.astype(np.int64).take(numbers - lowest)
+
+
 def to_months(days: Values) -> Values:
     """Return the months since January 1970 of dates."""
-    return days.clip(MIN_DATE, MAX_DATE).astype("M8[D]").astype("M8[M]").astype(np.int64)
+    return _convert_dates(days.clip(MIN_DATE, MAX_DATE), "M8[D]", "M8[M]")
 
 
 def to_days(months: Values) -> Values:
     """Return the first day of months since January 1970."""
-    return months.astype("M8[M]").astype("M8[D]").astype(np.int64)
+    return _convert_dates(months, "M8[M]", "M8[D]")
 
 
 def _add_months(days: Values, month_counts: Values) -> Values:
@@ -286,7 +278,7 @@ _DOUBLE_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
     "ceil": np.ceil,
     "round": _round_half_away,
     "sqrt": np.sqrt,
-    "ln": partial(_call_c_library, math.log),
-    "exp": partial(_call_c_library, math.exp),
-    "power": partial(_call_c_library, math.pow),
+    "ln": partial(call_math_function, "log"),
+    "exp": partial(call_math_function, "exp"),
+    "power": partial(call_math_function, "pow"),
 }

@@ -151,9 +151,8 @@ class Binder:
             result = _bind_to_kernels(function, arguments)
         if result is None and is_linear:
             result = self._tabulate(function, arguments)
-        if result is None and any(
-            item.type.kind == "text" for item in (function, *function.arguments)
-        ):
+        types = (item.type.kind for item in (function, *function.arguments))
+        if result is None and ("text" in types or isinstance(function, Call)):
             result = self._tabulate_jointly(function, arguments)
         if result is None and function.type.kind == "text":
             raise UnsupportedError(

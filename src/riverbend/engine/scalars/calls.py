@@ -18,6 +18,7 @@ from riverbend.engine.scalars.arrays import (
     to_days,
     to_months,
 )
+from riverbend.engine.vectors import call_math_function
 from riverbend.protocol.expressions import Call, Column, Constant, Expression
 
 # DuckDB gives NULL for a position that does not fit in 32 bits.
@@ -48,6 +49,11 @@ def evaluate_call(call: Call, arguments: Sequence[Array]) -> Array:
     result: Array | Values | None = None
     if call.function == "starts_with" and len(values[1]) == 1:
         result = match_prefix(arguments[0], values[1][0])
+    elif call.function in ("log2", "log10"):
+        result = call_math_function(call.function, values[0])
+    elif call.function == "remainder":
+        with np.errstate(all="ignore"):
+            result = np.fmod(*values)
     elif call.function == "integer_to_text":
         result = values[0].astype(str).astype(object)
     elif call.function in _TEXT_FUNCTIONS and all(map(_is_plain, values)):
