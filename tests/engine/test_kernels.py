@@ -252,7 +252,7 @@ def test_random_arguments_never_crash():
     for length in (0, 1, 64, 70, 3000):
         vectors = [
             from_numpy(draw_values(generator, length, width, limit))
-            for width in (8, 16, 32, 32, 32, 64)
+            for width in (8, 16, 32, 32, 32, 64, 64, 64)
             for limit in (None, 100)
         ]
         bits = generator.random(length) < 0.3

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow
 import pytest
 
-from riverbend.engine.reference import prepare_statistic
+from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.snapshot_writer import write_snapshot
 from riverbend.engine.synthetic import generate_batches
