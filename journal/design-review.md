@@ -62,6 +62,7 @@ removed.
   kernels. Each is a check only because it is separate.
 - The aggregator has its own operators, because each value carries up to 999 replicates.
 - The terminal table is not Rich's, which cuts ids at the terminal's width.
+- `LocalCluster.up` and `down` are not verbs. They carry the names of the commands that they implement.
 - `owner/release.py` is the release rule, in 145 lines. Its bookkeeping is in `debits.py`.
 
 ## Stored formats
