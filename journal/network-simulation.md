@@ -51,6 +51,11 @@ one of them in reverse order.
 | That fix raised a lowered budget to cover recovered debits, including ones that were then voided, and its search range was wrong. | 1 of 2,000 seeds showed the range; review the rest | The lowered budget stands, even below what is spent. |
 | A repeated submission could show an owner as `accepted` together with its partial. | 5 of 10,000 seeds | The run is read again after the commit. |
 | A task group swallows a cancellation that coincides with a child's error, so a deposed leader could keep its session. | Review only. With the fix undone, 250 seeds did not reach it. | The session is a task of its own. |
+| A backup held an uncommitted hold, which the lost history had replaced with another for the same run. The restored group committed it, and recovery skipped the receipted debit. A second noised value could then leave under one charge, and the ledger recorded the wrong one. | About 12 of 100,320 seeds; all ten that were traced had this cause | The receipted debit supersedes the held one, whose value is erased and never sent or receipted. |
+
+A restored group cannot tell such a hold from a committed one. Preventing it would take a second commit
+for every run, so recovery corrects it with a `supersession` entry. The ledger model replays that entry,
+and the checker allows it only for a held debit whose run has another value in a receipt.
 
 The checker has two exemptions, both only after a restore of a whole hospital: `lost` is excluded and
 charged, and a budget set before recovery may end below the recovered debits. No new hold may pass it.

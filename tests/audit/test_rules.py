@@ -151,3 +151,20 @@ def test_recovered_debits_are_checked_against_the_evidence_that_exists(forgery):
     costly_debit = forgery.change_debit(epsilon=UNIT, cost=UNIT)
     with pytest.raises(VerificationError, match="approved epsilon"):
         forgery.verify_entries([*approved, costly_debit, forgery.integration], [costly_debit])
+
+
+def test_superseded_debit_needs_a_recovered_replacement(forgery):
+    debit, supersession = forgery.debit, ledger.SupersessionEntry(forgery.debit.run_id)
+    superseded = forgery.change_debit(commitment=bytes(32))
+    # Five debits reach the request's max_runs.
+    others = [forgery.change_debit(run_id=str(index)) for index in range(4)]
+    entries = [*forgery.prefix, *others, superseded, supersession]
+    report = forgery.verify_entries([*entries, debit], [debit], [superseded])
+    assert (report.voided_count, report.held_count) == (1, 5)
+    assert "superseded" in forgery.verify_entries(entries, valueless=[superseded]).notes[0]
+    with pytest.raises(VerificationError, match="follows the supersession"):
+        forgery.verify_entries([*entries, debit], valueless=[superseded])
+    with pytest.raises(VerificationError, match="refunded, but has values"):
+        forgery.verify_entries([*forgery.prefix, debit, supersession])
+    with pytest.raises(VerificationError, match="has no held debit"):
+        forgery.verify_entries([*forgery.prefix, supersession])

@@ -85,7 +85,7 @@ class OwnerHarness:
 
     def hold(self, run_id, epsilon=UNIT // 10, allows_strict=True, researcher="rika", partial=b"p"):
         terms = commands.RunTerms(run_id, self.request_id, DATASET, researcher, epsilon)
-        candidate = commands.Candidate("1", b"plaintext-" + partial, b"commitment", partial)
+        candidate = commands.Candidate("1", b"plaintext-" + partial, b"hash-" + partial, partial)
         return self.apply(commands.Hold, terms, {}, "a", candidate, allows_strict)
 
     def list_claims(self):

@@ -190,3 +190,28 @@ def test_changes_since_a_restore_apply_on_top_of_the_recovered_policy(owner):
             copy.apply(commands.FinishRecovery, wrap_document(receipt), position)
         assert copy.get_budget().policy == Policy(expected_budget, "basic", None, 3, UNIT)
         assert copy.get_budget().spent == UNIT
+
+
+@pytest.mark.parametrize("epsilon", [UNIT // 10, 2 * UNIT], ids=["escrow", "strict"])
+def test_receipted_debit_supersedes_a_restored_debit_with_another_value(owner, epsilon):
+    restored = owner.copy()
+    restored.request_id = owner.request_id
+    position = owner.state.ledger.position
+    owner.hold("run", epsilon, partial=b"released")
+    restored.hold("run", epsilon, partial=b"uncommitted")
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    for _ in range(2):
+        restored.apply(commands.RecoverRecords, records)
+    assert list(restored.list_claims().values()) == [Answer("run", decline_reason="restored")]
+    restored.answer_claims()
+    assert list_debits(restored) == [("run", "settled", None)]
+    assert (restored.get_budget().spent, restored.get_budget().held) == (epsilon, 0)
+    assert restored.state.governance.get_standing(owner.request_id, DATASET).debit_count == 1
+    assert b"plaintext-uncommitted".hex().upper() not in "".join(restored.database.iterdump())
+    # A second restore, to the first branch, replays these records and must keep the released value.
+    records = [record for _, record in restored.state.ledger.list_reported_records(position, 100)]
+    assert len(records) == 1
+    owner.apply(commands.RecoverRecords, records)
+    assert list_debits(owner) == [("run", "held", None)]
+    owner.answer_claims()
+    assert list_debits(owner) == [("run", "settled", b"plaintext-released")]

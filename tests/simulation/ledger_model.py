@@ -33,6 +33,7 @@ class LedgerModel:
         self.record_hash = ledger.GENESIS_HASH
         self.record_hashes = set()
         self.debits = {}
+        self.superseded_holds = []
         self._policies = {}
         self.blocked_ids, self._approved_ids = set(), set()
         self._integrated_drafts = {}
@@ -63,6 +64,10 @@ class LedgerModel:
                     for run_id in run_ids:
                         assert self.debits[run_id].state == "held", "a debit has two verdicts"
                         self.debits[run_id].state = state
+            case ledger.SupersessionEntry():
+                debit = self.debits.pop(entry.run_id)
+                assert debit.state == "held", "a debit with a verdict was superseded"
+                self.superseded_holds.append(debit.hold)
             case ledger.DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 ids = self._approved_ids if decision.kind == "approve" else self.blocked_ids
@@ -111,5 +116,10 @@ class LedgerModel:
             limit = compute_limit(policy, policy.budget // 10 if allowance is None else allowance)
             cost = self.sum_costs(
                 hold.year, lambda debit: debit.hold.is_escrow and debit.state != "settled"
+            )
+            cost += sum(
+                item.cost
+                for item in self.superseded_holds
+                if item.is_escrow and item.year == hold.year
             )
             assert cost <= limit, "held and voided escrow exceed the allowance"

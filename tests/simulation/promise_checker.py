@@ -96,7 +96,8 @@ class PromiseChecker:
             self._receipted_hashes.add(hashlib.sha256(encoded_record).digest())
             entry = decode(encoded_record, ledger.LedgerRecord).entry
             if isinstance(entry, ledger.HoldEntry):
-                self._receipted_values.setdefault((entry.run_id, owner), entry.commitment)
+                first = self._receipted_values.setdefault((entry.run_id, owner), entry.commitment)
+                assert first == entry.commitment, "receipts carry two values for one run"
 
     def _observe_request_state(self, request_id, state):
         previous_state = self.request_states.get(request_id, "pending")
@@ -184,6 +185,14 @@ class PromiseChecker:
                 self._check_settlement(owner, record.entry)
             elif isinstance(record.entry, ledger.YearEntry):
                 self._check_year(owner, record.entry.year)
+            elif isinstance(record.entry, ledger.SupersessionEntry):
+                self._check_supersession(owner, model.superseded_holds[-1], state)
+
+    def _check_supersession(self, owner, hold, state):
+        self._path_counts["debit superseded"] += 1
+        commitment = self._receipted_values.get((hold.run_id, owner), hold.commitment)
+        assert commitment != hold.commitment, "a debit was superseded without a receipted one"
+        assert state.debits.find_state(hold.run_id), "a superseded debit has no replacement"
 
     def _check_hold(self, owner, hold):
         """Check a new debit against what no restore may undo."""
@@ -320,6 +329,9 @@ class PromiseChecker:
             for run_id in model.debits.keys() - charged.keys():
                 plaintext = self._plaintexts[model.debits[run_id].hold.commitment]
                 assert plaintext.hex().upper() not in dump, "a voided value is still stored"
+            for hold in model.superseded_holds:
+                plaintext = self._plaintexts[hold.commitment]
+                assert plaintext.hex().upper() not in dump, "a superseded value is still stored"
 
     def has_only_final_runs(self):
         return not self._unfinished_ids

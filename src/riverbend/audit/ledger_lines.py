@@ -17,6 +17,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.IntegrationEntry: "integration",
     ledger.HoldEntry: "debit",
     ledger.SettlementEntry: "settlement",
+    ledger.SupersessionEntry: "supersession",
     ledger.RecoveryEntry: "recovery",
 }
 _ENTRY_TYPES = {_ENTRY_NAMES[entry_type]: entry_type for entry_type in get_args(ledger.LedgerEntry)}

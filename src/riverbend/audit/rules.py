@@ -72,6 +72,8 @@ class LedgerRules:
         self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
         self._recovered_positions: list[int] = []
         self._excess_positions: dict[str, int] = {}
+        # Superseded debits whose replacement has not followed yet, by run id.
+        self._superseded_debits: dict[str, ledger.HoldEntry] = {}
         self._notes: list[str] = []
         self.held_debits: dict[str, _HeldDebit] = {}
         self.budgets: dict[tuple[str, int], BudgetStatus] = {}
@@ -83,6 +85,8 @@ class LedgerRules:
             is_reported = isinstance(record.entry, ledger.REPORTED_ENTRY_TYPES)
             require_condition(is_reported, "no receipt carries this kind of entry")
             self._recovered_positions.append(record.position)
+        if self._superseded_debits:
+            self._check_replacement(record)
         match entry := record.entry:
             case ledger.DataOwnerEntry():
                 self._data_owners[entry.name] = entry
@@ -103,6 +107,8 @@ class LedgerRules:
                 self._check_debit(entry, record, plaintext)
             case ledger.SettlementEntry():
                 self._check_settlement(entry)
+            case ledger.SupersessionEntry():
+                self._check_supersession(entry.run_id)
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
 
@@ -112,6 +118,10 @@ class LedgerRules:
             f"Recovered debits exceed the {limit} from position {position}, counting those that "
             "were refunded before the restore."
             for limit, position in self._excess_positions.items()
+        ]
+        notes += [
+            f"The debit of run {run_id} was superseded, and the export ends before its replacement."
+            for run_id in self._superseded_debits
         ]
         if positions := self._recovered_positions:
             notes.append(
@@ -298,6 +308,27 @@ class LedgerRules:
             cost = debit.entry.cost
             self._adjust_totals(debit.entry, spent=-cost, held=-cost, voided=cost)
             self.counts["voided"] += 1
+
+    def _check_supersession(self, run_id: str) -> None:
+        require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")
+        debit = self._superseded_debits[run_id] = self.held_debits[run_id].entry
+        self._check_settlement(ledger.SettlementEntry([], [run_id]))
+        self._standings[debit.request_id, debit.dataset].debit_count -= 1
+        del self._debit_positions[run_id]
+
+    def _check_replacement(self, record: ledger.LedgerRecord) -> None:
+        """Only the accountant of the recovered debit may lie between it and the supersession."""
+        entry = record.entry
+        if record.is_recovered and isinstance(entry, ledger.PolicyEntry):
+            return
+        run_id, superseded = self._superseded_debits.popitem()
+        require_condition(
+            record.is_recovered
+            and isinstance(entry, ledger.HoldEntry)
+            and entry.run_id == run_id
+            and entry.commitment != superseded.commitment,
+            f"no recovered debit with another commitment follows the supersession of run {run_id}",
+        )
 
     def _pop_held_debit(self, run_id: str) -> _HeldDebit:
         require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")

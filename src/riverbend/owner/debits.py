@@ -11,7 +11,7 @@ from riverbend.owner.governance import Governance
 from riverbend.owner.ledger import Ledger
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
-from riverbend.protocol.ledger import HoldEntry, LedgerRecord
+from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry
 from riverbend.protocol.owner_calls import DebitRow, DebitState, ListDebits
 
 # A debit's position is that of its HoldEntry. The outbox holds a partial until the hub has it.
@@ -92,6 +92,24 @@ class Debits:
         self._execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
         self._budgets.add_spending(debit.entry, debit.held_at, -debit.entry.cost)
         self._adjust_budget(debit.entry, spent=-1, held=-1, voided=1)
+
+    def supersede_debit(self, receipted: HoldEntry) -> None:
+        """Remove a held debit of receipted's run that has another value. The caller adds receipted.
+
+        A backup can hold an uncommitted Hold that the lost history replaced, and the restored group
+        commits it. Its value must not be sent, and no receipt may carry it to a later recovery.
+        """
+        query = "SELECT position FROM debits WHERE run_id = ?"
+        row = self._execute(query, (receipted.run_id,)).fetchone()
+        debit = self.find_held_debit(row[0]) if row else None
+        if debit is None or debit.entry.commitment == receipted.commitment:
+            return
+        self.void_debit(debit)
+        self.remove_from_outbox(debit.position)
+        self._execute("DELETE FROM debits WHERE position = ?", (debit.position,))
+        self._governance.count_debit(debit.entry.request_id, debit.entry.dataset, -1)
+        self._ledger.exclude_from_receipts(debit.position)
+        self._ledger.append_entry(SupersessionEntry(receipted.run_id))
 
     def _adjust_budget(self, entry: HoldEntry, *, spent: int, held: int, voided: int) -> None:
         """Add the given multiples of a debit's cost to its budget's totals."""

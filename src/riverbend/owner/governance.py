@@ -113,12 +113,12 @@ class Governance:
         ).fetchone()
         return RequestStanding(*row or ())
 
-    def count_debit(self, request_id: str, dataset: str) -> None:
-        """Count a debit toward a request's max_runs."""
+    def count_debit(self, request_id: str, dataset: str, increment: int = 1) -> None:
+        """Add increment to the number of debits that count toward a request's max_runs."""
         self._store.execute(
-            "INSERT INTO requests (id, dataset, debit_count) VALUES (?, ?, 1)"
-            " ON CONFLICT DO UPDATE SET debit_count = debit_count + 1",
-            (request_id, dataset),
+            "INSERT INTO requests (id, dataset, debit_count) VALUES (?1, ?2, ?3)"
+            " ON CONFLICT DO UPDATE SET debit_count = debit_count + ?3",
+            (request_id, dataset, increment),
         )
 
     def decide_request(self, command: commands.Decide) -> int:

@@ -52,6 +52,10 @@ class Ledger:
         row = self._store.execute(query, (position,)).fetchone()
         return row is not None and compute_record_hash(row[0]) == record_hash
 
+    def exclude_from_receipts(self, position: int) -> None:
+        """Omit the record at position from later receipts. It stays in the chain."""
+        self._store.execute("UPDATE ledger SET is_reported = 0 WHERE position = ?", (position,))
+
     def list_reported_records(self, after_position: int, limit: int) -> list[tuple[int, bytes]]:
         """Return the (position, encoded record) pairs that belong in the next receipt."""
         return self._store.execute(

@@ -53,6 +53,8 @@ class Restoration:
             if self._mark_seen(record_hash) and not self._ledger.has_record(
                 record.position, record_hash
             ):
+                if isinstance(record.entry, entries.HoldEntry):
+                    self._debits.supersede_debit(record.entry)
                 with self._append_as_recovered(record):
                     self._recover_entry(record.entry)
 

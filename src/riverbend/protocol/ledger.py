@@ -107,6 +107,12 @@ class SettlementEntry(_Entry, frozen=True):
     voided: list[Name]
 
 
+class SupersessionEntry(_Entry, frozen=True):
+    """The held debit of run_id is void, because a receipt has another. That debit follows."""
+
+    run_id: Name
+
+
 class RecoveryEntry(_Entry, frozen=True):
     """The ledger was behind this receipt at the hub, and the records before this one restore it."""
 
@@ -122,6 +128,7 @@ LedgerEntry = (
     | IntegrationEntry
     | HoldEntry
     | SettlementEntry
+    | SupersessionEntry
     | RecoveryEntry
 )
 # Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
