@@ -144,7 +144,8 @@ class Catalog:
         """Return the encoded DatasetStatus of the named datasets, or of all."""
         selected_names = None if names is None else set(names)
         rows = self._state.store.execute(
-            "SELECT name, schema, budget FROM datasets JOIN budgets ON dataset = name ORDER BY name"
+            "SELECT name, schema, budget FROM datasets JOIN budgets ON dataset = name "
+            "WHERE owner NOT IN removed_owners ORDER BY name"
         )
         return [
             msgspec.Raw(encode((msgspec.Raw(schema), msgspec.Raw(budget))))

@@ -43,7 +43,8 @@ def add_request(store: Store, command: AddRequest) -> None:
     request = decode(command.request.payload, RequestDocument)
     draft = request.draft
     for dataset in draft.datasets:
-        if not store.execute("SELECT 1 FROM datasets WHERE name = ?", (dataset,)).fetchone():
+        query = "SELECT 1 FROM datasets WHERE name = ? AND owner NOT IN removed_owners"
+        if not store.execute(query, (dataset,)).fetchone():
             raise InvalidRequestError(f"unknown dataset {dataset!r}")
     row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
     sequence = store.execute(

@@ -155,7 +155,6 @@ class HubState:
             self._removed_owners[owner] = "removed"
             self.store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
             self.runs.exclude_owner(owner, "removed")
-            self.store.execute("DELETE FROM datasets WHERE owner = ?", (owner,))
             self.store.execute("UPDATE owners SET session = 0 WHERE name = ?", (owner,))
         else:
             self._removed_owners.pop(owner, None)
