@@ -3,11 +3,13 @@
 import pyarrow
 import pyarrow.csv
 import pytest
+import tomli_w
 
 import riverbend
 from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
+from tests.deploy.waiting import wait_until
 
 REQUEST = {
     "title": "Visits",
@@ -120,3 +122,38 @@ def test_csv_header_does_not_depend_on_the_row_count(cli, get_profile, request_i
 def test_other_file_as_a_profile_is_named_as_such(cli, cluster):
     command = ("request", "list", "--profile", cluster.get_config_path("hub-1"))
     assert "as a profile" in cli.read_error(3, *command)
+
+
+def test_idle_hospital_is_listed_and_runs_after_it_is_admitted_again(cluster, request_id):
+    with cluster.connect("admin") as admin, cluster.connect("rika") as rika:
+        admin.set_hospital_removed("hospital-01")
+        assert rika.list_datasets(REQUEST["datasets"]) == []
+        admin.set_hospital_removed("hospital-01", is_removed=False)
+        assert [item.name for item in rika.list_datasets()] == cluster.datasets
+        assert rika.wait_for_result(rika.submit_run(request_id).id).state == "complete"
+
+
+def test_changed_schema_is_named_by_the_import_and_by_the_check(
+    cli, cluster, get_profile, tmp_path
+):
+    (tmp_path / "schema.toml").write_text(
+        'table = "visits"\nprivacy_unit = "id"\n[columns]\nid = { type = "identifier" }\n'
+    )
+    (tmp_path / "rows.csv").write_text("id,other\n1,2\n")
+    command = ("dataset", "import", tmp_path / "rows.csv", "--schema", tmp_path / "schema.toml")
+    outcome = cli.run(*command, get_profile("hospital-03-operator"))
+    assert "the schema of hospital-03/visits changed" in outcome.stderr
+    request = REQUEST | {"datasets": cluster.datasets, "sql": "SELECT AVG(age) FROM visits"}
+    with cluster.connect("rika") as rika:
+        wait_until(lambda: len(rika.list_datasets()[-1].schema.columns) == 1)
+        with pytest.raises(riverbend.InvalidRequestError, match="schema of hospital-03/visits"):
+            rika.check_request(request)
+
+
+def test_check_notes_a_zcdp_budget_that_is_too_small(cli, cluster, get_profile, tmp_path):
+    with cluster.connect("hospital-02-owner-1") as owner:
+        owner.set_policy("hospital-02/visits", accountant="zcdp", budget="0.5")
+        wait_until(lambda: owner.list_datasets()[1].budget.accountant == "zcdp")
+    path = tmp_path / "request.toml"
+    path.write_text(tomli_w.dumps(REQUEST | {"datasets": ["hospital-02/visits"]}))
+    assert "too little for one run" in cli.run("request", "check", path, get_profile("rika")).stdout

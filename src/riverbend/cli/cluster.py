@@ -1,6 +1,7 @@
 """`riverbend cluster`: a whole network on one machine."""
 
 import re
+import shlex
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -90,8 +91,8 @@ def start_cluster(
     print_text(
         f"{len(cluster.hospitals)} hospitals and the hub are ready, on "
         f"{len(cluster.get_node_names())} nodes. Try:\n"
-        f"  riverbend dataset list --profile {directory / 'profiles' / 'rika.toml'}\n"
-        f"  riverbend cluster down {directory}"
+        f"  riverbend dataset list --profile {shlex.quote(str(directory / 'profiles/rika.toml'))}\n"
+        f"  riverbend cluster down {shlex.quote(str(directory))}"
     )
 
 

@@ -120,7 +120,13 @@ def import_dataset(
                 )
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
+            old_schemas = [item.schema for item in client.list_datasets([dataset])]
             client.publish_dataset(dataset, report.snapshot_id, budget)
+            if old_schemas and old_schemas != [schema]:
+                report.notes.append(
+                    f"the schema of {dataset} changed, so a run excludes it unless its request "
+                    "still has the same keys, bounds and types"
+                )
     _print_report(report, dataset, output_format)
 
 

@@ -113,7 +113,7 @@ def print_check(
     notes = [
         f"{dataset.name} has epsilon {dataset.budget.remaining:f} left, too little for one run."
         for dataset in datasets
-        if dataset.budget.accountant == "basic" and dataset.budget.remaining < check.epsilon_per_run
+        if dataset.budget.remaining < dataset.budget.compute_charge(check.epsilon_per_run)
     ]
     notes += [
         f"{dataset.name} uses the zCDP accountant, so its budget is charged differently."

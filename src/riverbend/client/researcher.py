@@ -74,9 +74,14 @@ class ResearcherClient(BaseClient):
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
         from riverbend.query.compiler import compile_statistic
 
-        plans = {
-            name: compile_statistic(draft.statistic, schema) for name, schema in schemas.items()
-        }
+        plans = {}
+        for name, schema in schemas.items():
+            try:
+                plans[name] = compile_statistic(draft.statistic, schema)
+            except InvalidRequestError as error:
+                if len(schemas) == 1:
+                    raise
+                raise InvalidRequestError(f"with the schema of {name}: {error}") from None
         plan = plans[draft.datasets[0]]
         for name, other in plans.items():
             if (other.release, other.columns_read) != (plan.release, plan.columns_read):

@@ -296,8 +296,9 @@ class LocalCluster:
         total_count = len(pending)
         deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
         batch_size = 1
+        description = "Waiting for nodes to be ready"
         while pending:
-            on_progress("Waiting for nodes to be ready", total_count - len(pending), total_count)
+            on_progress(description, total_count - len(pending), total_count)
             nodes = self._describe_nodes(pending[:batch_size], are_local)
             ready_names = {
                 node.name
@@ -312,7 +313,9 @@ class LocalCluster:
                 continue
             for config in pending if are_local else ():
                 self._check_running(config.name)
-            _check_deadline(next(node for node in nodes if node.name not in ready_names), deadline)
+            awaited_node = next(node for node in nodes if node.name not in ready_names)
+            _check_deadline(awaited_node, deadline)
+            description = f"Waiting for {awaited_node.name} ({awaited_node.role})"
             # Each probe is a TLS handshake, which takes CPU time from the nodes that are starting.
             batch_size = 1
             time.sleep(_POLL_SECONDS)
