@@ -1,0 +1,56 @@
+# First use
+
+**Problem.** The tests were written with the code, so they type what it expects. Would the README and
+the guides carry someone who had not written it?
+
+**Method.** A model that wrote none of the code started from a fresh clone and the user docs. It did a
+study in each role through the command line (scripted, and on a terminal), Python (blocking,
+asynchronous, and inside a running event loop) and the console, and made mistakes on purpose.
+
+## What worked at once
+
+| Trial | Observed |
+|---|---|
+| Three exports: plain; semicolons with a byte-order mark, decimal commas and `31.01.2024`; gzip with US dates, `$` amounts and quoted line breaks | All 6,000 rows counted, without an option |
+| Replacing a snapshot under three clients | 115 of 115 runs complete: 94 on the old rows, 21 on the new. `spent` equalled the sum of the debits. |
+| 230 runs at 0.1 against budgets of 10 | 100 contributions under basic composition, 218 under zCDP |
+| Five replicas: killing a leader, an empty disk, an old disk, three of five, `down` and `up` | Every following run complete |
+| Two of three disks deleted | `group status` named the remedy; after `node vouch` the same amount was spent |
+| An edited export; another authority's certificate | Refused, with the line |
+| A wheel built from the sdist, and a git URL, installed outside the checkout | `riverbend demo` ran |
+
+## Faults
+
+The very first `make demo` failed: a commit had left out a file that existed in the working tree, where
+every test passed. Only a fresh clone shows that, so it is the last step before a release.
+
+| Kind | Found | Fix |
+|---|---|---|
+| Success reported for nothing | `group remove`, `hospital remove` and `hospital admit` accepted a misspelled name, so the real member stayed | `NotFoundError` |
+| An undo that did not undo | After `hospital remove` and `admit`, an idle hospital's datasets stayed unlisted | Removal hides the hub's rows and no longer deletes them |
+| Budget spent on a typing error | `visit_type = 'Inpatient'` passed `request check`, and noise hides the empty answer | A warning |
+| Budget spent on a failed export | A file with only a header could replace a live dataset | `--allow-empty` is required |
+| A string taken as a list | `list_datasets("hospital-01/visits")` returned nothing; an iterator of datasets was consumed by its own check | One parser for dataset names |
+| Advice that could not be followed | `cluster up --from-files` recommended a mapping file and took none | `--mapping` |
+| Internal names | `hospital_count` for `--hospitals`; `TypeError` for `reason=None`; `keys.revision` for a line appended to a file | Messages name what the user typed |
+| Silence | Which file became which hospital; that a new schema excludes a dataset from runs; which node `cluster up` waits for; an exhausted zCDP budget in `request check` | Each is printed |
+| Keys in a work tree | The README creates `net/` inside the clone, where `git add` would take its private keys | A cluster writes its own `.gitignore` |
+| Inconsistent options | `audit verify` took no `--profile`, `audit export` no `--format`; an empty CSV list had other columns | Made uniform |
+
+## Choices
+
+- **Hide, or ask the hospital again?** A hospital sends its schemas when it opens a session, and notices
+  an ended session only when it next reports. An idle one never does. Checking the session on every
+  pull would change the wire format for a rare command; filtering two queries does not.
+- **Warn, or refuse?** One statistic can serve hospitals whose schemas declare different values, so a text
+  outside one of them is not always an error. It is a warning.
+- **A wrong guess.** The same idempotency key on another request started a new run, which looked like a
+  missing conflict. Keys are scoped to a researcher and a request by design, so that a notebook's
+  `"table-1"` survives a revised request. The docs now say so.
+
+## Left as it is
+
+- A collaborator's name is not checked, since the hub has no list of researchers.
+- `group remove` can shrink a group to two replicas without a warning.
+- A `Result` cannot be pickled. Export it, or open it again by its id.
+- A refusal by a node names the internal call, as in `ListDebits requires data_owner`.
