@@ -238,43 +238,60 @@ def test_invalid_arguments_are_refused():
             function(*arguments)
 
 
-def test_random_arguments_never_crash():
+# v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
+# n: any integer, t: totals.
+SIGNATURES = {
+    "accumulate_cells": "tvvn",
+    "blend_values": "wbvv",
+    "broadcast_runs": "vb",
+    "clamp_values": "wvnnn",
+    "combine_bits": "nbb",
+    "combine_values": "wvnvnnn",
+    "compress_vector": "vb",
+    "compute_doubles": "n888",
+    "count_bits": "b",
+    "divide_values": "wvn",
+    "expand_vector": "vbn",
+    "fill_vector": "nwn",
+    "find_bits": "b",
+    "gather_values": "vv",
+    "mark_distinct": "4bn",
+    "mark_excess": "442nn",
+    "match_range": "wvvnnb",
+    "match_set": "vb",
+    "multiply_values": "wvv",
+    "rank_bits": "b44",
+    "scan_bits": "bbn",
+    "scan_runs": "nvb",
+    "scatter_values": "v4",
+    "search_ranges": "vv44",
+    "set_bits": "4nn",
+    "slice_vector": "vnnn",
+    "sort_runs": "vb",
+    "sum_values": "v",
+}
+
+
+@pytest.mark.parametrize("name", SIGNATURES)
+def test_random_arguments_never_crash(name):
     """Indexes are arbitrary here, so AddressSanitizer sees whether every kernel bounds them."""
-    source, generator = random.Random(0), np.random.default_rng(0)
-    functions = [
-        item
-        for name, item in vars(kernels).items()
-        if callable(item) and name not in ("Vector", "select_instruction_set")
-    ]
-    functions.remove(kernels.release_memory)
-    numbers = (0, 1, 1, 2, 8, 16, 32, 64, 70, 3000, -1, 2**40)
-    success_counts = dict.fromkeys(functions, 0)
-    for length in (0, 1, 64, 70, 3000):
-        vectors = [
-            from_numpy(draw_values(generator, length, width, limit))
-            for width in (8, 16, 32, 32, 32, 64, 64, 64)
-            for limit in (None, 100)
-        ]
+    source, generator, anything = random.Random(0), np.random.default_rng(0), []
+    for length in (1, 0, 64, 70, 3000):
+        options = {"w": [8, 16, 32, 64], "n": [0, 1, 2, 3, 70, 3000, -1, 2**40]}
+        options["t"] = [np.zeros(size, np.uint64) for size in (0, 3, 300)]
+        for width in UNSIGNED_TYPES:
+            arrays = (draw_values(generator, length, width, limit) for limit in (None, 100))
+            options[str(width // 8)] = list(map(from_numpy, arrays))
         bits = generator.random(length) < 0.3
-        vectors += [
-            from_numpy(item) for item in (bits, bits | (np.arange(length) == 0), bits | True)
-        ] * 3
-        for function in functions:
-            for argument_count in range(8):
-                for _ in range(1500):
-                    arguments = [
-                        source.choice(source.choice([vectors, numbers]))
-                        for _ in range(argument_count)
-                    ]
-                    if function is kernels.accumulate_cells:
-                        arguments[:1] = [np.zeros(source.choice([0, 3, 300]), np.uint64)]
-                    try:
-                        with contextlib.suppress(ValueError):
-                            function(*arguments)
-                            success_counts[function] += 1
-                    except TypeError:
-                        break
-    assert {item.__name__ for item, count in success_counts.items() if not count} == {
-        "map_vector",
-        "copy_vector",
-    }
+        options["b"] = list(map(from_numpy, (bits, bits | (np.arange(length) == 0), bits | True)))
+        options["v"] = [vector for kind in "b1248" for vector in options[kind]]
+        anything += options["v"] + options["n"]
+        success_count = 0
+        for _ in range(600):
+            pools = (
+                anything if source.random() < 0.1 else options[kind] for kind in SIGNATURES[name]
+            )
+            with contextlib.suppress(ValueError, TypeError, BufferError):
+                getattr(kernels, name)(*map(source.choice, pools))
+                success_count += 1
+        assert success_count > 0
