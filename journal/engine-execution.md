@@ -57,6 +57,19 @@ their gains were within the noise of separate runs.
   for up to 32 codes.
 - **Totals by one pass per cell over bytes** never beat a scalar loop at 48 cells.
 - **Branch-free bit extraction in the portable kernels** gained only 4%; it was not their bottleneck.
+- **`MADV_HUGEPAGE` on the mappings** raised the share in huge pages from 82% to 97%. Any gain was hidden
+  by the noise of three alternating runs (8.6 to 11.5 ms without, 9.2 to 13.1 ms with), so it is not used.
+
+## Where it stands
+
+With cold CPU caches the weighted mean of the examples was 10.0, 11.3 and 13.2 ms in three runs, at one-core
+bandwidths of 22, 17 and 14 GB/s, and 9.8 ms on differently distributed data. DuckDB took 1.8 s. With
+warm caches the plain mean ranged from 5.5 to 13 ms with the machine's load. The 24 harder statistics
+average 30 to 44 ms.
+
+The mean partial reads 31.5 MB, a roofline of 1.4 to 2.3 ms. About half of the time is in the kernels that
+first read a column, a quarter in passes over bitmaps, and a sixth in Python. The slowest examples bound
+and add up more than half of all rows.
 
 ## Bugs that the tests found
 
