@@ -176,6 +176,12 @@ class Settlement(LedgerEntry, kw_only=True):
     voided: list[str] = []
 
 
+class Supersession(LedgerEntry, kw_only=True):
+    """A recovery refunded the held debit of run_id. The receipted debit follows."""
+
+    run_id: str
+
+
 class LoggedDecision(LedgerEntry, kw_only=True):
     request_id: str
     kind: str
@@ -205,7 +211,7 @@ class Ledger(Record, kw_only=True):
     """A dataset's final ledger, read after all other operations have ended."""
 
     dataset: str
-    entries: list[Hold | Settlement | LoggedDecision | Integration | PolicyChange]
+    entries: list[Hold | Settlement | Supersession | LoggedDecision | Integration | PolicyChange]
     debits: list[DebitView]
     # The previous_hash and own hash of every record, from position 1.
     chain: list[tuple[str, str]]

@@ -24,7 +24,9 @@ _POLL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
 # A critical log record, or an uncaught exception with its indented lines and its message.
 _CRASH_PATTERN = re.compile(
-    r'^(?:.*"level":"critical".*|Fatal Python error.*|Traceback.*\n(?: .*\n)*.*)', re.MULTILINE
+    r'^(?:.*"level":"critical".*|Fatal Python error.*|  \+ Exception Group Traceback.*'
+    r"|Traceback.*(?:\n .*)*(?:\n\w.*)?)",
+    re.MULTILINE,
 )
 _DISK_ERROR_PATTERN = re.compile(r"Errno (5|28)\]|disk is full|disk I/O error")
 
@@ -66,7 +68,8 @@ class FaultyCluster(LocalCluster):
             for crash in _CRASH_PATTERN.findall(
                 self.get_config_path(name).with_name("node.log").read_text()
             )
-            if not (disk.get_injected_error_count() and _DISK_ERROR_PATTERN.search(crash))
+            if not disk.get_injected_error_count()
+            or not _DISK_ERROR_PATTERN.search(crash.splitlines()[-1])
         ]
 
 

@@ -1,6 +1,8 @@
 """A valid history passes, and for each rule a history that breaks it is reported."""
 
 import copy
+import itertools
+import random
 import re
 import types
 from pathlib import Path
@@ -9,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.faults import history as model
+from tests.faults.checker.index import find_regression
 from tests.faults.checker.report import Report
 
 FIRST, SECOND = "first/visits", "second/visits"
@@ -169,6 +172,43 @@ def remove_results(history):
     history.result = history.final_result = None
 
 
+def supersede_late_hold(history):
+    """The restored owner second replaces a held debit, whose value it never sent."""
+    entries = history.late_ledger.entries
+    entries[3:] = [
+        replace(entries[3], commitment="uncommitted"),
+        model.Supersession(position=6, run_id="run"),
+        replace(entries[3], position=7, is_recovered=True),
+        replace(entries[4], position=8),
+    ]
+    history.additions.append(
+        model.Fault(injected_at=12, action="restore_group", targets=["second"])
+    )
+
+
+def lose_strict_value(history):
+    """The owner second is restored between the acceptance and the delivery of a strict partial."""
+    for view in (history.result.view, history.final_result.view):
+        view.owners["second"] = view.result.excluded["second"] = "lost"
+    hold = history.late_ledger.entries[3]
+    hold.is_escrow, hold.is_recovered = False, True
+    settle_late_hold(history.late_ledger)
+    history.late_ledger.debits[0].state = "settled"
+    history.late_claim = replace(build_answer("second", 13, False), decline_reason="restored")
+    history.refusal = replace(history.refusal, sent_at=14, outcome="accepted")
+    history.additions.append(
+        model.Fault(injected_at=12, action="restore_group", targets=["second"])
+    )
+
+
+def combine_mutations(*mutations):
+    def mutate(history):
+        for mutation in mutations:
+            mutation(history)
+
+    return mutate
+
+
 LOST_REJECTION = {"kind": "reject", "view": None, "error": "ConflictError", **build_interval(5)}
 BAD_HISTORIES = [
     ("request_outcome_is_unique", set_field("final_read.view.state", "rejected")),
@@ -216,6 +256,32 @@ BAD_HISTORIES = [
     ("partials_are_noised", add_exact_partials),
     ("runs_end_by_their_deadline", set_field("result.completed_at", 17.6)),
     ("one_debit_per_run", add_second_debit),
+    *(
+        ("superseded_debits_are_replaced", combine_mutations(supersede_late_hold, mutation))
+        for mutation in (
+            set_field("additions", []),
+            set_field("late_ledger.entries.3.run_id", "another run"),
+            set_field("late_ledger.entries.5.run_id", "another run"),
+            set_field("late_ledger.entries.5.is_recovered", False),
+            set_field("late_ledger.entries.5.commitment", "uncommitted"),
+            lambda history: history.late_ledger.entries.insert(
+                4, model.Settlement(position=6, settled=["run"])
+            ),
+        )
+    ),
+    (
+        "claims_have_a_saved_debit",
+        combine_mutations(supersede_late_hold, set_field("late_claim.commitment", "uncommitted")),
+    ),
+    *(
+        ("excluded_owners_are_not_charged", combine_mutations(lose_strict_value, mutation))
+        for mutation in (
+            set_field("late_ledger.entries.3.is_escrow", True),
+            set_field("late_ledger.entries.3.is_recovered", False),
+            set_field("result.view.result.excluded", {"second": "restored"}),
+        )
+    ),
+    ("exclusions_have_a_cause", combine_mutations(lose_strict_value, set_field("additions", []))),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.epsilon", EPSILON // 2)),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.run_id", "unknown run")),
     ("refused_runs_spend_nothing", set_field("run.error", "ConflictError")),
@@ -266,6 +332,36 @@ def test_a_valid_history_has_no_violation_after_storage(tmp_path):
     report = Report(model.load_events([writer.path]), deadline_slack_seconds=1)
     assert report.violations == []
     assert report.counts["Run incomplete"] == report.counts["Debit voided"] == 1
+
+
+@pytest.mark.parametrize("mutate", [supersede_late_hold, lose_strict_value])
+def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
+    history = build_history()
+    history.late_ledger.entries[0].limit = EPSILON
+    mutate(history)
+    assert Report(list_events(history)).violations == []
+
+
+def test_find_regression_agrees_with_a_comparison_of_all_pairs():
+    def is_regression(earlier, later):
+        return not earlier.view <= later.view and (
+            earlier.completed_at < later.invoked_at or not later.view <= earlier.view
+        )
+
+    generator, outcomes = random.Random(0), set()
+    for _ in range(5000):
+        operations = [
+            types.SimpleNamespace(
+                view=frozenset(index for index in range(time) if generator.random() < 0.95),
+                **build_interval(start := generator.randint(time, time + 2), start + 1),
+            )
+            for time in generator.choices(range(5), k=generator.randint(0, 8))
+        ]
+        pair = find_regression(operations, frozenset.issubset)
+        expected = any(itertools.starmap(is_regression, itertools.permutations(operations, 2)))
+        assert is_regression(*pair) if expected else pair is None
+        outcomes.add(expected)
+    assert outcomes == {False, True}
 
 
 @pytest.mark.parametrize(("rule", "mutate"), BAD_HISTORIES)

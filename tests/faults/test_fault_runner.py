@@ -48,3 +48,10 @@ def test_only_an_injected_disk_error_excuses_a_crash(tmp_path):
     assert len(cluster.list_crashes()) == 3
     cluster.disks["hub-1"].get_injected_error_count = lambda: 1
     assert cluster.list_crashes() == [f"hub-1: {traceback}KeyError: 1"]
+    for crash in (
+        f'{traceback}    log("disk is full")\nKeyError: 1\n',
+        f'{traceback}{{"level":"error","m":"[Errno 5]"}}\n',
+        "  + Exception Group Traceback (most recent call last):\n  | KeyError: 1\n",
+    ):
+        log_path.write_text(crash)
+        assert len(cluster.list_crashes()) == 1, crash

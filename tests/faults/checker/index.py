@@ -1,6 +1,8 @@
 """A history's events, grouped by request, run and dataset."""
 
+import bisect
 import collections
+import itertools
 import math
 from typing import NamedTuple
 
@@ -24,22 +26,38 @@ def get_owner(dataset):
     return dataset.partition("/")[0]
 
 
+def _find_incomparable_pair(operations, is_at_most):
+    """Return two operations whose views are not ordered either way, or None."""
+    chain = []
+    for operation in operations:
+        offset = bisect.bisect_left(
+            chain, True, key=lambda item, view=operation.view: not is_at_most(item.view, view)
+        )
+        if offset < len(chain) and not is_at_most(operation.view, chain[offset].view):
+            return chain[offset], operation
+        chain.insert(offset, operation)
+    return None
+
+
 def find_regression(operations, is_at_most):
     """Return (earlier, later) if the views are not one ascending chain in real-time order.
 
     For an object that only moves up a partial order, that is the condition for linearizable reads.
+    is_at_most must be reflexive and transitive. It is called O(n log n) times for n operations.
     """
-    first_completed, last_invoked = {}, {}
-    for operation in sorted(operations, key=lambda item: item.completed_at):
-        first_completed.setdefault(repr(operation.view), operation)
-    for operation in sorted(operations, key=lambda item: item.invoked_at):
-        last_invoked[repr(operation.view)] = operation
-    for earlier in first_completed.values():
-        for later in last_invoked.values():
-            if not is_at_most(earlier.view, later.view) and (
-                earlier.completed_at < later.invoked_at or not is_at_most(later.view, earlier.view)
-            ):
-                return earlier, later
+    operations = sorted(operations, key=lambda item: item.completed_at)
+    if pair := _find_incomparable_pair(operations, is_at_most):
+        return pair
+    prefix_maxima = list(
+        itertools.accumulate(
+            operations,
+            lambda first, second: second if is_at_most(first.view, second.view) else first,
+        )
+    )
+    for later in operations:
+        count = bisect.bisect_left(operations, later.invoked_at, key=lambda item: item.completed_at)
+        if count and not is_at_most(prefix_maxima[count - 1].view, later.view):
+            return prefix_maxima[count - 1], later
     return None
 
 
@@ -91,7 +109,7 @@ class RunLog(OperationLog):
 
 
 class LedgerLog:
-    """A final ledger, with each run's hold and its (state, position) of settlement."""
+    """A final ledger, with each run's last hold and its (state, position) of settlement."""
 
     def __init__(self, ledger):
         self.ledger, self.dataset, self.owner = ledger, ledger.dataset, get_owner(ledger.dataset)
@@ -128,6 +146,9 @@ class LedgerLog:
                 for run_id in entry.voided:
                     if hold := open_holds.pop(run_id, None):
                         spent, held = spent - hold.epsilon, held - hold.epsilon
+            elif isinstance(entry, history.Supersession) and entry.run_id in open_holds:
+                hold = open_holds.pop(entry.run_id)
+                spent, held = spent - hold.epsilon, held - hold.epsilon
             yield entry, history.BudgetView(year, limit, spent, held), allowance - escrow_used
 
 

@@ -1,6 +1,7 @@
 """Rules that tie what owners sent and what clients received to the debits."""
 
 import collections
+import itertools
 import math
 
 from tests.faults import history
@@ -16,6 +17,9 @@ def check_debits(index):
     for log in index.ledgers.values():
         counts = collections.Counter(
             entry.run_id for entry in log.ledger.entries if isinstance(entry, history.Hold)
+        )
+        counts.subtract(
+            entry.run_id for entry in log.ledger.entries if isinstance(entry, history.Supersession)
         )
         for run_id, count in counts.items():
             if count > 1:
@@ -34,6 +38,32 @@ def check_debits(index):
                 yield Violation("refused_runs_spend_nothing", log.dataset, (hold, run.submissions))
             if log.get_state(hold.run_id) == "held":
                 yield Violation("holds_are_resolved", log.dataset, hold)
+
+
+def check_supersessions(index):
+    """After a restore, a held debit may be replaced by a recovered one with another commitment."""
+    for log in index.ledgers.values():
+        entries = [
+            item for item in log.ledger.entries if not isinstance(item, history.PolicyChange)
+        ]
+        open_holds = {}
+        for entry, successor in itertools.zip_longest(entries, entries[1:]):
+            if isinstance(entry, history.Hold):
+                open_holds[entry.run_id] = entry
+            elif isinstance(entry, history.Settlement):
+                for run_id in entry.settled + entry.voided:
+                    open_holds.pop(run_id, None)
+            elif isinstance(entry, history.Supersession):
+                hold = open_holds.pop(entry.run_id, None)
+                if not (
+                    hold
+                    and log.owner in index.restored_at
+                    and isinstance(successor, history.Hold)
+                    and successor.is_recovered
+                    and successor.run_id == hold.run_id
+                    and successor.commitment != hold.commitment
+                ):
+                    yield Violation("superseded_debits_are_replaced", log.dataset, (hold, entry))
 
 
 def check_charges(index):

@@ -17,6 +17,7 @@ _CHECKS = (
     runs.check_exclusions,
     runs.check_values,
     releases.check_debits,
+    releases.check_supersessions,
     releases.check_charges,
     releases.check_owner_answers,
     releases.check_hub_verdicts,
