@@ -12,7 +12,7 @@ generated rows, which never pass through a snapshot, at both ends of each parame
 
 | First attempt | Count | Cause and action |
 |---|---|---|
-| Accepted and equal | 24 | |
+| Accepted and equal | 24 | One of them also ranks its empty cells, as expected |
 | Refused | 1 | The mean of a per-patient mean had no inferred range. The checker now infers it |
 | A declared bound cut values | 2 | The author's error. The bounds were widened |
 | A median of costs differed by up to 18 | 1 | Documented: one bin, here 200 wide |
@@ -25,6 +25,13 @@ Cells must be public, so the remedy is to declare the keys.
 Over 300 simulated runs each, the intervals of the 69 noised columns covered the exact value 95.4%
 of the time, from 90.7% to 100%. Exact quantiles and one age-standardized rate over-cover. In one
 pass through a real cluster, 266 of 279 intervals covered it.
+
+## Thirty more, held out
+
+`benchmarks/holdout/` has the same mix and was written the same way, after the engine was tuned. All
+were accepted at once, and none needs the fallback. Nine drafts asked nearly the same question as an
+earlier file, judging by its name, and were replaced. On 1,000,000 rows of data variant 3 every
+answer equals the reference. With their `[bounds]` widened, all also equal plain DuckDB.
 
 ## Fuzzers
 
