@@ -5,7 +5,18 @@
 A fault test that only waits for the cluster to come back says little. A stale read, a second envelope or a late
 debit leaves every process healthy. So each test records a history, and one checker judges all of them. The
 checker was written from the specification, the client and the wire protocol, before its author read the hub,
-the owner or the consensus code. Two rules changed afterwards, both for findings below.
+the owner or the consensus code. Later changes to its rules are under Findings and Independent review.
+
+## Rules
+
+[The guarantees](../docs/guarantees.md#promises) map each promise to its rules and tests. All rules, by module:
+
+| Module | Rules |
+|---|---|
+| `governance.py` (13) | `request_outcome_is_unique`, `request_reads_are_monotonic`, `request_state_follows_from_decisions`, `decisions_have_a_cause`, `reads_reflect_decisions`, `max_runs_is_enforced`, `run_count_is_current`, `runs_follow_integration`, `run_refusals_have_a_cause`, `integration_follows_approval`, `holds_follow_integration`, `no_hold_follows_a_refusal`, `revocation_blocks_later_runs` |
+| `runs.py` (12) | `errors_are_documented`, `acknowledged_writes_are_found`, `run_reads_are_monotonic`, `admitted_runs_end`, `results_never_change`, `results_list_every_owner`, `result_state_matches_contributors`, `results_combine_only_contributors`, `exclusions_have_a_cause`, `partials_are_within_their_noise`, `partials_are_noised`, `runs_end_by_their_deadline` |
+| `releases.py` (15) | `one_debit_per_run`, `debits_match_admitted_runs`, `refused_runs_spend_nothing`, `holds_are_resolved`, `superseded_debits_are_replaced`, `ledgers_are_recorded`, `excluded_owners_are_not_charged`, `released_partials_are_charged`, `released_partial_is_the_stored_one`, `one_envelope_per_run`, `claims_have_a_saved_debit`, `strict_envelopes_follow_acceptance`, `hub_verdicts_are_final`, `results_match_hub_verdicts`, `voids_follow_a_refusal` |
+| `budgets.py` (8) | `ledger_is_hash_chained`, `replicas_agree_on_the_ledger`, `settlements_are_final`, `debit_list_matches_the_ledger`, `unsettled_values_are_hidden`, `debits_stay_within_budget`, `escrow_stays_within_allowance`, `budget_reads_are_linearizable` |
 
 ## Decisions
 
@@ -89,7 +100,41 @@ The full-size pause (40 hospitals, 500 runs of 12, 3 minutes) passed before and 
 charged for them. The last result came 0.2 s after its deadline, counted from the acknowledgment of the
 submission as the rule does, and 1.3 s counted from its invocation, on a machine at a load average near 80.
 
+## A history from 124 machines
+
+`load` ran for 170 s against 12 datasets of a deployment on 124 machines, under partitions, power loss, clock skew
+and the replacement of a machine. The checker found no violation.
+
+| | Count |
+|---|--:|
+| Client operations, and those with an unknown outcome | 114,847 and 2,158 |
+| Requests integrated, rejected and withdrawn | 675, 578 and 419 |
+| Runs complete, incomplete and without a contributor | 11,822, 1,673 and 6 |
+| Exclusions for the deadline, and for a revocation | 412 and 1,346 |
+| Debits settled, and voided | 103,306 and 34 |
+
+This history has client calls and final ledgers only. Without a tap, the rules about claims, envelopes and hub
+verdicts had nothing to check. Partials were compared with their repetitions, not with exact counts, and results
+were not held to their deadlines. No debit was strict or recovered, and the history does not record the faults.
+
+Checking it first took 85 s, because the chain condition compared all pairs of distinct views of a request. It now
+uses binary insertion and prefix maxima, and the check takes 14 s (CPU time on a shared machine), with the same
+output. A test compares the two methods on 5,000 random histories.
+
+## Independent review
+
+Three changes to checkers were made together with changes to the system, so they were reviewed separately.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `lost` is a charged exclusion | Right: the envelope may have left, so a refund could exceed the budget. It requires a restore during the run and a recovered strict debit. | No test covered the limits of the exemption. One valid and four bad histories now do. |
+| The crash check reads whole tracebacks | Weaker than before: the text of a disk error in a source line, or in the log record after a truncated traceback, excused any crash. Uncaught exception groups were never seen. | Only the exception's own line can excuse it, and exception groups count. |
+| The simulation's model replays a supersession | No assertion was removed, but any debit passed as the replacement. | The replacement must be the recovered, receipted debit, and the superseded value must not have been sent. Only about 1 seed in 8,000 reaches these assertions. |
+
+The history checker ignored supersessions, and would have reported a correct one as a second debit. It now replays
+them, under the rule `superseded_debits_are_replaced`.
+
 ## Not covered on real processes
 
-Clock jumps, the new year, duplicated or reordered messages, the zCDP accountant, membership changes under this
-load, and a hub that loses more disks than the fault model allows.
+Clock jumps, the new year, duplicated or reordered messages, the zCDP accountant, a supersession, membership changes
+under this load, and a hub that loses more disks than the fault model allows.
