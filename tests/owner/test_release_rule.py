@@ -215,3 +215,24 @@ def test_receipted_debit_supersedes_a_restored_debit_with_another_value(owner, e
     assert list_debits(owner) == [("run", "held", None)]
     owner.answer_claims()
     assert list_debits(owner) == [("run", "settled", b"plaintext-released")]
+
+
+@pytest.mark.parametrize("epsilon", [UNIT // 10, 2 * UNIT], ids=["escrow", "strict"])
+def test_restored_debit_without_a_receipt_is_not_released_beyond_the_budget(owner, epsilon):
+    owner.set_policy(budget=epsilon, escrow_allowance=UNIT // 10)
+    restored = owner.copy()
+    restored.request_id = owner.request_id
+    position = owner.state.ledger.position
+    # The backup has an uncommitted hold. The lost history spent the budget on another run.
+    assert restored.hold("uncommitted", epsilon) == owner.hold("released", epsilon) == "held"
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    receipt = ReceiptDocument(
+        position=owner.state.ledger.position,
+        record_hash=owner.state.ledger.record_hash,
+        records=records,
+    )
+    restored.apply(commands.RecoverRecords, records)
+    restored.apply(commands.FinishRecovery, wrap_document(receipt), position)
+    assert list(restored.list_claims().values()) == [
+        Answer(run_id, decline_reason="restored") for run_id in ("uncommitted", "released")
+    ]

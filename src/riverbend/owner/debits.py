@@ -111,6 +111,13 @@ class Debits:
         self._ledger.exclude_from_receipts(debit.position)
         self._ledger.append_entry(SupersessionEntry(receipted.run_id))
 
+    def discard_partial(self, position: int) -> None:
+        """Make a restored debit that no receipt carries decline its run, so that it is voided.
+
+        It may be an uncommitted Hold from the backup, whose budget the recovered debits have spent.
+        """
+        self._execute("UPDATE outbox SET partial = x'' WHERE position = ?", (position,))
+
     def _adjust_budget(self, entry: HoldEntry, *, spent: int, held: int, voided: int) -> None:
         """Add the given multiples of a debit's cost to its budget's totals."""
         budget = self._budgets.get_budget(entry.dataset, entry.year)

@@ -72,6 +72,8 @@ class Restoration:
                     self._budgets.repeat_change(record.entry)
                 elif isinstance(record.entry, entries.DataOwnerEntry):
                     self._governance.set_data_owner(record.entry)
+                elif isinstance(record.entry, entries.HoldEntry):
+                    self._debits.discard_partial(record.position)
         self._execute(
             "INSERT INTO recovered_receipts VALUES (?, ?)",
             (receipt.record_hash, command.resume_position),
