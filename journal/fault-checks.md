@@ -102,8 +102,10 @@ submission as the rule does, and 1.3 s counted from its invocation, on a machine
 
 ## A history from 124 machines
 
-`load` ran for 170 s against 12 datasets of a deployment on 124 machines, under partitions, power loss, clock skew
-and the replacement of a machine. The checker found no violation.
+`load` ran for 170 s against 12 datasets of a deployment on 124 machines, at 80 runs a second. The faults were
+clock offsets of +90 s in the hub and -200 s in a hospital, a disk capped at 40 IOPS, one two-way and three one-way
+partitions, a power loss of the whole hub and then of all 120 hospital nodes, and a destroyed and replaced machine.
+The checker found no violation.
 
 | | Count |
 |---|--:|
@@ -133,6 +135,16 @@ Three changes to checkers were made together with changes to the system, so they
 
 The history checker ignored supersessions, and would have reported a correct one as a second debit. It now replays
 them, under the rule `superseded_debits_are_replaced`.
+
+**The supersession fixed only one case of its kind.** A backup's uncommitted hold can also belong to a run that no
+receipt carries, after the lost history spent the same budget on other runs. Recovery still sent its claim, and if
+the run was open, the debits exceeded the budget. Review found this, and
+`test_restored_debit_without_a_receipt_is_not_released_beyond_the_budget` reproduces it on the state machine. No
+simulation seed has shown it. Recovery now discards the partial of such a debit, so it declines its run and is voided.
+
+An experimental fault that restores an isolated leader's uncommitted entries reached 55 supersessions in 300 seeds,
+with no violation. It is not in the campaign yet: a later seed raised an `AttributeError`, with and without that fix,
+whose cause is not known.
 
 ## Not covered on real processes
 

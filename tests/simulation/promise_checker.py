@@ -48,6 +48,7 @@ class PromiseChecker:
         self._deadlines = {}
         self._unfinished_ids = {}
         self._receipted_hashes = set()
+        self._sent_commitments = set()
         # (record hash, budget) of each committed change of a budget, by owner.
         self._budget_changes = collections.defaultdict(list)
         # (owner, budget) of each change that a restored ledger could not compare with its debits.
@@ -186,13 +187,18 @@ class PromiseChecker:
             elif isinstance(record.entry, ledger.YearEntry):
                 self._check_year(owner, record.entry.year)
             elif isinstance(record.entry, ledger.SupersessionEntry):
-                self._check_supersession(owner, model.superseded_holds[-1], state)
+                self._check_supersession(owner, model.superseded_holds[-1])
+        for hold in model.superseded_holds:
+            assert hold.run_id in model.debits, "a superseded debit has no replacement"
+            debit = model.debits[hold.run_id]
+            is_receipted = debit.hold.commitment == self._receipted_values[hold.run_id, owner]
+            assert debit.is_recovered and is_receipted, "a replacement is not the receipted debit"
 
-    def _check_supersession(self, owner, hold, state):
+    def _check_supersession(self, owner, hold):
         self._path_counts["debit superseded"] += 1
         commitment = self._receipted_values.get((hold.run_id, owner), hold.commitment)
         assert commitment != hold.commitment, "a debit was superseded without a receipted one"
-        assert state.debits.find_state(hold.run_id), "a superseded debit has no replacement"
+        assert hold.commitment not in self._sent_commitments, "a superseded value was sent"
 
     def _check_hold(self, owner, hold):
         """Check a new debit against what no restore may undo."""
@@ -276,6 +282,7 @@ class PromiseChecker:
             if answer.partial:
                 partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
                 assert partial.commitment == debit.hold.commitment, "a second value was sent"
+                self._sent_commitments.add(partial.commitment)
                 is_allowed = debit.hold.is_escrow or debit.state == "settled"
                 assert is_allowed, "a strict partial was sent before its settlement"
 
