@@ -5,12 +5,10 @@ candidate, which the hospital's log may drop.
 """
 
 import asyncio
-import contextlib
 import functools
 import gc
 import logging
 import math
-import os
 import socket
 import time
 from dataclasses import dataclass
@@ -22,6 +20,7 @@ from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
+from riverbend.owner.priority import lower_priority
 from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
@@ -47,8 +46,6 @@ _TASK = (
     | tasks.VerifyIntegration
     | tasks.ReloadCertificate
 )
-# Workers yield the CPU to replicas, so that computing never starves consensus.
-_NICENESS = 15
 _MAX_REPLY_DELAY_SECONDS = 0.01
 # After this long without a task, a worker draws noise for this many runs of each statistic.
 _IDLE_SECONDS = 1.0
@@ -176,8 +173,7 @@ class _Worker:
 def _start_worker(
     config: NodeConfig, credentials: Credentials, node: Connection, _sockets: list[socket.socket]
 ) -> _Worker:
-    with contextlib.suppress(OSError):
-        os.nice(_NICENESS)
+    lower_priority()
     gc.set_threshold(20_000)
     return _Worker(config, credentials, node)
 

@@ -33,6 +33,8 @@ def connect_duckdb(database_path: str | None = None) -> "duckdb.DuckDBPyConnecti
         read_only=database_path is not None,
         config={
             "threads": 1,
+            # The default starts four threads per core, for file access that is disabled here.
+            "async_threads": 0,
             "temp_directory": "",
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
