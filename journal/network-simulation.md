@@ -85,3 +85,10 @@ failures were the five of the repeated submission, which all pass with its fix.
     python -m tests.simulation.network_campaign --first-seed 0 --seed-count 100000 --process-count 64
 
 After that fix, the 3,000 seeds from 10,000 on had no failure.
+
+## A fault that is not in the campaign
+
+A fault that restores a backup of an isolated leader's uncommitted entries reaches supersession about once in six seeds,
+where the campaign's faults reach it about once in 10,000. With it, one seed failed in the harness: delayed submissions
+filled the researcher's limit of four open runs, and the final progress check does not expect that refusal. The fault
+was left out, and `tests/owner` covers supersession directly.
