@@ -92,3 +92,11 @@ A fault that restores a backup of an isolated leader's uncommitted entries reach
 where the campaign's faults reach it about once in 10,000. With it, one seed failed in the harness: delayed submissions
 filled the researcher's limit of four open runs, and the final progress check does not expect that refusal. The fault
 was left out, and `tests/owner` covers supersession directly.
+
+## A change that timed out and applied later
+
+The second run of 100,000 seeds had one failure, in the final progress check. A policy change timed out, a later one was
+acknowledged, and then the first applied and put its cap back. "May still apply" allows that, but with budgets in place
+of caps it would undo a reduction. A change's nonce now starts with the ledger position at which its caller began, and
+the change is refused if its policy, data owner or dataset has changed since. The client repeats a change that lost
+to a concurrent one. The simulated users now make their changes through that client function; no assertion changed.

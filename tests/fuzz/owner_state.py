@@ -8,6 +8,7 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.epsilon import validate_epsilon
 from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.owner_calls import build_nonce
 from riverbend.protocol.request_file import check_dataset_name, validate_draft
 from riverbend.protocol.schema import load_default_schema, validate_schema
 from tests.fuzz import corpus
@@ -40,7 +41,9 @@ def generate_policy_changes(rng):
 
 
 def generate_command(rng, state):
-    nonce, request = rng.randrange(500).to_bytes(16), rng.choice(REQUESTS)
+    # One nonce in ten begins before every earlier change, and so is stale.
+    number, request = rng.randrange(500), rng.choice(REQUESTS)
+    nonce = build_nonce(2**62 if number % 10 else 0, number.to_bytes(8))
     request_id = rng.choice([REQUEST_IDS[0], *REQUEST_IDS])
     terms = commands.RunTerms(str(rng.randrange(40)), request_id, DATASET, "rika", 10**8)
     candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")

@@ -6,6 +6,7 @@ import functools
 
 from msgspec.structs import replace
 
+from riverbend.client.changes import make_change
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -267,8 +268,14 @@ class NetworkWorkload:
     # Budgets
 
     async def _set_policy(self, owner, changes):
-        call = owner_calls.SetPolicy(self._random.randbytes(16), f"{owner}/visits", changes)
-        await self._call(_create_data_owner(owner), owner, call)
+        def build_call(nonce):
+            # The client's random half is replaced, so that a seed repeats exactly.
+            seeded_nonce = nonce[:8] + self._random.randbytes(8)
+            return owner_calls.SetPolicy(seeded_nonce, f"{owner}/visits", changes)
+
+        await make_change(
+            lambda call: self._call(_create_data_owner(owner), owner, call), build_call
+        )
 
     async def _change_policy(self):
         choose = self._random.choice

@@ -1,10 +1,10 @@
 """A data owner's calls: decisions, policies, budgets and debits."""
 
-import os
 from typing import Literal
 
 from riverbend.client import models
 from riverbend.client.base import BaseClient
+from riverbend.client.changes import make_change
 from riverbend.client.releases import Release
 from riverbend.client.researcher import Epsilon
 from riverbend.privacy.accountant import Accountant
@@ -117,8 +117,10 @@ class DataOwnerClient(BaseClient):
         }
         if accountant:
             changes["accountant"] = accountant
-        call = owner_calls.SetPolicy(os.urandom(16), dataset, changes)
-        return models.build_budget(await self.call_hospital(call))
+        status = await make_change(
+            self.call_hospital, lambda nonce: owner_calls.SetPolicy(nonce, dataset, changes)
+        )
+        return models.build_budget(status)
 
     async def list_debits(
         self,

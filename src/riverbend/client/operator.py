@@ -8,6 +8,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
+from riverbend.client.changes import make_change
 from riverbend.client.researcher import Epsilon
 from riverbend.engine.snapshot_format import MANIFEST_NAME
 from riverbend.protocol import calls, hub_calls, owner_calls
@@ -80,13 +81,17 @@ class OperatorClient(BaseClient):
         """List a data owner's key, for the given datasets or else for all of the hospital's."""
         der = load_certificate(Path(certificate_path)).public_bytes(Encoding.DER)
         names = parse_dataset_names(datasets)
-        await self.call_hospital(owner_calls.AddDataOwner(os.urandom(16), der, names))
+        await make_change(
+            self.call_hospital, lambda nonce: owner_calls.AddDataOwner(nonce, der, names)
+        )
 
     async def remove_data_owner(self, name: str) -> None:
         """Remove a data owner. Her earlier decisions stand."""
         if name not in [data_owner.name for data_owner in await self.list_data_owners()]:
             raise NotFoundError(f"{self.group} lists no data owner {name!r}")
-        await self.call_hospital(owner_calls.RemoveDataOwner(os.urandom(16), name))
+        await make_change(
+            self.call_hospital, lambda nonce: owner_calls.RemoveDataOwner(nonce, name)
+        )
 
     async def upload_snapshot(
         self,
@@ -142,8 +147,10 @@ class OperatorClient(BaseClient):
         """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new."""
         check_dataset_name(dataset)
         units = parse_epsilon(budget, "budget", allow_zero=True)
-        call = owner_calls.PublishDataset(os.urandom(16), dataset, snapshot_id, units)
-        await self.call_hospital(call)
+        await make_change(
+            self.call_hospital,
+            lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units),
+        )
 
     async def publish_revocation_list(self, path: str | os.PathLike[str]) -> None:
         """Distribute the CA's revocation list to every node."""

@@ -44,6 +44,7 @@ class OwnerApi:
         register = node.service.register
         register(owner_calls.Decide, ["data_owner"], self._decide_request)
         register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
+        register(owner_calls.GetLedgerPosition, _STAFF_ROLES, self._get_ledger_position)
         register(owner_calls.GetBudget, _STAFF_ROLES, self._get_budget)
         register(owner_calls.GetSpending, _STAFF_ROLES, self._get_spending)
         register(owner_calls.ListDebits, ["data_owner"], self._list_debits)
@@ -115,6 +116,12 @@ class OwnerApi:
             )
         )
         return self._state.budgets.get_budget(call.dataset)
+
+    async def _get_ledger_position(
+        self, _caller: Identity, _call: owner_calls.GetLedgerPosition
+    ) -> int:
+        await self._node.replica.read_barrier()
+        return self._state.ledger.position
 
     async def _get_budget(self, caller: Identity, call: owner_calls.GetBudget) -> BudgetStatus:
         await self._begin_read(caller, call.dataset)

@@ -24,11 +24,18 @@ class Change(RecordedCommand, frozen=True):
 
     nonce: Nonce
 
+    def get_subject(self) -> str:
+        """Return a name for what changes, which is equal for changes that undo each other."""
+        raise NotImplementedError
+
 
 class SetDataOwner(Change, frozen=True):
     """List or remove a data owner."""
 
     entry: DataOwnerEntry
+
+    def get_subject(self) -> str:
+        return f"data_owner/{self.entry.name}"
 
 
 class PublishDataset(Change, frozen=True):
@@ -36,6 +43,9 @@ class PublishDataset(Change, frozen=True):
 
     entry: DatasetEntry
     budget: Count
+
+    def get_subject(self) -> str:
+        return f"snapshot/{self.entry.dataset}"
 
 
 class SetPolicy(Change, frozen=True):
@@ -45,6 +55,9 @@ class SetPolicy(Change, frozen=True):
     public_key: bytes
     dataset: Name
     changes: PolicyChanges
+
+    def get_subject(self) -> str:
+        return f"policy/{self.dataset}"
 
 
 class OpenYear(RecordedCommand, frozen=True):

@@ -7,6 +7,7 @@ from riverbend.owner import budgets, commands, debits, governance, ledger, resto
 from riverbend.owner.release import ReleaseRule
 from riverbend.protocol.encoding import decode_union
 from riverbend.protocol.errors import ConflictError, RiverbendError
+from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, get_nonce_position
 
 _TABLES = "CREATE TABLE nonces (nonce BLOB PRIMARY KEY, refusal TEXT) WITHOUT ROWID;"
 
@@ -73,7 +74,11 @@ class OwnerState:
             return
         refusal = None
         try:
+            setting = f"changed_at/{command.get_subject()}"
+            if get_nonce_position(command.nonce) < self.store.get_setting(setting):
+                raise ConflictError(STALE_CHANGE_MESSAGE)
             self._make_change(command)
+            self.store.set_setting(setting, self.ledger.position)
         except RiverbendError as error:
             refusal = str(error)
             raise

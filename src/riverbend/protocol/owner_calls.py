@@ -1,6 +1,7 @@
 """The calls that data owners and operators make to their hospital, and their replies.
 
-A nonce identifies one change, so that a repeated call cannot undo a later one.
+A nonce identifies one change, and starts with the ledger position at which its caller began. So
+neither a repeated call nor a delayed one can undo a later change.
 """
 
 from typing import Annotated, Literal
@@ -26,6 +27,23 @@ class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
 
     decision: Signed
+
+
+STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"
+
+
+def build_nonce(ledger_position: int, random_bytes: bytes) -> bytes:
+    """Return the nonce of a change that begins at ledger_position, from 8 random bytes."""
+    return ledger_position.to_bytes(8) + random_bytes
+
+
+def get_nonce_position(nonce: bytes) -> int:
+    """Return the ledger position at which a change began."""
+    return int.from_bytes(nonce[:8])
+
+
+class GetLedgerPosition(Call[Count], frozen=True):
+    """Read the position of the last ledger record, for build_nonce."""
 
 
 class GetBudget(Call[BudgetStatus], frozen=True):
