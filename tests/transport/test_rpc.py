@@ -4,6 +4,7 @@ import struct
 
 import msgspec
 import pytest
+import uvloop
 
 from riverbend import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.deploy.addresses import choose_addresses
@@ -96,6 +97,25 @@ def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):
     for server in (issue("hospital-01-1", "owner", "hospital-01"), foreign_node):
         with pytest.raises(UnavailableError):
             asyncio.run(dial(server))
+
+
+def test_a_dial_cancelled_at_any_step_raises_nothing_later(issue):
+    node, user = issue("hub-1", "hub", "hub"), issue("rika", "researcher", "consortium")
+
+    async def cancel_dials():
+        errors = []
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+        (address,) = choose_addresses(1)
+        await start_server(address, node, None)
+        for step_count in range(40):
+            dial = asyncio.create_task(sockets.dial(address, user, "hub"))
+            for _ in range(step_count):
+                await asyncio.sleep(0)
+            dial.cancel()
+            await asyncio.sleep(0.002)
+        return errors
+
+    assert uvloop.run(cancel_dials()) == []
 
 
 def test_a_signature_binds_payload_kind_and_role(issue):

@@ -57,7 +57,11 @@ async def dial(address: str, credentials: Credentials, group: str, proxy: str = 
             else:
                 await loop.create_connection(lambda: stream, host, port)
             await stream.handshake
+    except asyncio.CancelledError:
+        stream.discard()
+        raise
     except OSError as error:
+        stream.discard()
         cause = str(error) or type(error).__name__
         raise UnavailableError(f"cannot connect to {address}: {cause}") from None
     if (

@@ -146,6 +146,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def is_closing(self) -> bool:
         return self._error is not None or self._socket.is_closing()
 
+    def discard(self) -> None:
+        """Give up a stream whose dial was cancelled, for which no connection_lost may follow."""
+        self._error = ConnectionError("the dial was cancelled")
+        self.handshake.cancel()
+        if self._is_established:
+            self.abort()
+
     def abort(self) -> None:
         self._socket.abort()
 
