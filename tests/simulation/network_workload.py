@@ -31,6 +31,7 @@ from tests.simulation.fakes import SCHEMA, SNAPSHOT_ID, FakeCredentials
 _BUDGET = 10 * 10**9
 _STATISTIC = Statistic(sql="SELECT COUNT(*) AS visit_count FROM visits", max_rows_per_patient=1)
 _RESEARCHERS = [FakeCredentials(f"researcher-{n}", "researcher", "consortium") for n in (1, 2)]
+_MAX_OVERLOAD_SECONDS = 10
 _CALL_TIMEOUT_SECONDS = 6.0
 
 
@@ -246,13 +247,14 @@ class NetworkWorkload:
             researcher, document = self._random.choice(self._runs)
             await self._submit_run(researcher, replace(document, deadline_milliseconds=6000))
 
-    async def _submit_run(self, researcher, document):
+    async def _submit_run(self, researcher, document, allows_conflict=True):
         run_id = document.compute_id()
         call = hub_calls.SubmitRun(researcher.sign("run", encode(document)))
         was_admitted = run_id in self._checker.answers
         try:
             await self._call_for_run(researcher, run_id, call)
         except (ConflictError, OverloadedError) as error:
+            assert allows_conflict or isinstance(error, OverloadedError), error
             assert not was_admitted, "the repetition of an admitted run was refused"
             self._simulation.path_counts[f"run refused with {type(error).__name__}"] += 1
             return None
@@ -310,7 +312,12 @@ class NetworkWorkload:
         await asyncio.gather(*(self._set_policy(item, changes) for item in self._deployment.owners))
         request_id = await self._integrate_request()
         run = self._create_run(request_id, self._datasets, self._epsilon, 30_000)
-        status = await self._submit_run(*run)
+        # Submissions from before the repair can fill the limit on open runs until they time out.
+        for _ in range(_MAX_OVERLOAD_SECONDS):
+            if status := await self._submit_run(*run, allows_conflict=False):
+                break
+            await asyncio.sleep(1)
+        assert status, "a run without faults stays refused for overload"
         while status.state not in hub_calls.FINAL_RUN_STATES:
             status = await self._submit_run(*run)
         assert status.state == "complete", f"a run without faults ended with {status.answers}"

@@ -1,6 +1,8 @@
 import asyncio
 import socket
 import struct
+import threading
+import time
 
 import msgspec
 import pytest
@@ -14,6 +16,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.transport import rpc, sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
+from riverbend.transport.tls import TlsStream
 
 
 def build_frame(call_id, kind, body):
@@ -99,23 +102,35 @@ def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):
             asyncio.run(dial(server))
 
 
-def test_a_dial_cancelled_at_any_step_raises_nothing_later(issue):
+def test_a_dial_cancelled_as_its_handshake_completes_raises_nothing_later(issue, monkeypatch):
     node, user = issue("hub-1", "hub", "hub"), issue("rika", "researcher", "consortium")
+    (address,) = choose_addresses(1)
+    server_loop = uvloop.new_event_loop()
+    threading.Thread(target=server_loop.run_forever, daemon=True).start()
+    asyncio.run_coroutine_threadsafe(start_server(address, node, None), server_loop).result()
+    start_handshake = TlsStream.connection_made
 
-    async def cancel_dials():
-        errors = []
-        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
-        (address,) = choose_addresses(1)
-        await start_server(address, node, None)
-        for step_count in range(40):
-            dial = asyncio.create_task(sockets.dial(address, user, "hub"))
-            for _ in range(step_count):
-                await asyncio.sleep(0)
-            dial.cancel()
-            await asyncio.sleep(0.002)
-        return errors
+    async def cancel_dial():
+        loop, errors = asyncio.get_running_loop(), []
+        loop.set_exception_handler(lambda _, context: errors.append(context))
 
-    assert uvloop.run(cancel_dials()) == []
+        def start_and_cancel(stream, transport):
+            start_handshake(stream, transport)
+            if asyncio.get_running_loop() is loop:
+                # The server's reply is then read before the dial sees its cancellation.
+                time.sleep(0.2)
+                dial.cancel()
+
+        monkeypatch.setattr(TlsStream, "connection_made", start_and_cancel)
+        dial = asyncio.create_task(sockets.dial(address, user, "hub"))
+        await asyncio.wait([dial])
+        await asyncio.sleep(0.05)
+        return dial.cancelled(), errors
+
+    try:
+        assert uvloop.run(cancel_dial()) == (True, [])
+    finally:
+        server_loop.call_soon_threadsafe(server_loop.stop)
 
 
 def test_a_signature_binds_payload_kind_and_role(issue):

@@ -102,10 +102,11 @@ class UserApi:
         document = decode(call.run.payload, RunDocument)
         await self._find_request(caller, document.request_id)
         self._catalog.load_run_limits(document.request_id).check_run(document)
-        if cause := self._find_overload(document):
-            # A refusal promises that the run does not exist, which takes a linearizable read.
+        if self._find_overload(document):
+            # A refusal takes a linearizable read: this replica may lack the run, or closures.
             await self._read_barrier()
-            if not self._node.state.runs.find_run(document.compute_id()):
+            cause = self._find_overload(document)
+            if cause and not self._node.state.runs.find_run(document.compute_id()):
                 self.overload_count += 1
                 raise OverloadedError(f"{cause}; submit the run again in 1 s", 1.0)
         self._admission_counts.update((caller.name, None))
