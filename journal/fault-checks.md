@@ -144,7 +144,7 @@ simulation seed has shown it. Recovery now discards the partial of such a debit,
 
 An experimental fault that restores an isolated leader's uncommitted entries reached 55 supersessions in 300 seeds,
 with no violation. It is not in the campaign yet: a later seed raised an `AttributeError`, with and without that fix,
-whose cause is not known.
+which was a permitted overload refusal that the simulated user did not expect.
 
 ## Not covered on real processes
 

@@ -90,7 +90,7 @@ After that fix, the 3,000 seeds from 10,000 on had no failure.
 
 A fault that restores a backup of an isolated leader's uncommitted entries reaches supersession about once in six seeds,
 where the campaign's faults reach it about once in 10,000. With it, one seed failed in the harness: delayed submissions
-filled the researcher's limit of four open runs, and the final progress check does not expect that refusal. The fault
+filled the researcher's limit of four open runs, and the final progress check did not expect that refusal. The fault
 was left out, and `tests/owner` covers supersession directly.
 
 ## A change that timed out and applied later
@@ -100,3 +100,13 @@ acknowledged, and then the first applied and put its cap back. "May still apply"
 of caps it would undo a reduction. A change's nonce now starts with the ledger position at which its caller began, and
 the change is refused if its policy, data owner or dataset has changed since. The client repeats a change that lost
 to a concurrent one. The simulated users now make their changes through that client function; no assertion changed.
+
+## Refusals for overload, and the clean run
+
+The third run of 100,000 seeds had three failures: the final progress check was refused for overload. Two were the
+product's fault. A lagging hub replica judged overload before its read barrier, from runs that had already closed; it
+now judges after it. The third was the test's: four submissions from before the repair were still in flight, so the
+refusal was right. The check now retries an overload for up to 10 s. An independent review found that the first version
+of that retry also excused a `ConflictError`, which was corrected.
+
+The fourth run, of seeds 500,000 to 599,999 at f8a6a05, had no failure and reached every rare path.
