@@ -58,7 +58,8 @@ per row). DuckDB's own copy took a further 194 s and 18.2 GB.
 All 12,050 partials of each start were within the noise bounds of their exact values, and the
 ledgers matched. The 123 nodes started in 11 to 14 s and held 21 GB of private memory.
 
-**The DuckDB side has no measured p99.** All three attempts lost their report:
+**This comparison gave no DuckDB p99** (the next section has a bound). All three attempts lost their
+report:
 
 | Attempt | Wall time | CPU seconds | End |
 |---|---|---|---|
@@ -91,3 +92,34 @@ DuckDB had 129 threads on 32 cores despite `threads = 1`, which is the likely ca
   and the ledgers are compared with the snapshots. So a hospital can be checked on its own machine.
 - **A bound of 30 noise scales per value misses small errors**, so the mean noise magnitude must also
   be one scale. It was 0.999 in the full Burst. That also finds missing noise.
+
+## Full Burst with a longer deadline: a5b4d2f against eae1679
+
+Unlike the tables above, each figure here is **one start**, because a DuckDB burst takes 20 minutes.
+Both commits read the same 1.2 billion rows, written by a5b4d2f, and got the same runs.
+
+```
+python -m benchmarks.steps prepare-data DATA --duckdb      # with a5b4d2f
+python -m benchmarks.burst --bursts 1 --check none --deadline 1195 --data-directory DATA  # a5b4d2f
+python -m benchmarks.burst --runs 50 --bursts 1 --check none --deadline 300 --data-directory DATA
+python -m benchmarks.burst --bursts 2 --check none --deadline 300 --data-directory DATA   # eae1679
+```
+
+| First burst | a5b4d2f (DuckDB) | eae1679 (engine) | Ratio |
+|---|---|---|---|
+| 500 runs, complete | 332 (167 incomplete, 1 failed) | 500 | |
+| 500 runs, p50 | 983.3 s | 6.71 s | 146 |
+| 500 runs, p99 | above the 1,195 s deadline | 8.64 s | above 138 |
+| 500 runs, workers' CPU seconds | 35,373, unfinished | 233 | above 150 |
+| 50 runs, complete | 50 | 50 | |
+| 50 runs, p50 | 113.9 s | 0.208 s | 548 |
+| 50 runs, p99 (the maximum) | 248.8 s | 0.779 s | 319 |
+| 50 runs, workers' CPU seconds | 5,188 | 25.9 | 200 |
+
+The engine's second burst of 500 runs had a p50 of 5.65 s and a p99 of 8.34 s.
+
+The DuckDB p99 at 500 runs is a measured lower bound, not a value: a run without a complete answer
+counts as infinitely late, and 168 had none by the deadline. Only the first one's exclusion reason
+was kept, and it was `deadline`. Ledgers were reconciled in every burst, with no discrepancy, but
+`--check none` means that no values were recomputed. The engine read snapshots in a5b4d2f's older
+layout, not those that it writes itself.
