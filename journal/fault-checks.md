@@ -100,6 +100,10 @@ The full-size pause (40 hospitals, 500 runs of 12, 3 minutes) passed before and 
 charged for them. The last result came 0.2 s after its deadline, counted from the acknowledgment of the
 submission as the rule does, and 1.3 s counted from its invocation, on a machine at a load average near 80.
 
+After the last fix (f8a6a05), four soaks of 8 minutes with groups of 3, 4 and 5 had no violation in 98,489 run
+submissions and 2,460 node starts. Nine more, 93 minutes in all, had none on the two preceding commits. Their load is
+50 to 60 runs a second on small data, not Burst's.
+
 ## A history from 124 machines
 
 `load` ran for 170 s against 12 datasets of a deployment on 124 machines, at 80 runs a second. The faults were

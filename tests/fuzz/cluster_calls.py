@@ -103,6 +103,7 @@ class CallGenerator:
             owner_calls.ListDebits(DATASET, "rika", self._request_id, None, 10),
             owner_calls.GetSpending(DATASET),
             owner_calls.GetLedgerHead(),
+            owner_calls.GetLedgerPosition(),
             owner_calls.ReadLedger(1, 100),
         ]
         operator_calls = [
