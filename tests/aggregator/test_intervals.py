@@ -20,6 +20,7 @@ from riverbend.protocol.relations import SortKey
 from riverbend.protocol.release import Component, Measure
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.privacy.releases import COUNT, COUNT_MEASURE, build_release
+from tests.query.harness import compile_sql
 
 # Values from 4.0 to 14.0, with one decimal place.
 COMPONENTS = [
@@ -176,3 +177,17 @@ def test_plain_count_imports_no_heavy_library():
     repository = Path(__file__).parents[2]
     output = subprocess.check_output([sys.executable, "-c", program], cwd=repository, text=True)
     assert output == "[]\n"
+
+
+@pytest.mark.parametrize(
+    ("expression", "equivalent"),
+    [
+        ("log2(count(*))", "ln(count(*)) / ln(2)"),
+        ("count(*) * log10(count(*))", "count(*) * ln(count(*)) / ln(10)"),
+        ("(count(*) / 2) % 1000", "count(*) / 2"),
+    ],
+)
+def test_numeric_function_carries_the_noise_of_its_argument(expression, equivalent):
+    release = compile_sql(f"SELECT {expression} AS a, {equivalent} AS b FROM visits", 1).release
+    (intervals,) = combine_partials(release, [[500]], parse_epsilon("0.1"), {}).intervals
+    assert intervals["a"] == pytest.approx(intervals["b"])

@@ -31,11 +31,15 @@ PARAMETERS = {
     ),
 }
 
+LATER_VISITS = "visits a LEFT JOIN visits b ON a.patient_id = b.patient_id AND b.age > a.age"
+
 CONDITIONS = """
 diagnosis_code ILIKE 'e11%'
 diagnosis_code NOT LIKE '_1%.9'
 diagnosis_code LIKE 'E11!.%' ESCAPE '!'
+diagnosis_code ILIKE 'eX1%' ESCAPE 'X'
 diagnosis_code LIKE $prefix || '%'
+printf('%d', age > 50) = '1'
 diagnosis_code IN $codes
 diagnosis_code NOT IN (SELECT unnest($codes))
 diagnosis_code IN (SELECT * FROM unnest($codes))
@@ -97,6 +101,7 @@ length(diagnosis_code) + ascii(sex) + strpos(diagnosis_code, '9')
 date_diff('month', $since, admit_date) + datediff('year', $since, admit_date)
 date_diff('quarter', $since, admit_date) + date_diff('week', $since, admit_date)
 date_sub('month', $since, admit_date) + date_part('year', age(admit_date, $since))
+date_part('month', age(admit_date, $since)) * 50 + year(age(admit_date, DATE '2016-02-29'))
 date_diff($unit, $since, admit_date)
 dayofweek(admit_date) + isodow(admit_date) + week(admit_date) + quarter(admit_date)
 extract(doy FROM admit_date) + day(admit_date) + month(admit_date)
@@ -134,6 +139,7 @@ count(DISTINCT (visit_type, year(admit_date))) FILTER (WHERE age > 30)
 sum(DISTINCT age) / 10 + avg(DISTINCT length_of_stay)
 avg(hba1c) + mean(age / 7)
 stddev(systolic_bp) + var_pop(hba1c)
+(var_pop(hba1c * 0 + 6.1) = 0)::INTEGER + covar_pop(hba1c, age)
 median(systolic_bp) + quantile_disc(age, 0.3) + percentile_cont(0.9) WITHIN GROUP (ORDER BY age)
 CASE WHEN var_pop(age) FILTER (hba1c > 0) > 0 THEN regr_slope(hba1c, age) + regr_intercept(hba1c, age) END
 CASE WHEN var_pop(age) * var_pop(length_of_stay) > 0 THEN corr(length_of_stay, age) END
@@ -339,3 +345,25 @@ def test_subquery(check_query, subquery):
 @for_each_line("sql", QUERIES)
 def test_query(check_query, sql):
     check_query(sql)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"SELECT 1 FROM {LATER_VISITS} GROUP BY a.patient_id, b.patient_id",
+        f"SELECT 1 FROM {LATER_VISITS} QUALIFY row_number() OVER (PARTITION BY a.patient_id, b.patient_id) = 1",
+        "SELECT DISTINCT patient_id, CASE WHEN age % 2 = 0 THEN patient_id END FROM visits",
+    ],
+)
+def test_inferred_row_bound_counts_a_nullable_patient_key(snapshot, plain_database, rows):
+    sql = f"SELECT count(*) FROM ({rows})"
+    plan = compile_sql(sql)
+    assert plan.aggregations[0].max_rows == 2
+    _, expected_rows = run_plain(plain_database, sql, {})
+    assert_same_rows(plan, run_noiseless(plan, snapshot, {}), expected_rows)
+
+
+def test_subtotal_keeps_the_names_of_its_expressions():
+    plan = compile_sql("SELECT age // 50, grouping(age // 50), count(*) FROM visits GROUP BY GROUPING SETS ((), (age // 50))")  # fmt: skip
+    names = [column.name.lower() for column in plan.release.columns]
+    assert names == ["age // 50", "grouping(age // 50)", "count(*)"]

@@ -53,7 +53,11 @@ class Table:
 
 def round_half_away(values: Floats) -> Floats:
     """Round to whole numbers, with halves away from zero as in SQL."""
-    return np.asarray(np.trunc(values + np.copysign(0.5, values)))
+    return np.asarray(np.trunc(values + np.copysign(math.nextafter(0.5, 0), values)))
+
+
+def _replace_infinities(values: Floats) -> Floats:
+    return np.where(np.isinf(values), math.nan, values)
 
 
 def _compute_and(*arguments: Floats) -> Floats:
@@ -107,6 +111,8 @@ _OPERATORS: dict[str, Callable[..., Floats]] = {
     # NumPy defines power(1, NaN) and power(NaN, 0) as 1.
     "power": lambda left, right: np.power(left, right) + 0 * (left + right),
 }
+# The calls on numbers. DuckDB would evaluate them on the estimates only, without replicates.
+_NUMERIC_CALLS: dict[str, np.ufunc] = {"log2": np.log2, "log10": np.log10, "remainder": np.fmod}
 _ORDERING_OPERATORS = {"less", "less_equal", "greater", "greater_equal", "least", "greatest"}
 
 
@@ -214,6 +220,9 @@ class Evaluator:
                 "cast",
             ):
                 return self._evaluate_operation(expression, table)
+            case Call(function=function) if function in _NUMERIC_CALLS:
+                arguments = (self._evaluate(argument, table) for argument in expression.arguments)
+                return _replace_infinities(_NUMERIC_CALLS[function](*arguments))
         return self._evaluate_with_duckdb(expression, table)
 
     def _evaluate_operation(self, operation: Operation, table: Table) -> Floats:
@@ -231,7 +240,7 @@ class Evaluator:
         values = _OPERATORS[operation.operator](*arguments)
         if operation.type.kind == "date":
             return np.where((values >= MIN_DATE) & (values <= MAX_DATE), values, math.nan)
-        return np.where(np.isinf(values), math.nan, values)
+        return _replace_infinities(values)
 
     def _evaluate_with_duckdb(self, expression: Operation | Call, table: Table) -> Floats:
         """Evaluate a text or date function. These are rare above the aggregation and see keys."""

@@ -125,6 +125,8 @@ def bind_call(block: Block, node: exp.Expr) -> AggregateCall:
         if len(terms) != 1 or terms[0].args.get("desc"):
             raise RefusalError("write WITHIN GROUP (ORDER BY value), in ascending order")
         nodes.insert(0, terms[0].this)
+    if order and name.startswith(("quantile", "median")):
+        raise RefusalError("remove ORDER BY; for descending order, subtract the level from 1")
     is_distinct = exp.Distinct in modifiers
     expected_count = _AGGREGATES[name][0] if name in _AGGREGATES else len(nodes)
     if len(nodes) != expected_count and (name != "count" or nodes or is_distinct):

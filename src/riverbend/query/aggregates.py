@@ -176,17 +176,25 @@ class AggregateLowering:
     ) -> Expression:
         count = self._count_values(first, condition)
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
+        # Decimals enter it as their integer representations, so that equal values give exactly 0.
+        product = build.make_multiply(first, second)
+        sums = [self._add_sum(value, condition) for value in (first, second, product)]
         first_sum, second_sum, product_sum = (
-            build.make_cast(self._add_sum(value, condition), DOUBLE)
-            for value in (first, second, build.make_multiply(first, second))
+            _remove_scale(total) if product.type.scale else build.make_cast(total, DOUBLE)
+            for total in sums
         )
-        spread = build.make_subtract(
+        numerator = build.make_subtract(
             build.make_multiply(count, product_sum), build.make_multiply(first_sum, second_sum)
         )
         if first == second:
-            spread = build.make_operation("abs", DOUBLE, spread)  # Rounding can make it negative.
+            numerator = build.make_operation(
+                "abs", DOUBLE, numerator
+            )  # Rounding can make it negative.
         degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
-        return build.make_divide(spread, build.make_multiply(count, degrees))
+        divisor = build.make_multiply(count, degrees)
+        if product.type.scale:
+            divisor = build.make_multiply(divisor, build.make_constant(10.0**product.type.scale))
+        return build.make_divide(numerator, divisor)
 
     def _lower_regression(self, call: AggregateCall) -> Expression:
         y, x = map(build.require_number, call.arguments)
@@ -207,6 +215,12 @@ class AggregateLowering:
         mean = replace(call, name="avg", condition=condition)
         x_mean, y_mean = self._lower_numeric(mean, x), self._lower_numeric(mean, y)
         return build.make_subtract(y_mean, build.make_multiply(slope, x_mean))
+
+
+def _remove_scale(value: Expression) -> Expression:
+    """Return the integer representation of an integer or a decimal, as a double."""
+    scaled = build.make_multiply(value, build.make_constant(10.0**value.type.scale))
+    return build.make_operation("round", DOUBLE, scaled)
 
 
 def add_row_number(

@@ -96,13 +96,21 @@ class CardinalityAnalysis:
             self._cache[id(relation)] = (relation, self._derive_cardinality(relation))
         return self._cache[id(relation)][1]
 
-    def _list_varying_keys(self, keys: Iterable[Expression]) -> list[Expression]:
-        return [key for key in keys if key.type != self._patient_type]
+    def _list_varying_keys(
+        self, relation: Relation, keys: Iterable[Expression]
+    ) -> list[Expression]:
+        """Return `keys` without the privacy unit, unless it is NULL in some of a patient's rows."""
+        return [
+            key
+            for key in keys
+            if key.type != self._patient_type
+            or self._inference.infer_domain(key, relation).is_nullable
+        ]
 
     def count_groups(self, relation: Relation, keys: Iterable[Expression]) -> int:
         """Return a bound on the number of distinct values of `keys` among the relation's rows."""
         rows = self.get_cardinality(relation)
-        keys = self._list_varying_keys(keys)
+        keys = self._list_varying_keys(relation, keys)
         bound = min(rows.row_count, math.prod(count for _, count in rows.get_origins(*keys)))
         if bound == 1:
             return 1
@@ -152,7 +160,7 @@ class CardinalityAnalysis:
                 return self._derive_window(relation)
             case Group():
                 row_count = self.count_groups(relation.input, (k.expression for k in relation.keys))
-                outputs = self._list_varying_keys(key.output for key in relation.keys)
+                outputs = self._list_varying_keys(relation, (key.output for key in relation.keys))
                 keys = frozenset(get_column_names(*outputs))
                 return Cardinality(row_count, {}, (keys,)).add_columns(get_columns(relation))
             case Project():
@@ -171,7 +179,7 @@ class CardinalityAnalysis:
             count = self.count_groups(window.input, window.partition_by)
             name = function.output.name
             rows = replace(rows, partition_counts={**rows.partition_counts, name: count})
-            varying_keys = self._list_varying_keys(window.partition_by)
+            varying_keys = self._list_varying_keys(window.input, window.partition_by)
             if all(isinstance(key, Column) for key in varying_keys):
                 key = frozenset({name, *get_column_names(*varying_keys)})
                 rows = replace(rows, unique_keys=(*rows.unique_keys, key))

@@ -1,5 +1,6 @@
 """Lists and tables that derive from no data: VALUES, unnest, range and generate_series."""
 
+import datetime
 import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from riverbend.protocol.expressions import (
     Expression,
     Parameter,
     Value,
+    decode_value,
     get_column_names,
 )
 from riverbend.protocol.relations import (
@@ -114,6 +116,12 @@ def _generate_series(block: Block, node: exp.Expr) -> list[Expression]:
     months, days = (evaluate_constant(part, description) for part in step)
     if not (isinstance(stop, int) and isinstance(months, int) and isinstance(days, int)):
         raise RefusalError("its arguments must not be NULL")
+    first_term = decode_value(start, value_type)
+    if months and (days or (isinstance(first_term, datetime.date) and first_term.day > 28)):
+        # DuckDB adds each step to the previous term, so a day that one month lacks stays reduced.
+        raise RefusalError(
+            "a step in months needs no days, and a start on day 1 to 28; use last_day(term)"
+        )
     index = Column("index", INTEGER)
     offset = date_binder.Interval(*(build.make_multiply(index, part) for part in step))
     term = date_binder.add_interval(

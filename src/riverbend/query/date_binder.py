@@ -173,14 +173,22 @@ def bind_date_part(block: Block, unit_text: str, node: exp.Expr) -> Expression:
         and unit in ("year", "month")
     ):
         later, earlier = map(block.bind, node.expressions)
-        count = build.make_call("date_sub", build.make_constant(unit), earlier, later)
-        return count if unit == "year" else build.make_modulo(count, build.make_constant(12))
+        split_months = build.make_integer_divide if unit == "year" else build.make_modulo
+        return split_months(_count_age_months(later, earlier), build.make_constant(12))
     value = block.bind(node)
     if unit == "epoch":
         epoch = Constant(0, DATE)
         days = value if value.type == INTEGER else build.make_subtract(value, epoch)
         return build.make_multiply(days, Constant(86400.0, DOUBLE))
     return value if value.type == INTEGER and unit == "day" else _make_part(unit, value)
+
+
+def _count_age_months(later: Expression, earlier: Expression) -> Expression:
+    """Return the whole months of age(). Unlike in date_sub, 28 February is before the 29th."""
+    month_length = build.make_constant(32)
+    months = build.make_multiply(make_date_difference("month", earlier, later), month_length)
+    days = build.make_subtract(_make_part("day", later), _make_part("day", earlier))
+    return build.make_integer_divide(build.make_add(months, days), month_length)
 
 
 def _make_part(unit: str, value: Expression) -> Expression:

@@ -35,7 +35,10 @@ MISPLACED_AGGREGATE = (
     "an aggregate can appear only in SELECT, HAVING, QUALIFY or ORDER BY, and not inside another; "
     "compute the inner one per patient in a CTE"
 )
-_FORMAT_FIELD_PATTERN = re.compile(r"%s|%(?:0([1-9]))?d|\{\}")
+_FORMAT_FIELD_PATTERNS = {
+    "printf": re.compile(r"(%s|%(?:0[1-9])?d)"),
+    "format": re.compile(r"(\{\})"),
+}
 _ANY_COUNT = 1_000
 _EMPTY, _SPACE = Constant("", TEXT), Constant(" ", TEXT)
 _REST_OF_TEXT = build.make_constant(2**31 - 1)
@@ -68,19 +71,21 @@ def _make_concat_with_separator(separator: Expression, *values: Expression) -> E
     return build.make_call("substring", joined, start, _REST_OF_TEXT)
 
 
-def _make_formatted(template: Expression, *values: Expression) -> Expression:
-    parts = (
-        _FORMAT_FIELD_PATTERN.split(str(template.value)) if isinstance(template, Constant) else []
-    )
-    texts, widths = parts[::2], parts[1::2]
+def _make_formatted(function: str, template: Expression, *values: Expression) -> Expression:
+    pattern = _FORMAT_FIELD_PATTERNS[function]
+    parts = pattern.split(str(template.value)) if isinstance(template, Constant) else []
+    texts, fields = parts[::2], parts[1::2]
     if len(texts) != len(values) + 1 or any(set(text) & set("%{}") for text in texts):
         raise RefusalError(
-            "use a constant format with one %s, %d, %02d or {} for each value, or ||"
+            "use a constant format with one %s, %d or %02d (printf) or one {} (format) for each "
+            "value, or ||"
         )
     result: Expression = Constant(texts[0], TEXT)
-    for value, width, text in zip(values, widths, texts[1:], strict=True):
-        if width:
-            value = _pad_with_zeros(build.coerce_value(value, INTEGER), int(width))
+    for value, field, text in zip(values, fields, texts[1:], strict=True):
+        if field.endswith("d"):
+            value = build.coerce_value(value, INTEGER)
+        if width := field[1:-1]:
+            value = _pad_with_zeros(value, int(width))
         result = make_concatenation(make_concatenation(result, value), Constant(text, TEXT))
     return result
 
@@ -200,7 +205,7 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     ("regexp_extract", 2, 3, _define_call("regexp_extract", build.ZERO)),
     ("regexp_replace", 3, 4, _define_call("regexp_replace", _EMPTY)),
     ("strptime try_strptime", 2, 2, _define_call("strptime")),
-    ("printf format", 1, 16, _make_formatted),
+    *((name, 1, 16, functools.partial(_make_formatted, name)) for name in _FORMAT_FIELD_PATTERNS),
     ("strftime", 2, 2, _make_strftime),
     ("date", 1, 1, lambda value: build.make_cast(value, DATE)),
     *((name, 2, 3, _define_call(name, _EMPTY)) for name in ("regexp_matches", "regexp_full_match")),

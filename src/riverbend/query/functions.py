@@ -41,6 +41,7 @@ SIGNATURES: dict[str, Signature] = {
     "starts_with": Signature((TEXT, TEXT), BOOLEAN, "starts_with({0}, {1})"),
     "ends_with": Signature((TEXT, TEXT), BOOLEAN, "suffix({0}, {1})"),
     "like_escape": Signature((TEXT, TEXT, TEXT), BOOLEAN, "like_escape({0}, {1}, {2})", (1, 2)),
+    "ilike_escape": Signature((TEXT, TEXT, TEXT), BOOLEAN, "ilike_escape({0}, {1}, {2})", (1, 2)),
     "regexp_matches": Signature(
         (TEXT, TEXT, TEXT), BOOLEAN, "regexp_matches({0}, {1}, {2})", (1, 2)
     ),

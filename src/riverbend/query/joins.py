@@ -71,6 +71,7 @@ def _bind_from(select: exp.Expr, joins: list[exp.Join], environment: Environment
     for index, join in enumerate(joins):
         was_connected = block.links.is_connected
         with locate_refusals(join):
+            _check_precedence(join, joins[:index])
             if join.side == "FULL":
                 block = _bind_full_join(block, _bind_from(select, joins[:index], environment), join)
             elif isinstance(join.this, exp.Lateral):
@@ -83,6 +84,15 @@ def _bind_from(select: exp.Expr, joins: list[exp.Join], environment: Environment
         if was_connected and not block.links.is_connected:
             block.unlinked_join_index = index
     return block
+
+
+def _check_precedence(join: exp.Join, earlier_joins: list[exp.Join]) -> None:
+    """Refuse a join whose result depends on the rule that a comma binds less tightly than JOIN."""
+    has_comma = any(
+        {name for name, value in item.args.items() if value} == {"this"} for item in earlier_joins
+    )
+    if has_comma and (join.side in ("RIGHT", "FULL") or join.method == "NATURAL"):
+        raise RefusalError("it applies only to the tables after the comma; move them into a CTE")
 
 
 def _find_variable_series(table: exp.Expr) -> exp.Expr | None:

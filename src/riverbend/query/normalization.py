@@ -10,9 +10,10 @@ from riverbend.query import limits
 from riverbend.query.aggregate_calls import AGGREGATE_NAMES, find_aggregates
 from riverbend.query.grouping import find_select_aggregates
 from riverbend.query.parsing import get_function_name, get_row_items, walk_outside_subqueries
-from riverbend.query.refusals import RefusalError
+from riverbend.query.refusals import RefusalError, format_node
 
 _SUBTOTAL_NODES = (exp.Rollup, exp.Cube, exp.GroupingSets)
+_GROUPING_FUNCTIONS = ("grouping", "grouping_id")
 _GroupingSets = list[list[exp.Expr]]
 
 
@@ -88,6 +89,10 @@ def _expand_subtotals(select: exp.Select, sets: _GroupingSets) -> None:
         raise RefusalError("with subtotals, put windows and DISTINCT in an outer SELECT", select)
     _check_alias_references(select)
     sets = [[_resolve_key(select, parts, key) for key in keys] for keys in sets]
+    _check_key_spellings(select, {key for keys in sets for key in keys})
+    for item in select.expressions:
+        if not isinstance(item, exp.Alias | exp.Column | exp.Star):
+            item.replace(exp.alias_(item.copy(), format_node(item), quoted=True))
     modifiers = {
         name: select.args.pop(name, None) for name in ("with_", "order", "limit", "offset")
     }
@@ -118,6 +123,25 @@ def _check_alias_references(select: exp.Select) -> None:
             raise RefusalError("with subtotals, repeat the alias's expression here", column)
 
 
+def _check_key_spellings(select: exp.Select, keys: set[exp.Expr]) -> None:
+    """Refuse two spellings of a key, since the expansion compares keys by their syntax."""
+    advice = "with subtotals, write each key exactly as in GROUP BY, with the same case and table"
+    for part in (
+        part for root in _list_output_roots(select) for part in walk_outside_subqueries(root)
+    ):
+        if get_function_name(part) in _GROUPING_FUNCTIONS and not keys.issuperset(part.expressions):
+            raise RefusalError(advice, part)
+    columns = [key for key in keys if isinstance(key, exp.Column)]
+    for first, second in itertools.combinations(columns, 2):
+        tables = {first.table.lower(), second.table.lower()} - {""}
+        if first.name.lower() == second.name.lower() and len(tables) < 2:
+            raise RefusalError(advice, select.args["group"])
+
+
+def _list_output_roots(select: exp.Select) -> list[exp.Expr]:
+    return [*select.expressions, *filter(None, [select.args.get("having")])]
+
+
 def _resolve_key(select: exp.Select, selected_parts: list[exp.Expr], key: exp.Expr) -> exp.Expr:
     """Return the expression that `key` names by position or by alias."""
     for position, item in enumerate(select.expressions, 1):
@@ -133,12 +157,12 @@ def _clear_absent_keys(select: exp.Select, keys: list[exp.Expr], absent: set[exp
     for item in select.expressions:
         if item in absent and isinstance(item, exp.Column):
             item.replace(exp.alias_(item.copy(), item.name))
-    roots = [*select.expressions, *filter(None, [select.args.get("having")])]
+    roots = _list_output_roots(select)
     aggregate_ids = {id(call) for root in roots for call in find_aggregates(root)}
     stack = roots
     while stack:
         node = stack.pop()
-        if get_function_name(node) in ("grouping", "grouping_id"):
+        if get_function_name(node) in _GROUPING_FUNCTIONS:
             bits = "".join("0" if key in keys else "1" for key in node.expressions[:62])
             node.replace(exp.Literal.number(int("0" + bits, 2)))
         elif node in absent:

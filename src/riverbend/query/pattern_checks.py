@@ -43,7 +43,7 @@ class PatternCheck:
             _list_values(argument, self._inference) if index in public_indexes else (None,)
             for index, argument in enumerate(expression.arguments)
         ]
-        if expression.function == "like_escape":
+        if expression.function in ("like_escape", "ilike_escape"):
             _check_like_patterns(options[1])
         rows = itertools.islice(itertools.product(*options), limits.MAX_PATTERNS + 1)
         calls = dict.fromkeys(_make_sample_call(expression, row) for row in rows)

@@ -182,7 +182,7 @@ def _test_options(
 
 def _bind_like(block: Block, node: exp.Expr, escape: Expression | None) -> Expression:
     def fold_case(value: Expression) -> Expression:
-        is_folded = isinstance(node, exp.ILike)
+        is_folded = isinstance(node, exp.ILike) and escape is None
         return build.make_call("lower", value) if is_folded else build.coerce_value(value, TEXT)
 
     text = fold_case(block.bind(node.this))
@@ -191,7 +191,7 @@ def _bind_like(block: Block, node: exp.Expr, escape: Expression | None) -> Expre
         if escape is None:
             result: Expression = Operation("like", (text, fold_case(pattern)), BOOLEAN)
         else:
-            result = build.make_call("like_escape", text, fold_case(pattern), escape)
+            result = build.make_call(f"{node.key}_escape", text, pattern, escape)
         return build.make_not(result) if node.args.get("negate") else result
 
     if isinstance(node.expression, exp.Any):
