@@ -125,6 +125,9 @@ def check_values(
         for (hospital, request_id, modules), group in groups.items()
         for start in range(0, len(group), _DEBITS_PER_TASK)
     ]
+    if not tasks:
+        print(f"checked 0 of {len(items):,} partials")
+        return []
     with create_process_pool(len(tasks)) as pool:
         noise_sums, value_counts, task_problems = zip(*pool.map(_check_task, tasks), strict=True)
     print(

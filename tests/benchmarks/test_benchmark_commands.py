@@ -71,6 +71,7 @@ def test_wrong_value_is_found(directory):
     ("options", "expected"),
     [
         ("--sample-size 1", "checked 20 of 20 partials"),
+        ("--check sample --sample-size 0", "checked 0 of 20 partials"),
         ("--check none --fault kill-hub-leader", "10 complete"),
         ("--check none --fault kill-owner-leader", "10 complete"),
         ("--check none --fault power-loss", "10 complete"),
@@ -89,6 +90,11 @@ def test_overhead():
     )
     assert "checked 30 of 30 partials" in output
     assert re.search(r"RESULT problems=0 single_ms=[0-9.]+ ", output)
+
+
+def test_hub():
+    output = run_benchmark(f"hub {SIZES} --statistics count_code_list --runs 10 --bursts 1")
+    assert "10 runs, 20 answers" in output
 
 
 def test_resources():

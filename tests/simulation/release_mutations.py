@@ -82,7 +82,7 @@ RELEASE_BUGS = {
     ),
     "ignoring the session fence": (
         "precedes the recovery|has no debit|noised again",
-        (HubState, "_apply_report", "row[0] != report.session or", ""),
+        (HubState, "_apply_report", "self._sessions.get(owner) != report.session or", ""),
     ),
     "sending a strict partial with its claim": (
         "before its settlement",
@@ -126,7 +126,7 @@ RELEASE_BUGS = {
     ),
     "accepting a late claim": (
         "settled without the hub's acceptance",
-        (RunTable, "apply_answer", "run.answers[index] in _CHARGED_STATES else", "True else"),
+        (RunTable, "_apply_answer", "run.answers[index] in _CHARGED_STATES else", "True else"),
     ),
     "closing runs late": (
         "outlasted its deadline",

@@ -112,8 +112,9 @@ class Catalog:
     def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
         """Answer ListRuns."""
         rows = self._state.store.execute(
-            "SELECT runs.id, title, runs.state, admitted_at, document"
-            " FROM runs JOIN requests ON requests.id = request_id WHERE researcher = :name"
+            "SELECT runs.id, title, COALESCE(closed_runs.state, 'running'), admitted_at, document"
+            " FROM runs LEFT JOIN closed_runs USING (sequence)"
+            " JOIN requests ON requests.id = request_id WHERE researcher = :name"
             " AND runs.sequence < COALESCE((SELECT sequence FROM runs WHERE id = :before), 1 << 62)"
             " AND (:request_id IS NULL OR request_id = :request_id)"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"

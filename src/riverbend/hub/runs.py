@@ -1,12 +1,16 @@
 """The life cycle of runs. An owner's first answer is final, and a closed run takes no claim."""
 
 import collections
-from collections.abc import Callable, Mapping
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+
+import msgspec
 
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument, get_owner
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import (
     FINAL_RUN_STATES,
     RESTORED_REASON,
@@ -16,27 +20,35 @@ from riverbend.protocol.hub_calls import (
     RunStatus,
 )
 
-# An answer's id is its run's sequence times _ANSWER_STRIDE plus the owner's index in the run, which
-# keeps a run's answers adjacent and inserts near the end of the table.
+# Every table grows at its end, so a burst writes each page once. answers is in order of arrival.
+# A closed run lists its rows in closed_runs, and a running run's are found by a scan at start-up.
 TABLES = """
 CREATE TABLE runs (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, researcher TEXT, request_id TEXT,
-    fingerprint BLOB, admitted_at INTEGER, state TEXT, document BLOB
+    fingerprint BLOB, admitted_at INTEGER, document BLOB
 );
 CREATE INDEX runs_by_researcher ON runs (researcher, sequence);
-CREATE INDEX running_runs ON runs (sequence) WHERE state = 'running';
-CREATE TABLE answers (id INTEGER PRIMARY KEY, state TEXT, partial BLOB);
+CREATE TABLE unfinished_runs (sequence INTEGER PRIMARY KEY, first_answer_id INTEGER);
+CREATE TABLE closed_runs (sequence INTEGER PRIMARY KEY, state TEXT, answers BLOB);
+CREATE TABLE answers (
+    id INTEGER PRIMARY KEY, run INTEGER, owner_index INTEGER, state TEXT, partial BLOB
+);
 """
-_ANSWER_STRIDE = 1024
+_SELECT_RUNS = (
+    "SELECT sequence, id, document, admitted_at, state, answers"
+    " FROM runs LEFT JOIN closed_runs USING (sequence)"
+)
 _PENDING, _ACCEPTED, _DELIVERED = "pending", "accepted", "delivered"
 # An accepted strict claim whose partial can never arrive. It may have left, so it stays charged.
 _LOST = "lost"
 _CHARGED_STATES = (_ACCEPTED, _DELIVERED, _LOST)
+# All runs share one string for each owner, whose hash is then computed once.
+_get_cached_owner = functools.lru_cache(maxsize=4096)(get_owner)
 
 
 @dataclass(slots=True)
 class Run:
-    """A run without its partials. answers is parallel to document.datasets."""
+    """A run without its partials. answers and answer_ids are parallel to document.datasets."""
 
     sequence: int
     id: str
@@ -46,21 +58,35 @@ class Run:
     state: RunState
     owner_indexes: dict[str, int]
     answers: list[str]
+    # The row of each owner's latest answer, or 0.
+    answer_ids: list[int]
     pending_count: int
 
 
 def _create_run(
     sequence: int, run_id: str, signed: Signed, document: RunDocument, admitted_at: int
 ) -> Run:
-    indexes = {get_owner(dataset): index for index, dataset in enumerate(document.datasets)}
-    answers = [_PENDING] * len(document.datasets)
+    indexes = dict(zip(map(_get_cached_owner, document.datasets), itertools.count()))
+    count = len(document.datasets)
+    answers, ids = [_PENDING] * count, [0] * count
     return Run(
-        sequence, run_id, signed, document, admitted_at, "running", indexes, answers, len(answers)
+        sequence, run_id, signed, document, admitted_at, "running", indexes, answers, ids, count
     )
 
 
+def _decode_run(row: tuple[int, str, bytes, int, RunState | None, bytes]) -> Run:
+    """Return the run in a row of _SELECT_RUNS. A running one lacks its answers."""
+    sequence, run_id, encoded, admitted_at, state, answers = row
+    signed = decode(encoded, Signed)
+    run = _create_run(sequence, run_id, signed, decode(signed.payload, RunDocument), admitted_at)
+    if state:
+        run.state, run.pending_count = state, 0
+        run.answers, run.answer_ids = decode_union(answers, tuple[list[str], list[int]])
+    return run
+
+
 class RunTable:
-    """All runs. Running ones are also held in memory, and every change is written through."""
+    """All runs. Unfinished ones are also held in memory, and every command is written through."""
 
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
         self._store = store
@@ -69,33 +95,45 @@ class RunTable:
         # The runs that await each owner's answer, by id, in order of sequence.
         self.inboxes: dict[str, dict[str, Run]] = collections.defaultdict(dict)
         self.running_counts: collections.Counter[str] = collections.Counter()
-        rows = store.execute("SELECT id FROM runs WHERE state = 'running' ORDER BY sequence")
-        for (run_id,) in rows.fetchall():
-            if run := self.find_run(run_id):
-                self._index_run(run)
+        # The running and the delivering runs.
+        self._unfinished: dict[str, Run] = {}
+        self._unwritten_answers: list[tuple[int, int, int, str, bytes | None]] = []
+        self._last_answer_id: int = store.execute("SELECT MAX(id) FROM answers").fetchone()[0] or 0
+        self._load_unfinished_runs()
+
+    def _load_unfinished_runs(self) -> None:
+        query = f"{_SELECT_RUNS} WHERE sequence IN (SELECT sequence FROM unfinished_runs)"
+        runs = map(_decode_run, self._store.execute(f"{query} ORDER BY sequence"))
+        self._unfinished = {run.id: run for run in runs}
+        running = {run.sequence: run for run in self._unfinished.values() if run.state == "running"}
+        for answer_id, sequence, index, state in self._store.execute(
+            "SELECT id, run, owner_index, state FROM answers"
+            " WHERE id >= (SELECT first_answer_id FROM unfinished_runs WHERE sequence = ?)"
+            " AND run IN (SELECT sequence FROM unfinished_runs) ORDER BY id",
+            (min(running, default=0),),
+        ):
+            if run := running.get(sequence):
+                run.answers[index], run.answer_ids[index] = state, answer_id
+        for run in running.values():
+            run.pending_count = run.answers.count(_PENDING)
+            self._index_run(run)
 
     def find_run(self, run_id: str) -> Run | None:
         """Return a run in any state."""
-        if run := self.running.get(run_id):
+        if run := self._unfinished.get(run_id):
             return run
-        row = self._store.execute(
-            "SELECT sequence, document, admitted_at, state FROM runs WHERE id = ?", (run_id,)
-        ).fetchone()
-        if row is None:
-            return None
-        signed = decode(row[1], Signed)
-        run = _create_run(row[0], run_id, signed, decode(signed.payload, RunDocument), row[2])
-        run.state = row[3]
-        for index, state in self._read_answers(run, "state"):
-            run.answers[index] = str(state)
-            run.pending_count -= 1
-        return run
+        row = self._store.execute(f"{_SELECT_RUNS} WHERE id = ?", (run_id,)).fetchone()
+        return _decode_run(row) if row else None
 
     def get_status(self, run: Run) -> RunStatus:
         """Return what the researcher may see. Only accepted partials are ever stored."""
         partials: list[bytes | None] = []
         if run.state != "running":
-            partials = [partial for _, partial in self._read_answers(run, "partial")]
+            rows = self._store.execute(
+                "SELECT id, partial FROM answers WHERE id IN (SELECT value FROM json_each(?))",
+                (msgspec.json.encode(run.answer_ids).decode(),),
+            )
+            partials = list(map(dict(rows).get, run.answer_ids))
         return RunStatus(run.state, run.signed, run.admitted_at, list(run.answers), partials)
 
     def add_run(
@@ -109,24 +147,32 @@ class RunTable:
         """Open a run. exclusions gives the reason for each owner that is excluded at once."""
         row = (run_id, document.researcher, document.request_id, document.compute_fingerprint())
         sequence = self._store.execute(
-            "INSERT INTO runs VALUES (NULL, ?, ?, ?, ?, ?, 'running', ?)",
-            (*row, admitted_at, encode(signed)),
+            "INSERT INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?)", (*row, admitted_at, encode(signed))
         ).lastrowid
         assert sequence is not None
+        self._store.execute(
+            "INSERT INTO unfinished_runs VALUES (?, ?)", (sequence, self._last_answer_id + 1)
+        )
         run = _create_run(sequence, run_id, signed, document, admitted_at)
+        self._unfinished[run_id] = run
         self._index_run(run)
         self._on_change(run)
-        for owner, reason in exclusions.items():
-            if owner in run.owner_indexes:
-                self._record_answer(run, owner, reason, None)
+        for owner in sorted(exclusions.keys() & run.owner_indexes.keys()):
+            self._record_answer(run, owner, exclusions[owner], None)
+        self._write_answers()
         return run
 
-    def apply_answer(self, owner: str, answer: Answer) -> Outcome:
-        """Record an owner's claim, decline or delivery, and return the verdict on its first."""
+    def apply_answers(self, owner: str, answers: Iterable[Answer]) -> list[Outcome]:
+        """Record an owner's claims, declines and deliveries. Return the verdict on each first."""
+        outcomes = [self._apply_answer(owner, answer) for answer in answers]
+        self._write_answers()
+        return outcomes
+
+    def _apply_answer(self, owner: str, answer: Answer) -> Outcome:
         run = self.find_run(answer.run_id)
-        if run is None or owner not in run.owner_indexes:
+        index = run.owner_indexes.get(owner) if run else None
+        if run is None or index is None:
             return Outcome.UNKNOWN_RUN
-        index = run.owner_indexes[owner]
         if run.answers[index] == _PENDING:
             if answer.decline_reason:
                 is_reserved = answer.decline_reason in (_PENDING, *_CHARGED_STATES)
@@ -142,13 +188,12 @@ class RunTable:
 
     def exclude_owner(self, owner: str, reason: str) -> None:
         """Stop waiting for an owner that has left the network."""
-        rows = self._store.execute("SELECT id FROM runs WHERE state IN ('running', 'delivering')")
-        for (run_id,) in rows.fetchall():
-            run = self.find_run(run_id)
-            if run and owner in run.owner_indexes:
+        for run in list(self._unfinished.values()):
+            if owner in run.owner_indexes:
                 answer = run.answers[run.owner_indexes[owner]]
                 if answer in (_PENDING, _ACCEPTED):
                     self._record_answer(run, owner, reason if answer == _PENDING else _LOST, None)
+        self._write_answers()
 
     def close_run(self, run_id: str) -> None:
         """Exclude every owner that has not answered."""
@@ -156,6 +201,7 @@ class RunTable:
             for owner, index in run.owner_indexes.items():
                 if run.answers[index] == _PENDING:
                     self._record_answer(run, owner, "deadline", None)
+            self._write_answers()
 
     def _index_run(self, run: Run) -> None:
         self.running[run.id] = run
@@ -164,38 +210,40 @@ class RunTable:
             if run.answers[index] == _PENDING:
                 self.inboxes[owner][run.id] = run
 
-    def _read_answers(self, run: Run, column: str) -> list[tuple[int, bytes | None]]:
-        first_id = run.sequence * _ANSWER_STRIDE
-        return self._store.execute(
-            f"SELECT id - ?1, {column} FROM answers WHERE id BETWEEN ?1 AND ?2 ORDER BY id",
-            (first_id, first_id + _ANSWER_STRIDE - 1),
-        ).fetchall()
-
     def _record_answer(self, run: Run, owner: str, state: str, partial: bytes | None) -> None:
-        assert run.state not in FINAL_RUN_STATES
+        """Change the run in memory. The command must end with _write_answers."""
         index = run.owner_indexes[owner]
         if run.answers[index] == _PENDING:
             run.pending_count -= 1
             del self.inboxes[owner][run.id]
-        run.answers[index] = state
-        self._store.execute(
-            "INSERT OR REPLACE INTO answers VALUES (?, ?, ?)",
-            (run.sequence * _ANSWER_STRIDE + index, state, partial),
-        )
+        self._last_answer_id = answer_id = self._last_answer_id + 1
+        run.answers[index], run.answer_ids[index] = state, answer_id
+        self._unwritten_answers.append((answer_id, run.sequence, index, state, partial))
         if run.pending_count == 0:
             self._update_closed_run(run)
 
+    def _write_answers(self) -> None:
+        if self._unwritten_answers:
+            query = "INSERT INTO answers VALUES (?, ?, ?, ?, ?)"
+            self._store.execute_many(query, self._unwritten_answers)
+            self._unwritten_answers.clear()
+
     def _update_closed_run(self, run: Run) -> None:
+        assert run.state not in FINAL_RUN_STATES
         if self.running.pop(run.id, None):
             self.running_counts[run.document.researcher] -= 1
-        delivered_count = run.answers.count(_DELIVERED)
         if _ACCEPTED in run.answers:
             run.state = "delivering"
-        elif delivered_count == len(run.answers):
-            run.state = "complete"
         else:
-            run.state = "incomplete" if delivered_count else "failed"
+            delivered_count = run.answers.count(_DELIVERED)
+            if delivered_count == len(run.answers):
+                run.state = "complete"
+            else:
+                run.state = "incomplete" if delivered_count else "failed"
+            del self._unfinished[run.id]
+            self._store.execute("DELETE FROM unfinished_runs WHERE sequence = ?", (run.sequence,))
         self._store.execute(
-            "UPDATE runs SET state = ? WHERE sequence = ?", (run.state, run.sequence)
+            "INSERT OR REPLACE INTO closed_runs VALUES (?, ?, ?)",
+            (run.sequence, run.state, encode((run.answers, run.answer_ids))),
         )
         self._on_change(run)

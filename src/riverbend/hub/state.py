@@ -12,12 +12,11 @@ from riverbend.protocol.errors import ConflictError, PermissionDeniedError, Rive
 from riverbend.protocol.hub_calls import Outcome, Report, Session
 
 _TABLES = """
-CREATE TABLE owners (
-    name TEXT PRIMARY KEY, session INTEGER, nonce BLOB, receipt_session INTEGER,
-    receipt_position INTEGER
-);
+CREATE TABLE owners (name TEXT PRIMARY KEY, session INTEGER, nonce BLOB);
 CREATE TABLE removed_owners (name TEXT PRIMARY KEY);
-CREATE TABLE receipts (sequence INTEGER PRIMARY KEY, owner TEXT, receipt BLOB);
+CREATE TABLE receipts (
+    sequence INTEGER PRIMARY KEY, owner TEXT, session INTEGER, position INTEGER, receipt BLOB
+);
 CREATE INDEX receipts_by_owner ON receipts (owner, sequence);
 CREATE TABLE datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
 CREATE TABLE budgets (dataset TEXT PRIMARY KEY, budget BLOB);
@@ -42,6 +41,15 @@ class HubState:
         self.runs = runs.RunTable(self.store, lambda run: self.on_run_change(run))
         rows = self.store.execute("SELECT name FROM removed_owners ORDER BY name")
         self._removed_owners = {name: "removed" for (name,) in rows}
+        self._sessions: dict[str, int] = dict(
+            self.store.execute("SELECT name, session FROM owners")
+        )
+        # The session and the ledger position of each owner's latest receipt.
+        self._receipt_positions: dict[str, tuple[int, int]] = {}
+        for owner in self._sessions:
+            query = "SELECT session, position FROM receipts WHERE owner = ? ORDER BY sequence DESC"
+            if row := self.store.execute(f"{query} LIMIT 1", (owner,)).fetchone():
+                self._receipt_positions[owner] = row
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
@@ -73,8 +81,7 @@ class HubState:
 
     def has_owner(self, owner: str) -> bool:
         """Return whether owner has ever opened a session, or is removed."""
-        row = self.store.execute("SELECT 1 FROM owners WHERE name = ?", (owner,)).fetchone()
-        return row is not None or owner in self._removed_owners
+        return owner in self._sessions or owner in self._removed_owners
 
     def list_receipts(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Signed]]:
         """Return up to limit of an owner's receipts, from last_sequence backward."""
@@ -101,7 +108,7 @@ class HubState:
                     "which has other parameters, datasets or epsilon"
                 )
             return run
-        exclusions = dict.fromkeys(sorted(requests.count_run(self.store, document)), "revoked")
+        exclusions = dict.fromkeys(requests.count_run(self.store, document), "revoked")
         exclusions |= self._removed_owners
         return self.runs.add_run(run_id, command.run, document, command.admitted_at, exclusions)
 
@@ -109,32 +116,29 @@ class HubState:
         if command.owner in self._removed_owners:
             raise PermissionDeniedError(f"{command.owner} was removed from the network")
         self.store.execute(
-            "INSERT INTO owners VALUES (?1, ?2, ?3, 0, 0)"
+            "INSERT INTO owners VALUES (?1, ?2, ?3)"
             " ON CONFLICT DO UPDATE SET session = ?2, nonce = ?3 WHERE nonce != ?3",
             (command.owner, index, command.nonce),
         )
         query = "SELECT session FROM owners WHERE name = ?"
         (number,) = self.store.execute(query, (command.owner,)).fetchone()
+        self._sessions[command.owner] = number
         receipts = self.list_receipts(command.owner, 2**62, 1)
         return Session(number, *receipts[0][::-1]) if receipts else Session(number, None, 0)
 
     def _apply_report(self, owner: str, report: Report) -> list[Outcome]:
-        row = self.store.execute(
-            "SELECT session, receipt_session, receipt_position FROM owners WHERE name = ?", (owner,)
-        ).fetchone()
-        if row is None or row[0] != report.session or owner in self._removed_owners:
+        if self._sessions.get(owner) != report.session or owner in self._removed_owners:
             raise ConflictError(f"session {report.session} is not the latest of {owner}")
         for endorsement in report.endorsements:
             requests.decode_endorsement(endorsement)
-        if any(get_owner(name) != owner for name in report.schemas):
+        if report.schemas and any(get_owner(name) != owner for name in report.schemas):
             raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
-        if report.receipt and (report.session, report.receipt_position) > row[1:]:
+        position = (report.session, report.receipt_position)
+        if report.receipt and position > self._receipt_positions.get(owner, (0, 0)):
+            self._receipt_positions[owner] = position
             self.store.execute(
-                "UPDATE owners SET receipt_session = session, receipt_position = ? WHERE name = ?",
-                (report.receipt_position, owner),
-            )
-            self.store.execute(
-                "INSERT INTO receipts VALUES (NULL, ?, ?)", (owner, encode(report.receipt))
+                "INSERT INTO receipts VALUES (NULL, ?, ?, ?, ?)",
+                (owner, *position, encode(report.receipt)),
             )
         for name, schema in report.schemas.items():
             self.store.execute(
@@ -148,7 +152,7 @@ class HubState:
                 )
         for endorsement in report.endorsements:
             self.on_request_change(requests.apply_decision(self.store, owner, endorsement))
-        return [self.runs.apply_answer(owner, answer) for answer in report.answers]
+        return self.runs.apply_answers(owner, report.answers)
 
     def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
         if is_removed:
@@ -156,6 +160,8 @@ class HubState:
             self.store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
             self.runs.exclude_owner(owner, "removed")
             self.store.execute("UPDATE owners SET session = 0 WHERE name = ?", (owner,))
+            if owner in self._sessions:
+                self._sessions[owner] = 0
         else:
             self._removed_owners.pop(owner, None)
             self.store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))

@@ -1,0 +1,157 @@
+"""The hub alone under Growth's traffic: real replicas and gateways, scripted owners and clients.
+
+The scripts make the calls of real owners and clients with messages of the real sizes, but compute,
+seal and verify nothing, so that a few cores can saturate the hub.
+"""
+
+import argparse
+import asyncio
+import concurrent.futures
+import contextlib
+import functools
+import multiprocessing
+import shutil
+import sys
+import tempfile
+import time
+import tomllib
+from collections.abc import Iterator, Sequence
+from decimal import Decimal
+from pathlib import Path
+
+from benchmarks import hub_scripts, options
+from benchmarks.deployment import connect_user, get_row_counts
+from benchmarks.latency import describe_durations
+from benchmarks.machine import describe_cpu, describe_memory, sample_processes, subtract_samples
+from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
+from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.watchdog import Watchdog
+from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.request_file import MAX_RUNS
+
+_START_DELAY_SECONDS = 2.0
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.hub", description=__doc__)
+    options.add_size_options(parser)
+    options.add_statistics_option(parser)
+    parser.set_defaults(preset="growth", researchers=400)
+    parser.add_argument("--bursts", type=options.parse_count, default=3)
+    parser.add_argument("--runs", type=options.parse_count, help="runs per burst")
+    parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, for owners")
+    parser.add_argument("--new-connections", action="store_true", help="one for each run")
+    parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
+    parser.add_argument(
+        "--group",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="submit only the runs of one group of a hub that is split by request id",
+    )
+    return parser
+
+
+@contextlib.contextmanager
+def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
+    with contextlib.ExitStack() as stack:
+        directory = Path(tempfile.mkdtemp(prefix="riverbend-benchmark-"))
+        stack.callback(Watchdog(directory, is_temporary=True).cancel)
+        stack.callback(shutil.rmtree, directory)
+        cluster = LocalCluster.provision(directory, options.build_settings(arguments))
+        stack.callback(cluster.down, force=True)
+        for name in cluster.get_node_names(HUB_GROUP):
+            cluster.start(name)
+        cluster.wait_until_ready(cluster.get_node_names(HUB_GROUP))
+        yield cluster
+
+
+async def _integrate_examples(
+    cluster: LocalCluster, patterns: Sequence[str]
+) -> tuple[list[ApprovedStatistic], dict[str, int]]:
+    """Return the statistics, and the number of values in a partial by request id."""
+    owners = [hub_scripts.ScriptedOwner(cluster.directory, name) for name in cluster.hospitals]
+    await asyncio.gather(*(owner.publish_dataset(cluster.settings.schema) for owner in owners))
+    statistics, value_counts = [], {}
+    paths = find_request_files(patterns)
+    for index, path in enumerate(paths):
+        team = cluster.researchers[index % len(cluster.researchers) :: len(paths)]
+        scope = {"datasets": cluster.datasets, "collaborators": team[1:], "max_runs": MAX_RUNS}
+        async with connect_user(cluster, team[0]) as author:
+            fields = tomllib.loads(path.read_text(), parse_float=Decimal)
+            request = await author.submit_request(fields | scope)
+        parameters = request.document.draft.statistic.parameters
+        category = path.parent.name
+        statistics.append(ApprovedStatistic(path.stem, category, request.id, team, parameters))
+        value_counts[request.id] = request.document.release.value_count
+    await asyncio.gather(*(owner.approve_requests(list(value_counts)) for owner in owners))
+    for owner in owners:
+        owner.close()
+    return statistics, value_counts
+
+
+def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    statistics, value_counts = asyncio.run(_integrate_examples(cluster, arguments.statistics))
+    traffic = Traffic(
+        run_count=arguments.runs,
+        window_seconds=arguments.window,
+        min_epsilon=min(arguments.epsilon),
+        max_epsilon=max(arguments.epsilon),
+        all_hospitals_share=arguments.all_hospitals_share,
+    )
+    count, (group_index, group_count) = arguments.processes, arguments.group
+    names = cluster.get_node_names(HUB_GROUP)
+    context = multiprocessing.get_context("spawn")
+    with concurrent.futures.ProcessPoolExecutor(2 * count, context) as pool:
+        for burst_index in range(arguments.bursts):
+            runs = plan_burst(traffic, statistics, get_row_counts(cluster), burst_index)
+            runs = [run for run in runs if int(run.request_id, 16) % group_count == group_index]
+            start_time = time.time() + _START_DELAY_SECONDS
+            submit = functools.partial(pool.submit, hub_scripts.run_script)
+            answers = [
+                submit(
+                    hub_scripts.answer_runs,
+                    cluster.directory,
+                    cluster.hospitals[index::count],
+                    runs,
+                    value_counts,
+                    arguments.round_trip,
+                )
+                for index in range(count)
+            ]
+            submissions = [
+                submit(
+                    hub_scripts.submit_runs,
+                    cluster.directory,
+                    runs[index::count],
+                    start_time,
+                    arguments.new_connections,
+                )
+                for index in range(count)
+            ]
+            time.sleep(max(0, start_time - time.time()))
+            before = sample_processes(cluster, names)
+            latencies = [latency for future in submissions for latency in future.result()]
+            cpu_seconds = subtract_samples(sample_processes(cluster, names), before)
+            report_count = sum(future.result() for future in answers)
+            print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
+            print(
+                f"  {len(runs)} runs, {sum(len(run.datasets) for run in runs)} answers in "
+                f"{report_count} reports, "
+                f"{sum(len(run.datasets) * value_counts[run.request_id] for run in runs):,} values"
+            )
+            print(f"  {describe_cpu(cpu_seconds)}")
+    print(describe_memory(cluster))
+
+
+def main(argument_list: Sequence[str] | None = None) -> int:
+    """Run the benchmark. It raises if a run is not complete, or a partial differs from the sent."""
+    arguments = options.parse_arguments(_build_parser(), argument_list)
+    with _run_hub(arguments) as cluster:
+        _measure_bursts(cluster, arguments)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

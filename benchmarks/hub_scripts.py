@@ -1,0 +1,210 @@
+"""The scripted owners and clients of benchmarks.hub."""
+
+import asyncio
+import collections
+import gc
+import os
+import resource
+import time
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import uvloop
+
+from benchmarks.workload import PlannedRun
+from riverbend.client.base import WAIT_HEDGE_SECONDS
+from riverbend.deploy.provisioning import get_profile_path
+from riverbend.protocol import hub_calls
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.config import HUB_GROUP, NodeConfig, Profile, load_config
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    EndorsementDocument,
+    RunDocument,
+    get_owner,
+)
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.ledger import Policy
+from riverbend.protocol.schema import Schema, load_default_schema
+from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Credentials
+
+Result = TypeVar("Result")
+_TIMEOUT_SECONDS = 120.0
+# The size of a signed partial without its values, and that of a debit's ledger record.
+_PARTIAL_OVERHEAD_BYTES = 640
+_RECORD_BYTES = 360
+
+
+def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
+    """Run a script in this process."""
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    gc.disable()
+    try:
+        return uvloop.run(script(*arguments))
+    finally:
+        gc.collect()
+
+
+class ScriptedOwner:
+    """A hospital's leader that answers every run as soon as it has pulled it."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        config = load_config(directory / "nodes" / f"{name}-1" / "node.toml", NodeConfig)
+        self._name = name
+        self._credentials = Credentials(config)
+        self._hub = GroupClient(config.hub_addresses, self._credentials, HUB_GROUP)
+        self._dataset = f"{name}/{load_default_schema().table}"
+        self._budgets = [hub_calls.BudgetStatus(self._dataset, 2027, Policy())]
+        self._answers: list[hub_calls.Answer] = []
+        self._has_answers = asyncio.Event()
+
+    async def _call_hub(self, call: Call[Reply]) -> Reply:
+        return await self._hub.call(call, _TIMEOUT_SECONDS)
+
+    async def _open_session(self) -> int:
+        return (await self._call_hub(hub_calls.OpenSession(os.urandom(16)))).number
+
+    async def publish_dataset(self, schema: Schema) -> None:
+        """Report the hospital's dataset."""
+        session, schemas = await self._open_session(), {self._dataset: schema}
+        await self._call_hub(hub_calls.Report(session, schemas=schemas, budgets=self._budgets))
+
+    async def approve_requests(self, request_ids: Sequence[str]) -> None:
+        """Report an approval of each request. Only real owners check its signatures."""
+        endorsements = []
+        for request_id in request_ids:
+            fields = DecisionDocument(request_id=request_id, dataset=self._dataset, kind="approve")
+            decision = self._wrap_payload(encode(fields))
+            endorsement = EndorsementDocument(position=1, data_owner="script", decision=decision)
+            endorsements.append(self._wrap_payload(encode(endorsement)))
+        session = await self._open_session()
+        await self._call_hub(hub_calls.Report(session, endorsements=endorsements))
+
+    def _wrap_payload(self, payload: bytes) -> Signed:
+        return Signed(payload, self._credentials.certificate, bytes(64))
+
+    async def _pull_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
+        run_sequence = integration_sequence = 0
+        while True:
+            work = await self._call_hub(hub_calls.PullWork(run_sequence, integration_sequence, 0))
+            integration_sequence = work.last_integration_sequence
+            for open_run in work.runs:
+                run_sequence = open_run.sequence
+                run = decode(open_run.run.payload, RunDocument)
+                run_id = run.compute_id()
+                partial = _build_partial(run_id, self._name, value_counts[run.request_id])
+                self._answers.append(hub_calls.Answer(run_id, "", partial))
+                self._has_answers.set()
+            await asyncio.sleep(round_trip_seconds)
+
+    async def answer_runs(
+        self, run_count: int, value_counts: Mapping[str, int], round_trip_seconds: float
+    ) -> int:
+        """Answer run_count runs, and return the number of reports."""
+        session, position, report_count = await self._open_session(), 0, 0
+        async with asyncio.TaskGroup() as tasks:
+            pulls = tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
+            while position < run_count:
+                await self._has_answers.wait()
+                await asyncio.sleep(round_trip_seconds)
+                self._has_answers.clear()
+                answers, self._answers = self._answers, []
+                position, report_count = position + len(answers), report_count + 1
+                receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
+                report = hub_calls.Report(
+                    session, receipt, position, answers=answers, budgets=self._budgets
+                )
+                await self._call_hub(report)
+            pulls.cancel()
+        self.close()
+        return report_count
+
+    def close(self) -> None:
+        """Close the connections."""
+        self._hub.close()
+
+
+def _build_partial(run_id: str, owner: str, value_count: int) -> bytes:
+    return (run_id + owner).encode().ljust(_PARTIAL_OVERHEAD_BYTES + 8 * value_count)
+
+
+async def answer_runs(
+    directory: Path,
+    hospitals: Sequence[str],
+    runs: Sequence[PlannedRun],
+    value_counts: Mapping[str, int],
+    round_trip_seconds: float,
+) -> int:
+    """Play the given hospitals until they have answered runs. Return the number of reports."""
+    run_counts = collections.Counter(get_owner(name) for run in runs for name in run.datasets)
+    scripts = [
+        ScriptedOwner(directory, name).answer_runs(
+            run_counts[name], value_counts, round_trip_seconds
+        )
+        for name in hospitals
+    ]
+    return sum(await asyncio.gather(*scripts))
+
+
+def _sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:
+    document = RunDocument(
+        researcher=run.researcher,
+        request_id=run.request_id,
+        idempotency_key=os.urandom(16).hex(),
+        parameters=run.parameters,
+        datasets=tuple(run.datasets),
+        epsilon=parse_epsilon(run.epsilon),
+        deadline_milliseconds=round(run.deadline_seconds * 1000),
+        partial_key=bytes(32),
+    )
+    return document, credentials.sign("run", encode(document))
+
+
+async def _execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -> None:
+    run_id = document.compute_id()
+    await asyncio.gather(
+        hub.call(hub_calls.GetRequestState(document.request_id), _TIMEOUT_SECONDS),
+        hub.call(hub_calls.GetRequestDocument(document.request_id), _TIMEOUT_SECONDS),
+    )
+    status = await hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS)
+    while status.state not in hub_calls.FINAL_RUN_STATES:
+        call = hub_calls.GetRunStatus(run_id, wait=True)
+        status = await hub.call(call, _TIMEOUT_SECONDS, WAIT_HEDGE_SECONDS)
+    for dataset, partial in zip(document.datasets, status.partials, strict=True):
+        if not (partial or b"").startswith(f"{run_id}{get_owner(dataset)} ".encode()):
+            raise AssertionError(f"run {run_id} is {status.state} without the partial of {dataset}")
+
+
+async def submit_runs(
+    directory: Path, runs: Sequence[PlannedRun], start_time: float, has_new_connections: bool
+) -> list[float]:
+    """Submit runs on schedule, counted from the Unix time start_time. Return their latencies."""
+    profiles = {
+        name: load_config(get_profile_path(directory, name), Profile)
+        for name in {run.researcher for run in runs}
+    }
+    credentials = {name: Credentials(profile) for name, profile in profiles.items()}
+
+    def create_client(name: str) -> GroupClient:
+        return GroupClient(profiles[name].hub_addresses, credentials[name], HUB_GROUP)
+
+    async def measure_run(run: PlannedRun) -> float:
+        hub = shared_clients.get(run.researcher) or create_client(run.researcher)
+        document, signed = _sign_run(credentials[run.researcher], run)
+        await asyncio.sleep(start_time + run.offset_seconds - time.time())
+        await _execute_run(hub, document, signed)
+        if has_new_connections:
+            hub.close()
+        return time.time() - start_time - run.offset_seconds
+
+    shared_clients = {} if has_new_connections else {name: create_client(name) for name in profiles}
+    call = hub_calls.ListDatasets([])
+    await asyncio.gather(*(hub.call(call, _TIMEOUT_SECONDS) for hub in shared_clients.values()))
+    latencies = await asyncio.gather(*map(measure_run, runs))
+    for hub in shared_clients.values():
+        hub.close()
+    return latencies
