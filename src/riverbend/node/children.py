@@ -5,7 +5,6 @@ a crashed child is replaced in milliseconds. A child talks to its node over a so
 when the socket closes, so none outlives its node.
 """
 
-import asyncio
 import gc
 import logging
 import os
@@ -18,6 +17,7 @@ from typing import NoReturn
 
 import uvloop
 
+from riverbend.node.memory import release_memory_when_idle
 from riverbend.protocol.config import NodeConfig, load_config
 from riverbend.transport.identity import Credentials
 from riverbend.transport.monitoring import configure_logging
@@ -108,7 +108,7 @@ def _run_child(
             set_up_child(config, credentials, connection, streams[1:])
 
         await attach_socket(streams[0], set_up)
-        await asyncio.Event().wait()
+        await release_memory_when_idle()
 
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)

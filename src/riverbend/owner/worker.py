@@ -20,6 +20,7 @@ from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
+from riverbend.owner.planner import Planner
 from riverbend.owner.priority import lower_priority
 from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
@@ -27,14 +28,10 @@ from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.protocol.errors import (
-    InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
 )
-from riverbend.protocol.request_file import validate_draft
-from riverbend.protocol.schema import Schema
-from riverbend.query.compiler import compile_statistic
-from riverbend.query.plan import Plan
+from riverbend.query.evaluation import delegate_queries
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
@@ -59,19 +56,11 @@ class _Statistic:
     prepared: PreparedStatistic
 
 
-def _compile_request(request: RequestDocument, schema: Schema) -> Plan:
-    """Check the SQL here, and require the release that the data owners were shown."""
-    validate_draft(request.draft)
-    plan = compile_statistic(request.draft.statistic, schema)
-    if plan.release != request.release or tuple(plan.columns_read) != request.columns_read:
-        raise InvalidRequestError("the request's release does not follow from its SQL and schema")
-    return plan
-
-
 class _Worker:
     def __init__(self, config: NodeConfig, credentials: Credentials, node: Connection) -> None:
         self._config = config
         self._credentials = credentials
+        self._planner = Planner()
         self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
         self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
         self._last_task_time = self._last_flush_time = 0.0
@@ -112,6 +101,7 @@ class _Worker:
             asyncio.get_running_loop().call_later(max(delay_seconds, 0), self._refill_noise)
         else:
             release_scratch_memory()
+            self._planner.stop_process()
 
     def _run_task(self, task: object) -> object:
         match task:
@@ -121,7 +111,7 @@ class _Worker:
                 self._prepare_statistic(task)
             case tasks.VerifyIntegration():
                 request = verify_integration(self._credentials.verifier, task.entry)
-                _compile_request(request, task.schema)
+                self._planner.compile_request(request, task.schema)
             case tasks.ReloadCertificate():
                 self._credentials.reload()
         return None
@@ -132,7 +122,9 @@ class _Worker:
         request = decode(task.request, RequestDocument)
         snapshot = self._open_snapshot(task.key[1])
         try:
-            prepared = prepare_statistic(_compile_request(request, snapshot.schema), snapshot)
+            plan = self._planner.compile_request(request, snapshot.schema)
+            with delegate_queries(self._planner.execute_query):
+                prepared = prepare_statistic(plan, snapshot)
             self._statistics[task.key] = _Statistic(RunLimits(request), prepared)
             added_count = _RESERVED_RUN_COUNT * request.release.value_count
             self._reserve_count = min(self._reserve_count + added_count, _MAX_RESERVE)

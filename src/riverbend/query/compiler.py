@@ -32,7 +32,7 @@ from riverbend.query.sources import check_table_names
 from riverbend.query.subqueries import bind_subquery
 
 # Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
-_RECURSION_LIMIT = 10_000
+RECURSION_LIMIT = 10_000
 
 
 def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
@@ -41,7 +41,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     The plan depends on the two arguments only, never on data.
     """
     validate_statistic(statistic)
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
     root = normalize_query(parse_sql(statistic.sql))
     check_table_names(root, schema.table)
     binders = Binders(bind_expression, bind_query, bind_subquery)

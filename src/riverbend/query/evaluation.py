@@ -1,9 +1,11 @@
 """Evaluates expressions over lists of values with DuckDB, which defines the rarer functions."""
 
+import contextlib
+import contextvars
 import functools
 import json
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.protocol.errors import InvalidRequestError
@@ -19,6 +21,8 @@ from riverbend.query.expression_sql import (
 
 if TYPE_CHECKING:
     import duckdb
+
+Rows = list[tuple[Value, ...]]
 
 
 def connect_duckdb(database_path: str | None = None) -> "duckdb.DuckDBPyConnection":
@@ -66,7 +70,7 @@ def evaluate_expression(
         return evaluate_constants([expression], parameters) * row_count
     inputs = ", ".join(_render_input(column, columns[column.name]) for column in read_columns)
     result = render_representation(render_expression(expression, parameters), expression.type)
-    return [row[0] for row in _fetch_rows(f"SELECT {result} FROM (SELECT {inputs})")]
+    return [row[0] for row in _query_executor.get()(f"SELECT {result} FROM (SELECT {inputs})")]
 
 
 def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters) -> list[Value]:
@@ -75,7 +79,7 @@ def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters
         render_representation(render_expression(expression, parameters), expression.type)
         for expression in expressions
     )
-    return list(_fetch_rows(f"SELECT {', '.join(results)}")[0])
+    return list(_query_executor.get()(f"SELECT {', '.join(results)}")[0])
 
 
 def _render_input(column: Column, values: Sequence[Value]) -> str:
@@ -92,7 +96,8 @@ def _render_input(column: Column, values: Sequence[Value]) -> str:
     return f"{EPOCH_SQL} + {sql} AS {name}" if kind == "date" else f"{sql} AS {name}"
 
 
-def _fetch_rows(sql: str) -> list[tuple[Value, ...]]:
+def execute_query(sql: str) -> Rows:
+    """Return the rows of a query that reads no table, from this process's DuckDB."""
     import duckdb
 
     with get_memory_database(os.getpid()).cursor() as cursor:
@@ -103,3 +108,18 @@ def _fetch_rows(sql: str) -> list[tuple[Value, ...]]:
         except UnicodeDecodeError:
             # DuckDB's error message quoted one byte of a multi-byte character.
             raise InvalidRequestError("an argument has an unexpected character") from None
+
+
+_query_executor: contextvars.ContextVar[Callable[[str], Rows]] = contextvars.ContextVar(
+    "query_executor", default=execute_query
+)
+
+
+@contextlib.contextmanager
+def delegate_queries(executor: Callable[[str], Rows]) -> Iterator[None]:
+    """Call executor in place of execute_query in the block, so that DuckDB need not be loaded."""
+    token = _query_executor.set(executor)
+    try:
+        yield
+    finally:
+        _query_executor.reset(token)

@@ -1,0 +1,145 @@
+"""A worker's planner: a short-lived fork of the worker that compiles SQL and queries DuckDB.
+
+Compiling copies the template's sqlglot pages, and DuckDB cannot be unloaded. Together they would
+keep about 20 MB in every worker for good. See journal/footprint.md.
+"""
+
+import gc
+import logging
+import os
+import signal
+import socket
+import struct
+import sys
+from typing import NoReturn
+
+import msgspec
+
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.request_file import validate_draft
+from riverbend.protocol.schema import Schema
+from riverbend.query.compiler import RECURSION_LIMIT, compile_statistic
+from riverbend.query.evaluation import Rows, execute_query
+from riverbend.query.plan import Plan
+
+_logger = logging.getLogger(__name__)
+_LENGTH = struct.Struct("=Q")
+
+
+class PlannerError(Exception):
+    """The planner raised an unexpected exception. The message is the name of its type."""
+
+
+class _CompileRequest(Call[Plan], frozen=True):
+    request: RequestDocument
+    schema: Schema
+
+
+class _ExecuteQuery(Call[Rows], frozen=True):
+    sql: str
+
+
+class _Outcome(msgspec.Struct, array_like=True):
+    """An encoded reply, an InvalidRequestError's message, or another exception's type name."""
+
+    reply: bytes = b""
+    refusal: str | None = None
+    error_type: str | None = None
+
+
+class Planner:
+    """Calls block. The process starts with the first call, and ends with stop_process."""
+
+    def __init__(self) -> None:
+        self._stream: socket.socket | None = None
+        self._process_id = 0
+        # Decoding and executing a plan recurse as deeply as compiling it.
+        sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
+
+    def compile_request(self, request: RequestDocument, schema: Schema) -> Plan:
+        """Check the SQL here, and require the release that the data owners were shown."""
+        plan = self._call_process(_CompileRequest(request, schema))
+        if plan.release != request.release or plan.columns_read != request.columns_read:
+            raise InvalidRequestError(
+                "the request's release does not follow from its SQL and schema"
+            )
+        return plan
+
+    def execute_query(self, sql: str) -> Rows:
+        """Like query.evaluation.execute_query."""
+        return self._call_process(_ExecuteQuery(sql))
+
+    def stop_process(self) -> None:
+        """Free the planner's memory."""
+        if self._stream:
+            self._stream.close()
+            self._stream = None
+            os.kill(self._process_id, signal.SIGKILL)
+            os.waitpid(self._process_id, 0)
+
+    def _start_process(self) -> socket.socket:
+        worker_end, planner_end = socket.socketpair()
+        with planner_end:
+            self._process_id = os.fork()
+            if self._process_id == 0:
+                _serve_calls(planner_end)
+        return worker_end
+
+    def _call_process(self, call: Call[Reply]) -> Reply:
+        try:
+            self._stream = self._stream or self._start_process()
+            _send_message(self._stream, encode(call))
+            outcome = decode(_receive_message(self._stream), _Outcome)
+        except OSError as error:
+            # The request is not at fault. As after a crash, the node retries on another worker.
+            _logger.error("the planner is unavailable", extra={"reason": str(error)})
+            os._exit(1)
+        if outcome.refusal is not None:
+            raise InvalidRequestError(outcome.refusal)
+        if outcome.error_type is not None:
+            raise PlannerError(outcome.error_type)
+        return call.decode_reply(outcome.reply)
+
+
+def _send_message(stream: socket.socket, message: bytes) -> None:
+    stream.sendall(_LENGTH.pack(len(message)) + message)
+
+
+def _receive_message(stream: socket.socket) -> bytes:
+    # Calls and replies alternate, so the buffer never holds part of the next message.
+    with stream.makefile("rb") as reader:
+        header = reader.read(_LENGTH.size)
+        if len(header) == _LENGTH.size:
+            [length] = _LENGTH.unpack(header)
+            if len(message := reader.read(length)) == length:
+                return message
+    raise ConnectionError("the other process has exited")
+
+
+def _serve_calls(stream: socket.socket) -> NoReturn:
+    try:
+        # A collected object of the worker could close a descriptor whose number has been reused.
+        gc.freeze()
+        # The node notices a worker's exit only when no copy of the worker's socket remains.
+        os.closerange(3, stream.fileno())
+        os.closerange(stream.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        while True:
+            _send_message(stream, encode(_answer_call(_receive_message(stream))))
+    finally:
+        os._exit(0)
+
+
+def _answer_call(body: bytes) -> _Outcome:
+    try:
+        call = decode_union(body, _CompileRequest | _ExecuteQuery)
+        if isinstance(call, _ExecuteQuery):
+            return _Outcome(encode(execute_query(call.sql)))
+        validate_draft(call.request.draft)
+        return _Outcome(encode(compile_statistic(call.request.draft.statistic, call.schema)))
+    except InvalidRequestError as error:
+        return _Outcome(refusal=str(error))
+    except Exception as error:
+        return _Outcome(error_type=type(error).__name__)
