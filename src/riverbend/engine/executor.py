@@ -2,12 +2,14 @@
 
 import bisect
 import contextlib
+import gc
 from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine import _kernels as kernels
+from riverbend.engine.memory import limit_allocations, limit_static_cache
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block, BlockTooLargeError
 from riverbend.engine.operators.cells import create_key_indexes
@@ -25,6 +27,9 @@ from riverbend.query.plan import Plan, walk_plan
 # A block grows or shrinks until its intermediate results take about this many bytes.
 TARGET_BLOCK_BYTES = 3 << 20
 FIRST_BLOCK_ROW_COUNT = 1 << 18
+_MAX_ATTEMPT_COUNT = 3
+# A function that DuckDB evaluates reports a failed allocation as one of the last two.
+_FALLBACK_ERRORS = (UnsupportedError, MemoryError, InvalidRequestError, RuntimeError)
 
 
 class PreparedStatistic:
@@ -40,10 +45,11 @@ class PreparedStatistic:
         self._static_cache: StaticCache = {}
         # Binding once builds every table that no parameter affects, so that no run has to.
         self._block_row_counts = [FIRST_BLOCK_ROW_COUNT] * len(plan.aggregations)
-        with contextlib.suppress(UnsupportedError, InvalidRequestError):
+        with contextlib.suppress(*_FALLBACK_ERRORS), limit_allocations():
             for index, item in enumerate(self._bind_aggregations(_create_sample_parameters(plan))):
                 cost = min(max(item.source.cost, 1 / 32), 8)
                 self._block_row_counts[index] = int(FIRST_BLOCK_ROW_COUNT / cost)
+        limit_static_cache(self, self._static_cache)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -51,20 +57,40 @@ class PreparedStatistic:
         """Return the exact components over one part of the patients. The parts add up."""
         try:
             return self.execute_natively(parameters, part_index, part_count)
-        except UnsupportedError:
-            from riverbend.engine import reference
+        except _FALLBACK_ERRORS:
+            # The traceback holds the failed execution's memory until this block ends.
+            pass
+        from riverbend.engine import reference
 
-            first, end = (
-                self._storage.find_boundary(index, part_count)
-                for index in (part_index, part_index + 1)
-            )
-            statistic = reference.prepare_statistic(self._plan, self._snapshot)
-            return statistic.execute_patients(parameters, first, end)
+        limit_static_cache(self, self._static_cache)
+        gc.collect()
+        release_scratch_memory()
+        first, end = (
+            self._storage.find_boundary(index, part_count) for index in (part_index, part_index + 1)
+        )
+        statistic = reference.prepare_statistic(self._plan, self._snapshot)
+        return statistic.execute_patients(parameters, first, end)
 
     def execute_natively(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
     ) -> NDArray[np.int64]:
         """Like execute, but raise UnsupportedError instead of falling back to DuckDB."""
+        with limit_allocations():
+            for _ in range(_MAX_ATTEMPT_COUNT):
+                with contextlib.suppress(MemoryError):
+                    values = self._compute_values(parameters, part_index, part_count)
+                    limit_static_cache(self, self._static_cache)
+                    return values
+                # Operators refer to each other, so reference counts alone do not free their tables.
+                self._static_cache.clear()
+                gc.collect()
+                # Blocks adapt to the memory that they take, so usually the first was too large.
+                self._block_row_counts = [max(count // 32, 1) for count in self._block_row_counts]
+        raise UnsupportedError("the kernels need more than MAX_EXECUTION_BYTES")
+
+    def _compute_values(
+        self, parameters: Parameters, part_index: int, part_count: int
+    ) -> NDArray[np.int64]:
         values = []
         ranges = self._storage.split_patients(
             self._storage.find_boundary(part_index, part_count),

@@ -5,6 +5,7 @@ snapshot's cache file if `create_cache_file` has made one, and otherwise decodes
 time, which is slower but needs no disk space.
 """
 
+import contextlib
 import fcntl
 import functools
 import os
@@ -20,8 +21,9 @@ from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.protocol.release import MAX_PATIENT_COUNT
 from riverbend.protocol.schema import Schema
-from riverbend.query.evaluation import connect_duckdb, get_memory_database
+from riverbend.query.evaluation import connect_duckdb
 from riverbend.query.expression_sql import SQL_TYPES, Parameters
+from riverbend.query.limits import MAX_PATIENT_BYTES
 from riverbend.query.plan import Plan
 
 if TYPE_CHECKING:
@@ -30,6 +32,7 @@ if TYPE_CHECKING:
 CACHE_SUFFIX = ".v1.duckdb"
 # Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
 _CACHE_MEMORY_LIMIT = "450MB"
+_MEMORY_LIMIT = f"{MAX_PATIENT_BYTES}B"
 _ROWS_PER_STATEMENT = 2_000_000
 
 
@@ -39,6 +42,7 @@ class ReferenceStatistic:
     def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
         self._plan = plan
         self._snapshot = snapshot
+        self._has_cache = False
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -52,13 +56,9 @@ class ReferenceStatistic:
 
     def execute_patients(self, parameters: Parameters, first: int, end: int) -> NDArray[np.int64]:
         """Return the exact components over the patients whose index is in range(first, end)."""
-        snapshot = self._snapshot
-        step = max(1, _ROWS_PER_STATEMENT * snapshot.patient_count // max(1, snapshot.row_count))
         totals = np.zeros(self._plan.release.value_count, np.int64)
-        for cursor, patients in self._open_cursors(range(first, end)):
-            for start in patients[::step]:
-                chunk = range(start, min(start + step, patients.stop))
-                totals += self._execute_chunk(cursor, parameters, chunk)
+        for cursor, chunk in self._open_cursors(range(first, end)):
+            totals += self._execute_chunk(cursor, parameters, chunk)
         return totals
 
     def _execute_chunk(
@@ -66,42 +66,88 @@ class ReferenceStatistic:
     ) -> NDArray[np.int64]:
         import duckdb
 
-        low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
-        rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
-        values = []
-        try:
-            for aggregation in self._plan.aggregations:
-                limit, limit_sql = aggregation.max_stored_rows, ""
-                if limit < self._snapshot.manifest.max_patient_row_count:
-                    limit_sql = f" QUALIFY count(*) OVER (PARTITION BY _patient) <= {limit}"
-                sql = render_aggregation(aggregation, f"({rows_sql}{limit_sql})", parameters)
-                values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
-        except duckdb.OutOfMemoryException:
-            if len(patients) == 1:
-                raise
+        with contextlib.suppress(duckdb.OutOfMemoryException):
+            return self._execute_statements(cursor, parameters, patients)
+        if len(patients) > 1:
             halves = (patients[: len(patients) // 2], patients[len(patients) // 2 :])
             first, second = (self._execute_chunk(cursor, parameters, half) for half in halves)
             return first + second
+        # One patient cannot be split, and must not fail. The plan's bound on her memory holds
+        # for the plan's own join order, so that bound takes the place of DuckDB's limit.
+        memory_limit = _CACHE_MEMORY_LIMIT if self._has_cache else _MEMORY_LIMIT
+        cursor.execute("SET memory_limit = '1TB'; SET disabled_optimizers = 'join_order'")
+        try:
+            return self._execute_statements(cursor, parameters, patients)
+        finally:
+            cursor.execute(f"SET memory_limit = '{memory_limit}'; RESET disabled_optimizers")
+
+    def _execute_statements(
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+    ) -> NDArray[np.int64]:
+        low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
+        rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
+        values = []
+        for aggregation in self._plan.aggregations:
+            limit, limit_sql = aggregation.max_stored_rows, ""
+            if limit < self._snapshot.manifest.max_patient_row_count:
+                limit_sql = f" QUALIFY count(*) OVER (PARTITION BY _patient) <= {limit}"
+            sql = render_aggregation(aggregation, f"({rows_sql}{limit_sql})", parameters)
+            values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
         return np.concatenate(values)
 
     def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
-        """Yield cursors, each with the part of `patients` that its table `stored_rows` holds."""
-        cache_path = get_cache_path(self._snapshot)
-        if cache_path.exists():
-            with _open_cache_file(cache_path, os.getpid()).cursor() as cursor:
-                yield cursor, patients
-            return
-        schema = self._snapshot.schema
-        rows_sql = _render_stored_rows(schema, self._plan.columns_read)
-        with get_memory_database(os.getpid()).cursor() as cursor:
-            for batch in self._snapshot.read_batches(self._plan.columns_read, patients):
-                indexes = batch[schema.privacy_unit]
-                first = max(patients.start, indexes[0].as_py())
-                end = min(patients.stop, indexes[-1].as_py() + 1)
-                if first < end:
-                    cursor.register("batch", batch)
-                    cursor.execute(f"CREATE OR REPLACE TEMP TABLE stored_rows AS {rows_sql}")
-                    yield cursor, range(first, end)
+        """Yield cursors, each with a chunk of `patients` that its table `stored_rows` holds."""
+        cache_path, process_id = get_cache_path(self._snapshot), os.getpid()
+        has_cache = self._has_cache = cache_path.exists()
+        database = (
+            _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
+        )
+        rows_sql = _render_stored_rows(self._snapshot.schema, self._plan.columns_read)
+        columns = self._plan.columns_read
+        batches = iter(()) if has_cache else self._snapshot.read_batches(columns, patients)
+        with database.cursor() as cursor:
+            for first_patient, offsets, indexes in self._list_segment_ranges(patients):
+                batch = next(batches, None)
+                for first, end in self._split_patients(offsets, indexes):
+                    if batch is not None:
+                        cursor.register("batch", batch[offsets[first] : offsets[end]])
+                        cursor.execute("DROP TABLE IF EXISTS stored_rows")
+                        cursor.execute(f"CREATE TEMP TABLE stored_rows AS {rows_sql}")
+                    yield cursor, range(first_patient + first, first_patient + end)
+
+    def _list_segment_ranges(
+        self, patients: range
+    ) -> Iterator[tuple[int, NDArray[np.int64], range]]:
+        """Yield each segment's first patient, its row offsets, and its indexes of `patients`."""
+        first_patient = 0
+        for segment in self._snapshot.segments:
+            count = segment.description.patient_count
+            first, end = patients.start - first_patient, patients.stop - first_patient
+            if indexes := range(max(first, 0), min(end, count)):
+                yield first_patient, segment.read_array("offsets").astype(np.int64), indexes
+            first_patient += count
+
+    def _split_patients(
+        self, offsets: NDArray[np.int64], indexes: range
+    ) -> Iterator[tuple[int, int]]:
+        """Yield ranges of `indexes` within MAX_PATIENT_BYTES and _ROWS_PER_STATEMENT.
+
+        DuckDB's memory limit omits some allocations, such as the values of a quantile.
+        """
+        row_counts = np.diff(offsets).astype(np.float64)
+        shares = row_counts / _ROWS_PER_STATEMENT
+        for aggregation in self._plan.aggregations:
+            byte_counts = np.polyval(
+                np.array(aggregation.byte_coefficients[::-1], float), row_counts
+            )
+            shares = np.maximum(shares, np.minimum(byte_counts / MAX_PATIENT_BYTES, 1))
+        totals = np.concatenate([[0], np.cumsum(shares)])
+        first = indexes.start
+        while first < indexes.stop:
+            end = int(np.searchsorted(totals, totals[first] + 1, "right")) - 1
+            end = min(max(end, first + 1), indexes.stop)
+            yield first, end
+            first = end
 
 
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> ReferenceStatistic:
@@ -143,6 +189,11 @@ def create_cache_file(snapshot: Snapshot) -> Path:
         return partial_path.rename(path)
     finally:
         os.close(directory_descriptor)
+
+
+@functools.cache
+def _open_database(process_id: int) -> "duckdb.DuckDBPyConnection":
+    return connect_duckdb().execute(f"SET memory_limit = '{_MEMORY_LIMIT}'")
 
 
 @functools.lru_cache(maxsize=4)

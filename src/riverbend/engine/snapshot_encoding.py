@@ -19,8 +19,7 @@ from riverbend.engine.snapshot_layout import Layout, convert_to_months, list_ran
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Column
 from riverbend.protocol.text import quote_value
-
-MAX_PATIENT_ROW_COUNT = 100_000
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 
 @dataclass(frozen=True)

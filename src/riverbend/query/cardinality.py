@@ -38,7 +38,7 @@ ROW_COUNT = 10**30
 # A key with more values than this, such as a date, counts as having one value per row.
 _MAX_SMALL_DOMAIN = 400
 # These aggregates keep one value per group. The others keep their input rows.
-_STREAMING_AGGREGATES = ("count", "sum", "min", "max")
+STREAMING_AGGREGATES = ("count", "sum", "min", "max")
 
 # A set of rows that determines a column's value, as a distinguishing name and a row bound.
 _Origin = tuple[str, int]
@@ -66,6 +66,12 @@ class Cardinality:
         return replace(self, origins={**self.origins, **dict.fromkeys(names, origins)})
 
 
+def list_coefficients(bound: int) -> tuple[int, ...]:
+    """Return the coefficients of the polynomial `bound`, from the constant term up."""
+    higher_terms, constant = divmod(bound, ROW_COUNT)
+    return (constant, *list_coefficients(higher_terms)) if higher_terms else (constant,)
+
+
 def _evaluate_bound(bound: int, patient_row_count: int) -> int:
     higher_terms, constant = divmod(bound, ROW_COUNT)
     if not higher_terms:
@@ -73,11 +79,11 @@ def _evaluate_bound(bound: int, patient_row_count: int) -> int:
     return _evaluate_bound(higher_terms, patient_row_count) * patient_row_count + constant
 
 
-def _holds_pairs(join: Join) -> bool:
+def holds_pairs(join: Join) -> bool:
     """Return whether DuckDB keeps every matching pair, although the result does not have them."""
     if join.kind == "mark":
         return join.condition is not None
-    return any(item.function not in _STREAMING_AGGREGATES for item in join.aggregates)
+    return any(item.function not in STREAMING_AGGREGATES for item in join.aggregates)
 
 
 class CardinalityAnalysis:
@@ -223,30 +229,37 @@ class CardinalityAnalysis:
             rows = Cardinality(row_count, {})
         return replace(rows, origins={**left.origins, **origins})
 
-    def _count_pairs(self, join: Join) -> int:
+    def count_pairs(self, join: Join) -> int:
+        """Return a bound on the matching pairs of rows of `join`."""
         left = self.get_cardinality(join.left)
         return left.row_count * self.count_matches(join.right, join.condition)
 
-    def compute_max_stored_rows(self, relation: Relation) -> int:
-        """Return the largest n for which no operator holds over MAX_PATIENT_RELATION_ROWS rows."""
+    def compute_max_stored_rows(self, relation: Relation, patient_bytes: int) -> int:
+        """Return the largest n within MAX_PATIENT_RELATION_ROWS per operator and MAX_PATIENT_BYTES.
+
+        `patient_bytes` is the bound on the memory that `relation` needs for one patient.
+        """
         bounds = set()
         for node in walk_relation(relation):
             bounds.add(self.get_cardinality(node).row_count)
-            if isinstance(node, Join) and _holds_pairs(node):
-                bounds.add(self._count_pairs(node))
+            if isinstance(node, Join) and holds_pairs(node):
+                bounds.add(self.count_pairs(node))
         limit = limits.MAX_PATIENT_RELATION_ROWS
-        return bisect.bisect_right(
+        row_count = bisect.bisect_right(
             range(1, limit + 1), limit, key=lambda n: max(_evaluate_bound(b, n) for b in bounds)
         )
+        row_counts = range(1, min(row_count, limits.MAX_PATIENT_ROW_COUNT) + 1)
+        fitting_count = bisect.bisect_right(
+            row_counts, limits.MAX_PATIENT_BYTES, key=lambda n: _evaluate_bound(patient_bytes, n)
+        )
+        return fitting_count if fitting_count < len(row_counts) else row_count
 
     def check_patient_work(self, relation: Relation) -> None:
         """Refuse `relation` if its work grows faster than the square of a patient's row count."""
         for node in walk_relation(relation):
             work = self.get_cardinality(node).row_count
             if isinstance(node, Join) and (node.condition is not None or node.aggregates):
-                work = max(
-                    work, self._count_pairs(node), self.get_cardinality(node.right).row_count
-                )
+                work = max(work, self.count_pairs(node), self.get_cardinality(node.right).row_count)
             degree = 0
             while work >= ROW_COUNT:
                 degree, work = degree + 1, work // ROW_COUNT

@@ -17,9 +17,11 @@ from riverbend.protocol.release import (
 from riverbend.protocol.schema import Schema
 from riverbend.protocol.statistic import Statistic, validate_statistic
 from riverbend.query import limits, optimizer
+from riverbend.query.cardinality import list_coefficients
 from riverbend.query.declarations import Declarations
 from riverbend.query.expression_binder import bind_expression
 from riverbend.query.join_rewrites import lower_output_joins, rewrite_patient_joins
+from riverbend.query.memory import MemoryAnalysis
 from riverbend.query.noise_flow import find_noised_names
 from riverbend.query.normalization import normalize_query
 from riverbend.query.parsing import parse_sql
@@ -98,8 +100,14 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     names = get_column_names(*list_expressions(aggregation))
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
-    max_stored_rows = compilation.cardinalities.compute_max_stored_rows(relation)
-    return replace(aggregation, input=relation, max_stored_rows=max_stored_rows)
+    aggregation = replace(aggregation, input=relation)
+    memory = MemoryAnalysis(aggregation, compilation.cardinalities, compilation.checks.text_lengths)
+    patient_bytes = memory.compute_patient_bytes()
+    return replace(
+        aggregation,
+        max_stored_rows=compilation.cardinalities.compute_max_stored_rows(relation, patient_bytes),
+        byte_coefficients=list_coefficients(patient_bytes),
+    )
 
 
 def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:

@@ -21,6 +21,12 @@ MAX_LIKE_WILDCARDS = 4
 MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
 # The most rows that one operator may hold for one patient. See Aggregation.max_stored_rows.
 MAX_PATIENT_RELATION_ROWS = 2**24
+# The most memory that DuckDB may need for the patients of one statement, as memory.py bounds it,
+# and for the intermediate results of its expressions.
+MAX_PATIENT_BYTES = 4 * 2**30
+MAX_SCRATCH_BYTES = 2**29
+# The most rows of one patient that an import accepts.
+MAX_PATIENT_ROW_COUNT = 100_000
 MAX_OUTPUT_ROWS = 250_000
 # Regular expressions and formats, counting each value of a parameter.
 MAX_PATTERNS = 500

@@ -28,7 +28,7 @@ class Contribution(msgspec.Struct, frozen=True):
 class Aggregation(msgspec.Struct, frozen=True):
     """Computes the exact components of `table`. This is the privacy boundary.
 
-    A patient with more than `max_stored_rows` rows in the dataset is left out, because her joins
+    A patient with more than `max_stored_rows` rows in the dataset is left out, because she
     might exhaust memory, and that failure would reveal her without noise. For each other patient:
 
     1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
@@ -45,6 +45,8 @@ class Aggregation(msgspec.Struct, frozen=True):
 
     keys[i] has the type of table.keys[i], and contributions[i] belongs to table.components[i].
     Each component's max_contributions is `max_cells` or `max_rows`.
+
+    DuckDB needs at most sum(byte_coefficients[d] * n**d) bytes for a patient with n rows.
     """
 
     table: CellTable
@@ -54,6 +56,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     max_rows: int
     max_cells: int
     max_stored_rows: int = MAX_PATIENT_RELATION_ROWS
+    byte_coefficients: tuple[int, ...] = ()
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -28,18 +28,7 @@ class TextLengthCheck:
         """Return a bound on the length of `expression`, or 0 if it is not text."""
         if expression.type != TEXT:
             return 0
-        match expression:
-            case Constant():
-                length: float = len(str(expression.value or ""))
-            case Parameter():
-                values = self._inference.infer_domain(expression, None).values or ()
-                length = max((len(str(value)) for value in values), default=MAX_TEXT_BYTES)
-            case Column():
-                length = self._column_lengths[expression.name]
-            case Call():
-                length = self._measure_call(expression, argument_lengths)
-            case _:
-                length = max(argument_lengths)
+        length = self._measure_expression(expression, argument_lengths)
         if length > limits.MAX_TEXT_LENGTH:
             raise RefusalError(
                 f"its text may be longer than {limits.MAX_TEXT_LENGTH} characters; "
@@ -47,6 +36,23 @@ class TextLengthCheck:
             )
         self._greatest_length = max(self._greatest_length, length)
         return length
+
+    def bound_length(self, expression: Expression, argument_lengths: Sequence[float]) -> float:
+        """Like measure_text, for a text of a finished plan, which is never refused."""
+        return min(self._measure_expression(expression, argument_lengths), limits.MAX_TEXT_LENGTH)
+
+    def _measure_expression(self, expression: Expression, lengths: Sequence[float]) -> float:
+        match expression:
+            case Constant():
+                return len(str(expression.value or ""))
+            case Parameter():
+                values = self._inference.infer_domain(expression, None).values or ()
+                return max((len(str(value)) for value in values), default=MAX_TEXT_BYTES)
+            case Column():
+                return self._column_lengths[expression.name]
+            case Call():
+                return self._measure_call(expression, lengths)
+        return max(lengths)
 
     def _measure_call(self, call: Call, lengths: Sequence[float]) -> float:
         match call.function:

@@ -10,11 +10,19 @@ from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.rewriting import list_expressions
 
 _MAX_LISTED_VALUES = 10
+# Few patients have more rows than this.
+_MANY_ROWS = 1_000
 
 
 def list_warnings(plan: Plan, schema: Schema) -> list[str]:
-    """Name each text that plan compares with a column whose declared values exclude it."""
+    """Name each text that a column's declared values exclude, and a low limit on patients."""
     warnings = set()
+    row_count = min((item.max_stored_rows for item in plan.aggregations), default=_MANY_ROWS)
+    if row_count < _MANY_ROWS:
+        warnings.add(
+            f"Patients with more than {row_count} rows are left out, to bound memory. "
+            "Filter or aggregate before joining, and carry fewer columns and shorter texts."
+        )
     for aggregation in plan.aggregations:
         for name, text in _list_compared_texts(aggregation):
             values = schema.get_column(name).values
