@@ -4,7 +4,6 @@ import sys
 from pathlib import Path
 
 import pytest
-import typer
 
 from riverbend.cli.main import COMMANDS, create_app
 
@@ -18,13 +17,13 @@ def list_imports(*arguments):
 
 
 def list_commands(name):
-    command = typer.main.get_command(create_app(name)).commands[name]
+    command = create_app(name).commands[name]
     return [f"{name} {child}" for child in getattr(command, "commands", [])] or [name]
 
 
 def test_help_imports_no_command():
     modules = list_imports("--help")
-    assert "typer" in modules
+    assert "click" in modules
     assert not modules & {"asyncio", "cryptography", "rich", *HEAVY_MODULES}
 
 

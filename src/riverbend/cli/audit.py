@@ -2,18 +2,19 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.reports import LedgerReport, ResultReport
 from riverbend.audit.verify import verify_export
-from riverbend.cli.dataset import DatasetArgument, resolve_dataset_name
-from riverbend.cli.options import FormatOption, OptionalProfileOption, ProfileOption
+from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.dataset import dataset_argument, resolve_dataset_name
+from riverbend.cli.options import format_option, optional_profile_option, profile_option
 from riverbend.cli.output import (
+    OutputFormat,
     print_csv,
     print_json,
     print_note,
@@ -28,23 +29,25 @@ from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.errors import InvalidRequestError
 
-app = typer.Typer()
+command = CommandGroup()
 
 
-@app.command("export")
+@command.command("export")
+@profile_option
+@click.option(
+    "--output",
+    "-o",
+    "path",
+    type=Path,
+    metavar="FILE",
+    help="Default: HOSPITAL-ledger.jsonl or run-ID.jsonl.",
+)
+@click.option(
+    "--run", "run_id", metavar="RUN_ID", help="Export this run's result, as a researcher."
+)
+@format_option
 def export_file(
-    profile: ProfileOption,
-    path: Annotated[
-        Path | None,
-        typer.Option(
-            "--output", "-o", metavar="FILE", help="Default: HOSPITAL-ledger.jsonl or run-ID.jsonl."
-        ),
-    ] = None,
-    run_id: Annotated[
-        str | None,
-        typer.Option("--run", metavar="RUN_ID", help="Export this run's result, as a researcher."),
-    ] = None,
-    output_format: FormatOption = "table",
+    profile: Path, path: Path | None, run_id: str | None, output_format: OutputFormat
 ) -> None:
     """Export your hospital's ledger, or a result with its signed partials."""
     with connect(profile) as client:
@@ -64,15 +67,18 @@ def export_file(
         print_record({"path": str(path)}, output_format)
 
 
-@app.command("verify")
+@command.command("verify")
+@click.argument("path", type=Path, metavar="FILE", help="A ledger or result export.")
+@click.option(
+    "--ca-certificate",
+    type=Path,
+    metavar="FILE",
+    help="The consortium's ca.pem. Default: the profile's.",
+)
+@optional_profile_option
+@format_option
 def verify_file(
-    path: Annotated[Path, typer.Argument(metavar="FILE", help="A ledger or result export.")],
-    ca_certificate: Annotated[
-        Path | None,
-        typer.Option(metavar="FILE", help="The consortium's ca.pem. Default: the profile's."),
-    ] = None,
-    profile: OptionalProfileOption = None,
-    output_format: FormatOption = "table",
+    path: Path, ca_certificate: Path | None, profile: Path | None, output_format: OutputFormat
 ) -> None:
     """Verify an export offline. A failure names the entry, and the exit code is not 0."""
     if ca_certificate is None:
@@ -92,12 +98,13 @@ def verify_file(
         print_text(f"Note: {note}")
 
 
-@app.command("show")
+@command.command("show")
+@click.argument("position", type=int, metavar="POSITION", help="As in `dataset ledger`.")
+@profile_option
+@dataset_argument
+@format_option
 def show_release(
-    position: Annotated[int, typer.Argument(metavar="POSITION", help="As in `dataset ledger`.")],
-    profile: ProfileOption,
-    name: DatasetArgument = None,
-    output_format: FormatOption = "table",
+    position: int, profile: Path, name: str | None, output_format: OutputFormat
 ) -> None:
     """Show one debit, and each value that was released for it with its meaning."""
     with connect(profile) as client, show_progress("Reading the ledger"):

@@ -1,15 +1,17 @@
 """`riverbend certificate`: the offline authority, and its members' keys."""
 
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import get_args
 
+import click
 import msgspec
-import typer
 from cryptography import x509
 
 from riverbend import connect
-from riverbend.cli.options import FormatOption, ProfileOption
-from riverbend.cli.output import print_rows, print_text, show_progress
+from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.options import format_option, profile_option
+from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
 from riverbend.deploy.authority import (
     DEFAULT_VALIDITY_DAYS,
     CertificateAuthority,
@@ -22,60 +24,80 @@ from riverbend.deploy.authority import (
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError
 from riverbend.transport.identity import Role, load_certificate
 
-app = typer.Typer()
+command = CommandGroup()
 
-AuthorityOption = Annotated[
-    Path, typer.Option("--authority", metavar="DIR", help="The directory that init-ca created.")
-]
-RoleOption = Annotated[Role, typer.Option("--role", help="owner is a hospital's node.")]
-GroupOption = Annotated[
-    str,
-    typer.Option(
-        "--group", metavar="NAME", help='The hospital, or "hub" for an operator of the hub.'
-    ),
-]
-DaysOption = Annotated[int, typer.Option("--days", help="How long the certificate is valid.")]
-OutputOption = Annotated[
-    Path | None,
-    typer.Option("--output", metavar="FILE", help="Default: NAME.pem beside the input."),
-]
+authority_option = click.option(
+    "--authority",
+    "directory",
+    type=Path,
+    required=True,
+    metavar="DIR",
+    help="The directory that init-ca created.",
+)
+role_option = click.option(
+    "--role", type=click.Choice(get_args(Role)), required=True, help="owner is a hospital's node."
+)
+group_option = click.option(
+    "--group", default="", metavar="NAME", help='The hospital, or "hub" for an operator of the hub.'
+)
+days_option = click.option(
+    "--days",
+    "validity_days",
+    type=int,
+    default=DEFAULT_VALIDITY_DAYS,
+    help="How long the certificate is valid.",
+)
 
 
-@app.command("init-ca")
-def create_authority(
-    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The directory to create.")],
-    name: Annotated[str, typer.Option(help="The root's common name.")] = "Riverbend consortium CA",
-) -> None:
+@command.command("init-ca")
+@click.argument("directory", type=Path, metavar="DIR", help="The directory to create.")
+@click.option("--name", default="Riverbend consortium CA", help="The root's common name.")
+def create_authority(directory: Path, name: str) -> None:
     """Create the consortium's certificate authority."""
     CertificateAuthority.create(directory, name)
     print_text(f"Give {directory / 'ca.pem'} to every member. Keep {directory} offline.")
 
 
-@app.command("request")
-def request_certificate(
-    name: Annotated[str, typer.Argument(metavar="NAME", help="Unique in the consortium.")],
-    role: RoleOption,
-    group: GroupOption = "",
-    output_directory: Annotated[
-        Path, typer.Option(metavar="DIR", help="Where the key and the request are written.")
-    ] = Path(),
-) -> None:
+@command.command("request")
+@click.argument("name", metavar="NAME", help="Unique in the consortium.")
+@role_option
+@group_option
+@click.option(
+    "--output-directory",
+    type=Path,
+    default=Path(),
+    metavar="DIR",
+    help="Where the key and the request are written.",
+)
+def request_certificate(name: str, role: Role, group: str, output_directory: Path) -> None:
     """Create a private key on this machine, and a signing request to send to the authority."""
     request_path = create_signing_request(create_subject(name, role, group), output_directory)
     print_text(f"Send {request_path} to the consortium. The key beside it stays on this machine.")
 
 
-@app.command("sign")
+@command.command("sign")
+@click.argument("request_path", type=Path, metavar="FILE", help="A request, NAME.csr.")
+@authority_option
+@role_option
+@group_option
+@days_option
+@click.option(
+    "--new-key",
+    "allow_new_key",
+    is_flag=True,
+    help="The member already has a certificate of another key.",
+)
+@click.option(
+    "--output", "output_path", type=Path, metavar="FILE", help="Default: NAME.pem beside the input."
+)
 def sign_request(
-    request_path: Annotated[Path, typer.Argument(metavar="FILE", help="A request, NAME.csr.")],
-    directory: AuthorityOption,
-    role: RoleOption,
-    group: GroupOption = "",
-    validity_days: DaysOption = DEFAULT_VALIDITY_DAYS,
-    allow_new_key: Annotated[
-        bool, typer.Option("--new-key", help="The member already has a certificate of another key.")
-    ] = False,
-    output_path: OutputOption = None,
+    request_path: Path,
+    directory: Path,
+    role: Role,
+    group: str,
+    validity_days: int,
+    allow_new_key: bool,
+    output_path: Path | None,
 ) -> None:
     """Sign a request, if it asks for exactly the given role and group."""
     request = load_signing_request(request_path)
@@ -92,14 +114,15 @@ def sign_request(
     _save_certificate(certificate, output_path or request_path.with_name(f"{subject.name}.pem"))
 
 
-@app.command("renew")
+@command.command("renew")
+@click.argument("certificate_path", type=Path, metavar="FILE", help="NAME.pem.")
+@authority_option
+@days_option
+@click.option(
+    "--output", "output_path", type=Path, metavar="FILE", help="Default: replace the input."
+)
 def renew_certificate(
-    certificate_path: Annotated[Path, typer.Argument(metavar="FILE", help="NAME.pem.")],
-    directory: AuthorityOption,
-    validity_days: DaysOption = DEFAULT_VALIDITY_DAYS,
-    output_path: Annotated[
-        Path | None, typer.Option("--output", metavar="FILE", help="Default: replace the input.")
-    ] = None,
+    certificate_path: Path, directory: Path, validity_days: int, output_path: Path | None
 ) -> None:
     """Certify the same member and key for a new period."""
     authority = CertificateAuthority(directory)
@@ -116,16 +139,13 @@ def _save_certificate(certificate: x509.Certificate, path: Path) -> None:
     )
 
 
-@app.command("revoke")
+@command.command("revoke")
+@authority_option
+@click.argument("names", nargs=-1, metavar="[NAME]...", help="Members.")
+@click.option("--group", metavar="NAME", help="Every member of a hospital.")
+@click.option("--keep-newest-key", is_flag=True, help="Only the keys that have been replaced.")
 def revoke_certificates(
-    directory: AuthorityOption,
-    names: Annotated[list[str] | None, typer.Argument(metavar="NAME", help="Members.")] = None,
-    group: Annotated[
-        str | None, typer.Option("--group", metavar="NAME", help="Every member of a hospital.")
-    ] = None,
-    keep_newest_key: Annotated[
-        bool, typer.Option("--keep-newest-key", help="Only the keys that have been replaced.")
-    ] = False,
+    directory: Path, names: Sequence[str], group: str | None, keep_newest_key: bool
 ) -> None:
     """Add every certificate of members to the revocation list."""
     if bool(names) == bool(group):
@@ -143,19 +163,20 @@ def revoke_certificates(
     )
 
 
-@app.command("publish")
-def publish_revocations(
-    path: Annotated[Path, typer.Argument(metavar="FILE", help="The authority's revocations.crl.")],
-    profile: ProfileOption,
-) -> None:
+@command.command("publish")
+@click.argument("path", type=Path, metavar="FILE", help="The authority's revocations.crl.")
+@profile_option
+def publish_revocations(path: Path, profile: Path) -> None:
     """Distribute the revocation list to every node, as the consortium's admin."""
     with connect(profile) as client, show_progress("Calling the hub"):
         client.publish_revocation_list(path)
     print_text("The hub has the list. Each hospital receives it with its next call to the hub.")
 
 
-@app.command("list")
-def list_members(directory: AuthorityOption, output_format: FormatOption = "table") -> None:
+@command.command("list")
+@authority_option
+@format_option
+def list_members(directory: Path, output_format: OutputFormat) -> None:
     """List each member's newest certificate, the earliest expiry first."""
     members = CertificateAuthority(directory).list_members()
     rows = [

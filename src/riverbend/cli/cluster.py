@@ -3,23 +3,26 @@
 import re
 import shlex
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
+import click
 import msgspec
-import typer
 
-from riverbend.cli.options import FormatOption, MappingOption
-from riverbend.cli.output import print_note, print_rows, print_text, show_progress
+from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.options import format_option, mapping_option
+from riverbend.cli.output import OutputFormat, print_note, print_rows, print_text, show_progress
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.cluster_data import find_mapping_file, list_data_files
 from riverbend.deploy.provisioning import ClusterSettings, validate_settings
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import load_schema
 
-app = typer.Typer()
+command = CommandGroup()
 
-DirectoryArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster's directory.")]
-NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="As in `cluster status`.")]
+directory_argument = click.argument(
+    "directory", type=Path, metavar="DIR", help="The cluster's directory."
+)
+node_argument = click.argument("name", metavar="NODE", help="As in `cluster status`.")
 # The option of `up` for each field of ClusterSettings.
 _OPTION_NAMES = {
     "hospital_count": "--hospitals",
@@ -35,28 +38,35 @@ _OPTION_NAMES = {
 }
 
 
-@app.command("up")
+@command.command("up")
+@directory_argument
+@click.option("--hospitals", type=int, help="Default: 12, or one per file.")
+@click.option("--replicas", type=int, help="Per hospital, 3 to 5. Default: 3.")
+@click.option("--hub-replicas", type=int, help="3 to 5. Default: 3.")
+@click.option("--researchers", type=int, help="Besides rika. Default: 10.")
+@click.option("--budget", metavar="EPSILON", help="Per dataset and year. Default: 10.")
+@click.option("--seed", type=int, help="Of the synthetic rows. Default: 0.")
+@click.option("--rows", type=int, help="Synthetic rows in total. Default: 50,000 per hospital.")
+@click.option(
+    "--from-files",
+    type=Path,
+    metavar="DATA_DIR",
+    help="Import one CSV or Parquet file per hospital.",
+)
+@click.option("--schema", metavar="FILE", help="A schema file, or a shipped schema's name.")
+@mapping_option
 def start_cluster(
-    directory: DirectoryArgument,
-    hospitals: Annotated[int | None, typer.Option(help="Default: 12, or one per file.")] = None,
-    replicas: Annotated[int | None, typer.Option(help="Per hospital, 3 to 5. Default: 3.")] = None,
-    hub_replicas: Annotated[int | None, typer.Option(help="3 to 5. Default: 3.")] = None,
-    researchers: Annotated[int | None, typer.Option(help="Besides rika. Default: 10.")] = None,
-    budget: Annotated[
-        str | None, typer.Option(metavar="EPSILON", help="Per dataset and year. Default: 10.")
-    ] = None,
-    seed: Annotated[int | None, typer.Option(help="Of the synthetic rows. Default: 0.")] = None,
-    rows: Annotated[
-        int | None, typer.Option(help="Synthetic rows in total. Default: 50,000 per hospital.")
-    ] = None,
-    from_files: Annotated[
-        Path | None,
-        typer.Option(metavar="DATA_DIR", help="Import one CSV or Parquet file per hospital."),
-    ] = None,
-    schema: Annotated[
-        str | None, typer.Option(metavar="FILE", help="A schema file, or a shipped schema's name.")
-    ] = None,
-    mapping_name: MappingOption = None,
+    directory: Path,
+    hospitals: int | None,
+    replicas: int | None,
+    hub_replicas: int | None,
+    researchers: int | None,
+    budget: str | None,
+    seed: int | None,
+    rows: int | None,
+    from_files: Path | None,
+    schema: str | None,
+    mapping_name: str | None,
 ) -> None:
     """Create a cluster or restart an existing one, and wait until it is ready."""
     if mapping_name and not from_files:
@@ -124,8 +134,10 @@ def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
     return cluster
 
 
-@app.command("status")
-def show_status(directory: DirectoryArgument, output_format: FormatOption = "table") -> None:
+@command.command("status")
+@directory_argument
+@format_option
+def show_status(directory: Path, output_format: OutputFormat) -> None:
     """List every node with its role, pid and address."""
     with show_progress("Asking the nodes"):
         nodes = LocalCluster(directory).get_status()
@@ -133,8 +145,10 @@ def show_status(directory: DirectoryArgument, output_format: FormatOption = "tab
     print_rows([msgspec.structs.asdict(node) for node in nodes], columns, output_format)
 
 
-@app.command("start")
-def start_node(directory: DirectoryArgument, name: NodeArgument) -> None:
+@command.command("start")
+@directory_argument
+@node_argument
+def start_node(directory: Path, name: str) -> None:
     """Start one stopped or killed node, and wait until it answers."""
     with show_progress(f"Starting {name}"):
         cluster = LocalCluster(directory)
@@ -143,8 +157,10 @@ def start_node(directory: DirectoryArgument, name: NodeArgument) -> None:
     print_text(f"Started {name} with pid {pid}. Its role is {node.role}.")
 
 
-@app.command("stop")
-def stop_node(directory: DirectoryArgument, name: NodeArgument) -> None:
+@command.command("stop")
+@directory_argument
+@node_argument
+def stop_node(directory: Path, name: str) -> None:
     """Stop one node."""
     with show_progress(f"Stopping {name}"):
         cluster = LocalCluster(directory)
@@ -153,8 +169,9 @@ def stop_node(directory: DirectoryArgument, name: NodeArgument) -> None:
     print_text(f"{name} is down.")
 
 
-@app.command("down")
-def stop_cluster(directory: DirectoryArgument) -> None:
+@command.command("down")
+@directory_argument
+def stop_cluster(directory: Path) -> None:
     """Stop every process, and keep the data."""
     with show_progress("Stopping the nodes"):
         LocalCluster(directory).down()

@@ -1,42 +1,43 @@
 """`riverbend dataset`: schemas, imports, budgets, ledgers and policies."""
 
-from typing import Annotated, Literal
+from pathlib import Path
+from typing import Literal, get_args
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
+from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.dataset_import import import_dataset
 from riverbend.cli.options import (
-    FormatOption,
-    LimitOption,
-    ProfileOption,
+    format_option,
     get_limit,
+    limit_option,
     note_truncation,
+    profile_option,
 )
-from riverbend.cli.output import print_note, print_record, print_rows, show_progress
+from riverbend.cli.output import OutputFormat, print_note, print_record, print_rows, show_progress
 from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol.errors import InvalidRequestError, NotFoundError
 from riverbend.protocol.text import quote_value
 
-app = typer.Typer()
+command = CommandGroup()
 
-DatasetArgument = Annotated[
-    str | None,
-    typer.Argument(
-        metavar="DATASET", help="Such as hospital-01/visits. Default: your hospital's only one."
-    ),
-]
-CapOption = Annotated[
-    str | None, typer.Option(metavar="EPSILON", help='A cap per year, or "default" for none.')
-]
+dataset_argument = click.argument(
+    "name",
+    required=False,
+    metavar="[DATASET]",
+    help="Such as hospital-01/visits. Default: your hospital's only one.",
+)
 _MAX_TABLE_VALUES = 6
 
 
-@app.command("list")
-def list_datasets(profile: ProfileOption, output_format: FormatOption = "table") -> None:
+@command.command("list")
+@profile_option
+@format_option
+def list_datasets(profile: Path, output_format: OutputFormat) -> None:
     """List every dataset with the budget that its hospital last reported."""
     with connect(profile) as client, show_progress("Calling the hub"):
         datasets = client.list_datasets()
@@ -51,10 +52,11 @@ def list_datasets(profile: ProfileOption, output_format: FormatOption = "table")
     print_rows(rows, columns, output_format)
 
 
-@app.command("schema")
-def show_schema(
-    profile: ProfileOption, name: DatasetArgument = None, output_format: FormatOption = "table"
-) -> None:
+@command.command("schema")
+@profile_option
+@dataset_argument
+@format_option
+def show_schema(profile: Path, name: str | None, output_format: OutputFormat) -> None:
     """List a dataset's columns with their types and public domains."""
     with connect(profile) as client, show_progress("Calling the hub"):
         dataset = _find_dataset(client, resolve_dataset_name(client, name))
@@ -62,19 +64,26 @@ def show_schema(
     print_rows(_describe_columns(dataset), columns, output_format)
 
 
-app.command("import")(import_dataset)
+command.add_command(import_dataset)
 
 
-@app.command("budget")
+@command.command("budget")
+@profile_option
+@dataset_argument
+@click.option("--year", type=click.IntRange(min=1), help="Default: the open year.")
+@click.option(
+    "--by",
+    "scope",
+    type=click.Choice(["day", "researcher", "request"]),
+    help="Break the spending down.",
+)
+@format_option
 def show_budget(
-    profile: ProfileOption,
-    name: DatasetArgument = None,
-    year: Annotated[int | None, typer.Option(min=1, help="Default: the open year.")] = None,
-    scope: Annotated[
-        Literal["day", "researcher", "request"] | None,
-        typer.Option("--by", help="Break the spending down."),
-    ] = None,
-    output_format: FormatOption = "table",
+    profile: Path,
+    name: str | None,
+    year: int | None,
+    scope: Literal["day", "researcher", "request"] | None,
+    output_format: OutputFormat,
 ) -> None:
     """Show a dataset's budget, and what was spent of it."""
     with connect(profile) as client, show_progress("Reading the budget"):
@@ -95,18 +104,20 @@ def show_budget(
         print_note("This is what the hospital last reported to the hub.")
 
 
-@app.command("ledger")
+@command.command("ledger")
+@profile_option
+@dataset_argument
+@click.option("--researcher", metavar="NAME", help="Only this researcher's debits.")
+@click.option("--request", "request_id", metavar="REQUEST_ID", help="Only this request's.")
+@limit_option
+@format_option
 def list_debits(
-    profile: ProfileOption,
-    name: DatasetArgument = None,
-    researcher: Annotated[
-        str | None, typer.Option(metavar="NAME", help="Only this researcher's debits.")
-    ] = None,
-    request_id: Annotated[
-        str | None, typer.Option("--request", metavar="REQUEST_ID", help="Only this request's.")
-    ] = None,
-    limit: LimitOption = None,
-    output_format: FormatOption = "table",
+    profile: Path,
+    name: str | None,
+    researcher: str | None,
+    request_id: str | None,
+    limit: int | None,
+    output_format: OutputFormat,
 ) -> None:
     """List a dataset's debits in ledger order, each with the values that were released."""
     limit = get_limit(limit, output_format)
@@ -129,25 +140,32 @@ def list_debits(
     note_truncation(debits, limit)
 
 
-@app.command("policy")
+@command.command("policy")
+@profile_option
+@dataset_argument
+@click.option("--budget", metavar="EPSILON", help="Per year; at least what is spent.")
+@click.option(
+    "--accountant",
+    type=click.Choice(get_args(Accountant)),
+    help="Can change only before a year's first debit.",
+)
+@click.option(
+    "--escrow-allowance",
+    metavar="EPSILON",
+    help='0 trusts nobody; "default" is a tenth of the budget.',
+)
+@click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
+@click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
+@format_option
 def set_policy(
-    profile: ProfileOption,
-    name: DatasetArgument = None,
-    budget: Annotated[
-        str | None, typer.Option(metavar="EPSILON", help="Per year; at least what is spent.")
-    ] = None,
-    accountant: Annotated[
-        Accountant | None, typer.Option(help="Can change only before a year's first debit.")
-    ] = None,
-    escrow_allowance: Annotated[
-        str | None,
-        typer.Option(
-            metavar="EPSILON", help='0 trusts nobody; "default" is a tenth of the budget.'
-        ),
-    ] = None,
-    request_cap: CapOption = None,
-    researcher_cap: CapOption = None,
-    output_format: FormatOption = "table",
+    profile: Path,
+    name: str | None,
+    budget: str | None,
+    accountant: Accountant | None,
+    escrow_allowance: str | None,
+    request_cap: str | None,
+    researcher_cap: str | None,
+    output_format: OutputFormat,
 ) -> None:
     """Change a dataset's policy. Without options, show it."""
     amounts = {

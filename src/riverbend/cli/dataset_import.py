@@ -3,17 +3,18 @@
 import contextlib
 import functools
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
 from riverbend.cli.options import (
-    FormatOption,
-    MappingOption,
-    OptionalProfileOption,
+    format_option,
+    mapping_option,
+    optional_profile_option,
     parse_assignments,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
@@ -30,54 +31,69 @@ if TYPE_CHECKING:
 
 _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 
-FilesArgument = Annotated[
-    list[Path],
-    typer.Argument(metavar="FILE", help="CSV, compressed CSV or Parquet: all of the rows."),
-]
-DatasetOption = Annotated[
-    str | None, typer.Option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
-]
-SchemaOption = Annotated[
-    str | None,
-    typer.Option(
-        "--schema",
-        metavar="FILE",
-        help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
-    ),
-]
-ColumnsOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--column", metavar="NAME=SOURCE", help="A column's name in the files. Repeatable."
-    ),
-]
-WorkDirectoryOption = Annotated[
-    Path | None,
-    typer.Option(metavar="DIR", help="Holds the snapshot until it is uploaded. Default: TMPDIR."),
-]
 
-
+@click.command("import")
+@click.argument(
+    "paths",
+    type=Path,
+    nargs=-1,
+    required=True,
+    metavar="FILE...",
+    help="CSV, compressed CSV or Parquet: all of the rows.",
+)
+@optional_profile_option
+@click.option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
+@click.option(
+    "--schema",
+    "schema_name",
+    metavar="FILE",
+    help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
+)
+@mapping_option
+@click.option(
+    "--column",
+    "columns",
+    multiple=True,
+    metavar="NAME=SOURCE",
+    help="A column's name in the files. Repeatable.",
+)
+@click.option("--delimiter", help=r"One character, or \t.")
+@click.option("--encoding", help="Default: utf-8.")
+@click.option("--date-format", help="Such as %d/%m/%Y.")
+@click.option("--decimal-separator", help='"." or ",".')
+@click.option(
+    "--on-invalid",
+    type=click.Choice(["stop", "skip"]),
+    default="stop",
+    help="What an invalid row causes.",
+)
+@click.option("--dry-run", is_flag=True, help="Check only; no profile.")
+@click.option("--allow-empty", is_flag=True, help="Publish files that have only a header.")
+@click.option("--budget", default="10", metavar="EPSILON", help="Of a new dataset only.")
+@click.option(
+    "--work-directory",
+    type=Path,
+    metavar="DIR",
+    help="Holds the snapshot until it is uploaded. Default: TMPDIR.",
+)
+@format_option
 def import_dataset(
-    paths: FilesArgument,
-    profile: OptionalProfileOption = None,
-    dataset: DatasetOption = None,
-    schema_name: SchemaOption = None,
-    mapping_name: MappingOption = None,
-    columns: ColumnsOption = None,
-    delimiter: Annotated[str | None, typer.Option(help=r"One character, or \t.")] = None,
-    encoding: Annotated[str | None, typer.Option(help="Default: utf-8.")] = None,
-    date_format: Annotated[str | None, typer.Option(help="Such as %d/%m/%Y.")] = None,
-    decimal_separator: Annotated[str | None, typer.Option(help='"." or ",".')] = None,
-    on_invalid: Annotated[
-        Literal["stop", "skip"], typer.Option(help="What an invalid row causes.")
-    ] = "stop",
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Check only; no profile.")] = False,
-    allow_empty: Annotated[
-        bool, typer.Option("--allow-empty", help="Publish files that have only a header.")
-    ] = False,
-    budget: Annotated[str, typer.Option(metavar="EPSILON", help="Of a new dataset only.")] = "10",
-    work_directory: WorkDirectoryOption = None,
-    output_format: FormatOption = "table",
+    paths: Sequence[Path],
+    profile: Path | None,
+    dataset: str | None,
+    schema_name: str | None,
+    mapping_name: str | None,
+    columns: Sequence[str],
+    delimiter: str | None,
+    encoding: str | None,
+    date_format: str | None,
+    decimal_separator: str | None,
+    on_invalid: Literal["stop", "skip"],
+    dry_run: bool,
+    allow_empty: bool,
+    budget: str,
+    work_directory: Path | None,
+    output_format: OutputFormat,
 ) -> None:
     """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
     from riverbend.engine.importing.importer import import_files
@@ -85,7 +101,7 @@ def import_dataset(
     parse_epsilon(budget, "budget", allow_zero=True)
     mapping = _load_mapping(
         mapping_name,
-        columns or [],
+        columns,
         delimiter="\t" if delimiter == r"\t" else delimiter,
         encoding=encoding,
         date_format=date_format,
@@ -130,7 +146,7 @@ def import_dataset(
     _print_report(report, dataset, output_format)
 
 
-def _load_mapping(name: str | None, assignments: list[str], **options: Any) -> "Mapping":
+def _load_mapping(name: str | None, assignments: Sequence[str], **options: Any) -> "Mapping":
     from riverbend.engine.importing.mapping import Mapping, load_mapping
 
     mapping = load_mapping(name) if name else Mapping()

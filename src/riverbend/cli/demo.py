@@ -4,7 +4,7 @@ import importlib.resources
 import textwrap
 import time
 
-import typer
+import click
 
 from riverbend.cli.output import print_table, print_text, show_progress
 from riverbend.cli.results import print_result
@@ -16,13 +16,11 @@ from riverbend.deploy.cluster import LocalCluster, create_temporary_cluster
 from riverbend.deploy.provisioning import ClusterSettings, get_data_owner_names
 from riverbend.protocol.errors import ConflictError, RiverbendError
 
-app = typer.Typer()
-
 _TOTAL_ROWS = 3_000_000
 _PARAMETERS = {"pattern": "E11%"}
 
 
-@app.command("demo")
+@click.command("demo")
 def run_demo() -> None:
     """Start 12 hospitals and a hub, play one study, print its answer and stop everything."""
     settings = ClusterSettings(researcher_count=0, total_rows=_TOTAL_ROWS)
@@ -89,3 +87,6 @@ def _show_budgets(cluster: LocalCluster) -> None:
             budget = data_owner.get_budget(dataset)
         rows.append({"dataset": dataset, "spent": budget.spent, "remaining": budget.remaining})
     print_table(rows, ["dataset", "spent", "remaining"])
+
+
+command = run_demo

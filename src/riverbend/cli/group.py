@@ -1,38 +1,46 @@
 """`riverbend group`: the replicas of the profile's hospital, or else of the hub."""
 
 import time
-from typing import Annotated, Any
+from pathlib import Path
+from typing import Any
 
-import typer
+import click
 
 from riverbend import connect
-from riverbend.cli.options import FormatOption, ProfileOption
+from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.options import format_option, profile_option
 from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.configuration import parse_member
 from riverbend.protocol.errors import UnavailableError
 
-app = typer.Typer()
+command = CommandGroup()
 
 _POLL_SECONDS = 0.2
 
 
-@app.command("status")
-def show_status(profile: ProfileOption, output_format: FormatOption = "table") -> None:
+@command.command("status")
+@profile_option
+@format_option
+def show_status(profile: Path, output_format: OutputFormat) -> None:
     """List the replicas with their roles, lag, versions and problems."""
     with connect(profile) as client, show_progress("Asking the replicas"):
         rows = describe_group(client.get_group_status())
     _print_group(rows, output_format)
 
 
-@app.command("wait")
-def wait_for_group(
-    profile: ProfileOption,
-    timeout_seconds: Annotated[
-        float, typer.Option("--timeout", min=0, metavar="SECONDS", help="Fail after this.")
-    ] = 600,
-    output_format: FormatOption = "table",
-) -> None:
+@command.command("wait")
+@profile_option
+@click.option(
+    "--timeout",
+    "timeout_seconds",
+    type=click.FloatRange(min=0),
+    default=600,
+    metavar="SECONDS",
+    help="Fail after this.",
+)
+@format_option
+def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputFormat) -> None:
     """Wait until every replica is healthy, and so one of them can be stopped."""
     deadline = time.monotonic() + timeout_seconds
     with connect(profile) as client, show_progress("Asking the replicas") as on_progress:
@@ -50,13 +58,10 @@ def wait_for_group(
         raise UnavailableError(f"not healthy after {timeout_seconds:g} s: {', '.join(unhealthy)}")
 
 
-@app.command("add")
-def add_member(
-    text: Annotated[
-        str, typer.Argument(metavar="NAME=HOST:PORT", help="As given to `node init --member`.")
-    ],
-    profile: ProfileOption,
-) -> None:
+@command.command("add")
+@click.argument("text", metavar="NAME=HOST:PORT", help="As given to `node init --member`.")
+@profile_option
+def add_member(text: str, profile: Path) -> None:
     """Add a running replica that was configured with `node init --joining`."""
     member = parse_member(text)
     with connect(profile) as client, show_progress(f"Waiting for {member.name} to catch up"):
@@ -64,11 +69,10 @@ def add_member(
     print_text(f"{member.name} is a member. Add {member.address} to the group's users' profiles.")
 
 
-@app.command("remove")
-def remove_member(
-    name: Annotated[str, typer.Argument(metavar="NAME", help="As in `group status`.")],
-    profile: ProfileOption,
-) -> None:
+@command.command("remove")
+@click.argument("name", metavar="NAME", help="As in `group status`.")
+@profile_option
+def remove_member(name: str, profile: Path) -> None:
     """Remove a replica, running or not, from the group."""
     with connect(profile) as client, show_progress(f"Removing {name}"):
         client.remove_member(name)

@@ -1,17 +1,17 @@
 """The entry point of the `riverbend` command.
 
-Each command is a module of this package with a Typer `app`. Only the module that is named on the
-command line is imported, so a module may import what it needs at its top.
+Each command is a module of this package with a Click command or group named `command`. Only the
+module that is named on the command line is imported, so it may import what it needs at its top.
 """
 
 import importlib
 import os
 import signal
 import sys
-from typing import Annotated
 
-import typer
+import click
 
+from riverbend.cli.command_group import CommandGroup
 from riverbend.protocol.errors import (
     ConflictError,
     InvalidRequestError,
@@ -47,39 +47,23 @@ _EXIT_CODES: dict[type[Exception], int] = {
 }
 
 
-def _print_version(is_requested: bool) -> None:
-    if is_requested:
-        print(f"riverbend {SOFTWARE_VERSION}")
-        raise typer.Exit
-
-
-def _handle_global_options(
-    version: Annotated[
-        bool, typer.Option("--version", help="Print the version.", callback=_print_version)
-    ] = False,
-) -> None:
-    """Approved SQL across many hospitals' private data, with one combined, noised answer."""
-
-
-def create_app(selected_name: str) -> typer.Typer:
+def create_app(selected_name: str) -> click.Group:
     """Return the application, with only the command selected_name loaded."""
-    app = typer.Typer(
-        callback=_handle_global_options,
-        add_completion=False,
-        no_args_is_help=True,
-        pretty_exceptions_enable=False,
-        # Rich's help renderer would double the start-up time.
-        rich_markup_mode=None,
-        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+    app = CommandGroup(
+        help="Approved SQL across many hospitals' private data, with one combined, noised answer.",
+        context_settings={
+            "help_option_names": ["-h", "--help"],
+            "max_content_width": 100,
+            "show_default": True,
+        },
     )
+    click.version_option(SOFTWARE_VERSION, message="%(prog)s %(version)s")(app)
     for name, summary in COMMANDS.items():
-        command_app = typer.Typer()
+        command = click.Command(name)
         if name == selected_name:
-            command_app = importlib.import_module(f"riverbend.cli.{name.replace('-', '_')}").app
-        if [command.name for command in command_app.registered_commands] == [name]:
-            app.registered_commands += command_app.registered_commands
-        else:
-            app.add_typer(command_app, name=name, help=summary, no_args_is_help=True)
+            command = importlib.import_module(f"riverbend.cli.{name.replace('-', '_')}").command
+        command.help, command.short_help = command.help or summary, summary
+        app.add_command(command, name)
     return app
 
 

@@ -2,25 +2,26 @@
 
 import importlib.resources
 import os
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
+from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
-    CaCertificateOption,
-    CertificateOption,
-    FormatOption,
-    PrivateKeyOption,
-    ProfileOption,
-    ProxyOption,
-    YesOption,
+    ca_certificate_option,
+    certificate_option,
+    format_option,
     get_identity_files,
+    private_key_option,
+    profile_option,
+    proxy_option,
     require_confirmation,
+    yes_option,
 )
-from riverbend.cli.output import print_rows, print_text, show_progress
+from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
 from riverbend.client.formatting import format_value
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.backup import create_backup, restore_backup
@@ -30,51 +31,74 @@ from riverbend.deploy.processes import get_node_command
 from riverbend.protocol.config import NodeConfig, load_config
 from riverbend.protocol.errors import NotFoundError, RiverbendError
 
-app = typer.Typer()
+command = CommandGroup()
 
-ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's node.toml.")]
-BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup, a tar file.")]
-MembersOption = Annotated[
-    list[str],
-    typer.Option(
-        "--member",
-        metavar="NAME=HOST:PORT",
-        help="Each replica of the group, this one included. Consensus uses the next port, or "
-        "a second address after a comma.",
-    ),
-]
-HubOption = Annotated[
-    list[str] | None,
-    typer.Option("--hub", metavar="HOST:PORT", help="Each hub replica, for a hospital's node."),
-]
+config_argument = click.argument(
+    "config_path", type=Path, metavar="CONFIG", help="The node's node.toml."
+)
+backup_argument = click.argument(
+    "backup_path", type=Path, metavar="FILE", help="The backup, a tar file."
+)
 
 
-@app.command("init")
+@command.command("init")
+@config_argument
+@certificate_option
+@ca_certificate_option
+@click.option(
+    "--member",
+    "members",
+    multiple=True,
+    required=True,
+    metavar="NAME=HOST:PORT",
+    help="Each replica of the group, this one included. Consensus uses the next port, or "
+    "a second address after a comma.",
+)
+@click.option(
+    "--data-directory", type=Path, required=True, metavar="DIR", help="For the log and the data."
+)
+@click.option(
+    "--hub",
+    "hub_addresses",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="Each hub replica, for a hospital's node.",
+)
+@private_key_option
+@proxy_option
+@click.option("--peer-proxy", default="", metavar="URL", help="For the group's links.")
+@click.option(
+    "--listen-host", default="", metavar="HOST", help="Default: the host of the node's own address."
+)
+@click.option(
+    "--metrics-address", default="", metavar="HOST:PORT", help="Serve /metrics and /health here."
+)
+@click.option(
+    "--workers",
+    "worker_count",
+    type=click.IntRange(min=0),
+    default=0,
+    help="Workers or gateways. 0 is one per core.",
+)
+@click.option(
+    "--witness-directory", type=Path, metavar="DIR", help="On tmpfs. Default: under /dev/shm."
+)
+@click.option("--joining", is_flag=True, help="Wait for `group add` instead of founding the group.")
 def initialize_node(
-    config_path: ConfigArgument,
-    certificate: CertificateOption,
-    ca_certificate: CaCertificateOption,
-    members: MembersOption,
-    data_directory: Annotated[Path, typer.Option(metavar="DIR", help="For the log and the data.")],
-    hub_addresses: HubOption = None,
-    private_key: PrivateKeyOption = None,
-    proxy: ProxyOption = "",
-    peer_proxy: Annotated[str, typer.Option(metavar="URL", help="For the group's links.")] = "",
-    listen_host: Annotated[
-        str, typer.Option(metavar="HOST", help="Default: the host of the node's own address.")
-    ] = "",
-    metrics_address: Annotated[
-        str, typer.Option(metavar="HOST:PORT", help="Serve /metrics and /health here.")
-    ] = "",
-    worker_count: Annotated[
-        int, typer.Option("--workers", min=0, help="Workers or gateways. 0 is one per core.")
-    ] = 0,
-    witness_directory: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="On tmpfs. Default: under /dev/shm.")
-    ] = None,
-    joining: Annotated[
-        bool, typer.Option("--joining", help="Wait for `group add` instead of founding the group.")
-    ] = False,
+    config_path: Path,
+    certificate: Path,
+    ca_certificate: Path,
+    members: Sequence[str],
+    data_directory: Path,
+    hub_addresses: Sequence[str],
+    private_key: Path | None,
+    proxy: str,
+    peer_proxy: str,
+    listen_host: str,
+    metrics_address: str,
+    worker_count: int,
+    witness_directory: Path | None,
+    joining: bool,
 ) -> None:
     """Write the configuration of the node that a certificate names."""
     config = create_node_config(
@@ -83,7 +107,7 @@ def initialize_node(
         members=[parse_member(text) for text in members],
         data_directory=str(data_directory.absolute()),
         witness_directory=witness_directory and str(witness_directory.absolute()),
-        hub_addresses=hub_addresses or [],
+        hub_addresses=list(hub_addresses),
         proxy=proxy,
         peer_proxy=peer_proxy,
         listen_host=listen_host,
@@ -94,8 +118,10 @@ def initialize_node(
     print_text(f"Wrote {config_path} for {config.name} of {config.group}.")
 
 
-@app.command("check")
-def diagnose_node(config_path: ConfigArgument, output_format: FormatOption = "table") -> None:
+@command.command("check")
+@config_argument
+@format_option
+def diagnose_node(config_path: Path, output_format: OutputFormat) -> None:
     """Check the certificate, disk, datasets, links and clock. The node may be running."""
     with show_progress("Checking the node"):
         findings = check_node(load_config(config_path, NodeConfig))
@@ -105,26 +131,26 @@ def diagnose_node(config_path: ConfigArgument, output_format: FormatOption = "ta
         raise RiverbendError(f"these checks failed: {', '.join(failed_checks)}")
 
 
-@app.command("run")
-def run_node(config_path: ConfigArgument) -> None:
+@command.command("run")
+@config_argument
+def run_node(config_path: Path) -> None:
     """Run the node in the foreground. SIGTERM stops it, and SIGHUP reloads its certificate."""
-    command = get_node_command(config_path, load_config(config_path, NodeConfig).group)
-    os.execv(command[0], command)
+    arguments = get_node_command(config_path, load_config(config_path, NodeConfig).group)
+    os.execv(arguments[0], arguments)
 
 
-@app.command("unit")
+@command.command("unit")
 def print_unit() -> None:
     """Print a sample systemd unit."""
     unit = importlib.resources.files("riverbend.deploy") / "riverbend.service"
     print_text(unit.read_text("utf-8").rstrip())
 
 
-@app.command("vouch")
-def vouch_for_node(
-    name: Annotated[str, typer.Argument(metavar="NODE", help="A replica's name or address.")],
-    profile: ProfileOption,
-    is_confirmed: YesOption = False,
-) -> None:
+@command.command("vouch")
+@click.argument("name", metavar="NODE", help="A replica's name or address.")
+@profile_option
+@yes_option
+def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
     """Declare a recovering replica's disk current, when its group cannot recover by itself."""
     with connect(profile) as client:
         with show_progress("Asking the replicas"):
@@ -142,16 +168,20 @@ def vouch_for_node(
     print_text(f"{name} now counts as current. Its vouch.log records that {client.name} vouched.")
 
 
-@app.command("backup")
-def back_up_node(config_path: ConfigArgument, backup_path: BackupArgument) -> None:
+@command.command("backup")
+@config_argument
+@backup_argument
+def back_up_node(config_path: Path, backup_path: Path) -> None:
     """Save the node's log and state, but no patient rows. The node may be running."""
     with show_progress("Copying and verifying"):
         backup = create_backup(load_config(config_path, NodeConfig), backup_path)
     print_text(f"Wrote {backup_path}: {backup.name} through log index {backup.last_index}.")
 
 
-@app.command("restore")
-def restore_node(config_path: ConfigArgument, backup_path: BackupArgument) -> None:
+@command.command("restore")
+@config_argument
+@backup_argument
+def restore_node(config_path: Path, backup_path: Path) -> None:
     """Replace a stopped node's log and state with a backup. No spent budget returns."""
     with show_progress("Verifying and restoring"):
         backup, replaced_path = restore_backup(load_config(config_path, NodeConfig), backup_path)

@@ -1,11 +1,12 @@
 """The options that several commands share."""
 
+import functools
 import sys
-from collections.abc import Callable, Sized
+from collections.abc import Callable, Sequence, Sized
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any, get_args
 
-import typer
+import click
 
 from riverbend.cli.output import OutputFormat, print_note
 from riverbend.protocol.config import IdentityFiles
@@ -16,57 +17,74 @@ from riverbend.protocol.text import escape_for_terminal, quote_value
 _DEFAULT_TABLE_LIMIT = 50
 _DEFAULT_EXPORT_LIMIT = 1000
 
-_PROFILE_OPTION = typer.Option(
-    "--profile", envvar="RIVERBEND_PROFILE", metavar="FILE", help="Your profile file."
+_create_profile_option = functools.partial(
+    click.option,
+    "--profile",
+    type=Path,
+    envvar="RIVERBEND_PROFILE",
+    show_envvar=True,
+    metavar="FILE",
+    help="Your profile file.",
 )
-ProfileOption = Annotated[Path, _PROFILE_OPTION]
-OptionalProfileOption = Annotated[Path | None, _PROFILE_OPTION]
-FormatOption = Annotated[OutputFormat, typer.Option("--format", help="The output format.")]
-YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
-LimitOption = Annotated[
-    int | None,
-    typer.Option(
-        "--limit",
-        min=1,
-        metavar="COUNT",
-        help=f"How many of the newest to list. Default: {_DEFAULT_TABLE_LIMIT} in a table, "
-        f"otherwise {_DEFAULT_EXPORT_LIMIT}.",
-    ),
-]
-TimeoutOption = Annotated[
-    float | None,
-    typer.Option("--timeout", min=0, metavar="SECONDS", help="Stop waiting after this."),
-]
-RequestIdArgument = Annotated[
-    str, typer.Argument(metavar="REQUEST_ID", help="An id, or a unique prefix of one.")
-]
-ParametersOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--param", metavar="NAME=VALUE", help="Repeatable. A list is separated by commas."
-    ),
-]
-MappingOption = Annotated[
-    str | None,
-    typer.Option("--mapping", metavar="FILE", help="A file or a shipped mapping's name."),
-]
+profile_option = _create_profile_option(required=True)
+optional_profile_option = _create_profile_option()
+format_option = click.option(
+    "--format",
+    "output_format",
+    type=click.Choice(get_args(OutputFormat)),
+    default="table",
+    help="The output format.",
+)
+yes_option = click.option(
+    "--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation."
+)
+limit_option = click.option(
+    "--limit",
+    type=click.IntRange(min=1),
+    metavar="COUNT",
+    help=f"How many of the newest to list. Default: {_DEFAULT_TABLE_LIMIT} in a table, "
+    f"otherwise {_DEFAULT_EXPORT_LIMIT}.",
+)
+timeout_option = click.option(
+    "--timeout",
+    "timeout_seconds",
+    type=click.FloatRange(min=0),
+    metavar="SECONDS",
+    help="Stop waiting after this.",
+)
+request_id_argument = click.argument(
+    "request_id", metavar="REQUEST_ID", help="An id, or a unique prefix of one."
+)
+parameters_option = click.option(
+    "--param",
+    "assignments",
+    multiple=True,
+    metavar="NAME=VALUE",
+    help="Repeatable. A list is separated by commas.",
+)
+mapping_option = click.option(
+    "--mapping", "mapping_name", metavar="FILE", help="A file or a shipped mapping's name."
+)
 
-CertificateOption = Annotated[
-    Path, typer.Option("--certificate", metavar="FILE", help="The signed certificate, NAME.pem.")
-]
-CaCertificateOption = Annotated[
-    Path, typer.Option("--ca-certificate", metavar="FILE", help="The consortium's ca.pem.")
-]
-PrivateKeyOption = Annotated[
-    Path | None,
-    typer.Option("--private-key", metavar="FILE", help="Default: NAME.key beside the certificate."),
-]
-ProxyOption = Annotated[
-    str,
-    typer.Option(
-        "--proxy", metavar="URL", help="An HTTP CONNECT proxy: http://[user:password@]host:port."
-    ),
-]
+certificate_option = click.option(
+    "--certificate",
+    type=Path,
+    required=True,
+    metavar="FILE",
+    help="The signed certificate, NAME.pem.",
+)
+ca_certificate_option = click.option(
+    "--ca-certificate", type=Path, required=True, metavar="FILE", help="The consortium's ca.pem."
+)
+private_key_option = click.option(
+    "--private-key", type=Path, metavar="FILE", help="Default: NAME.key beside the certificate."
+)
+proxy_option = click.option(
+    "--proxy",
+    default="",
+    metavar="URL",
+    help="An HTTP CONNECT proxy: http://[user:password@]host:port.",
+)
 
 
 def get_identity_files(
@@ -80,10 +98,10 @@ def get_identity_files(
     )
 
 
-def parse_assignments(assignments: list[str] | None, option: str) -> dict[str, str]:
+def parse_assignments(assignments: Sequence[str], option: str) -> dict[str, str]:
     """Return the values of a repeated NAME=VALUE option by name."""
     values: dict[str, str] = {}
-    for assignment in assignments or []:
+    for assignment in assignments:
         name, separator, value = assignment.partition("=")
         if not separator:
             raise InvalidRequestError(f"{option} {quote_value(assignment)} is not NAME=VALUE")
@@ -126,4 +144,4 @@ def require_confirmation(question: str, is_confirmed: bool) -> None:
         return
     if not is_interactive():
         raise InvalidRequestError(f"{question} Pass --yes to confirm.")
-    typer.confirm(escape_for_terminal(question), abort=True, err=True)
+    click.confirm(escape_for_terminal(question), abort=True, err=True)

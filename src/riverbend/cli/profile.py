@@ -1,64 +1,78 @@
 """`riverbend profile`: the file that holds a user's identity and addresses."""
 
 import datetime
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
+from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
-    CaCertificateOption,
-    CertificateOption,
-    FormatOption,
-    PrivateKeyOption,
-    ProfileOption,
-    ProxyOption,
+    ca_certificate_option,
+    certificate_option,
+    format_option,
     get_identity_files,
+    private_key_option,
+    profile_option,
+    proxy_option,
 )
-from riverbend.cli.output import print_record, print_text
+from riverbend.cli.output import OutputFormat, print_record, print_text
 from riverbend.deploy.configuration import create_profile
 from riverbend.protocol.config import Profile, load_config
 from riverbend.transport.identity import Credentials
 
-app = typer.Typer()
+command = CommandGroup()
 
 
-@app.command("init")
+@command.command("init")
+@click.argument("path", type=Path, metavar="FILE", help="The profile to create.")
+@certificate_option
+@ca_certificate_option
+@click.option(
+    "--hub",
+    "hub_addresses",
+    multiple=True,
+    required=True,
+    metavar="HOST:PORT",
+    help="A hub replica. Repeatable.",
+)
+@click.option(
+    "--hospital",
+    "hospital_addresses",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="A replica of a data owner's or an operator's hospital. Repeatable.",
+)
+@private_key_option
+@proxy_option
 def initialize_profile(
-    path: Annotated[Path, typer.Argument(metavar="FILE", help="The profile to create.")],
-    certificate: CertificateOption,
-    ca_certificate: CaCertificateOption,
-    hub_addresses: Annotated[
-        list[str], typer.Option("--hub", metavar="HOST:PORT", help="A hub replica. Repeatable.")
-    ],
-    hospital_addresses: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--hospital",
-            metavar="HOST:PORT",
-            help="A replica of a data owner's or an operator's hospital. Repeatable.",
-        ),
-    ] = None,
-    private_key: PrivateKeyOption = None,
-    proxy: ProxyOption = "",
+    path: Path,
+    certificate: Path,
+    ca_certificate: Path,
+    hub_addresses: Sequence[str],
+    hospital_addresses: Sequence[str],
+    private_key: Path | None,
+    proxy: str,
 ) -> None:
     """Create a profile from a signed certificate."""
     files = get_identity_files(certificate, ca_certificate, private_key)
-    subject = create_profile(path, files, hub_addresses, hospital_addresses or [], proxy)
+    subject = create_profile(path, files, list(hub_addresses), list(hospital_addresses), proxy)
     print_text(f"Wrote {path} for {subject.role} {subject.name} of {subject.group}.")
 
 
-@app.command("show")
-def show_profile(profile_path: ProfileOption, output_format: FormatOption = "table") -> None:
+@command.command("show")
+@profile_option
+@format_option
+def show_profile(profile: Path, output_format: OutputFormat) -> None:
     """Show whom a profile identifies, and which addresses it calls."""
-    profile = load_config(profile_path, Profile)
-    identity = Credentials(profile).identity
+    config = load_config(profile, Profile)
+    identity = Credentials(config).identity
     record = {
         "name": identity.name,
         "role": identity.role,
         "group": identity.group,
         "expires_at": datetime.datetime.fromtimestamp(identity.expires_at, datetime.UTC),
-        "hub_addresses": profile.hub_addresses,
-        "owner_addresses": profile.owner_addresses,
+        "hub_addresses": config.hub_addresses,
+        "owner_addresses": config.owner_addresses,
     }
     print_record(record, output_format)

@@ -1,26 +1,27 @@
 """`riverbend request`: checking, submitting, reviewing and deciding requests."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import get_args
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
+from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
-    FormatOption,
-    LimitOption,
-    ParametersOption,
-    ProfileOption,
-    RequestIdArgument,
-    TimeoutOption,
-    YesOption,
     fetch_pages,
+    format_option,
     get_limit,
+    limit_option,
     note_truncation,
+    parameters_option,
     parse_assignments,
+    profile_option,
+    request_id_argument,
     require_confirmation,
+    timeout_option,
+    yes_option,
 )
 from riverbend.cli.output import (
     OutputFormat,
@@ -50,24 +51,24 @@ from riverbend.protocol.errors import (
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, DecisionState, RequestState
 from riverbend.protocol.text import escape_for_terminal
 
-app = typer.Typer()
+command = CommandGroup()
 
-FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="A request file.")]
-RequestIdsArgument = Annotated[
-    list[str] | None,
-    typer.Argument(metavar="REQUEST_ID", help="Ids, or unique prefixes of them."),
-]
-AuthorOption = Annotated[
-    str | None, typer.Option("--author", metavar="NAME", help="Only this researcher's requests.")
-]
-AllOption = Annotated[bool, typer.Option("--all", help="Every request that awaits your decision.")]
-ReasonOption = Annotated[str, typer.Option("--reason", help="Shown to the request's author.")]
+file_argument = click.argument("path", type=Path, metavar="FILE", help="A request file.")
+request_ids_argument = click.argument(
+    "request_ids", nargs=-1, metavar="[REQUEST_ID]...", help="Ids, or unique prefixes of them."
+)
+author_option = click.option("--author", metavar="NAME", help="Only this researcher's requests.")
+all_option = click.option(
+    "--all", "select_all", is_flag=True, help="Every request that awaits your decision."
+)
+reason_option = click.option("--reason", default="", help="Shown to the request's author.")
 
 
-@app.command("check")
-def check_request(
-    path: FileArgument, profile: ProfileOption, output_format: FormatOption = "table"
-) -> None:
+@command.command("check")
+@file_argument
+@profile_option
+@format_option
+def check_request(path: Path, profile: Path, output_format: OutputFormat) -> None:
     """Show a request's cost and expected error. This spends nothing."""
     with connect(profile) as client, show_progress("Checking the request"):
         check = client.check_request(path)
@@ -75,15 +76,18 @@ def check_request(
     print_check(check, datasets, output_format)
 
 
-@app.command("dry-run")
+@command.command("dry-run")
+@file_argument
+@profile_option
+@parameters_option
+@click.option("--rows", "row_count", type=int, help="Synthetic rows per dataset. Default: 200,000.")
+@format_option
 def dry_run_request(
-    path: FileArgument,
-    profile: ProfileOption,
-    assignments: ParametersOption = None,
-    row_count: Annotated[
-        int | None, typer.Option("--rows", help="Synthetic rows per dataset. Default: 200,000.")
-    ] = None,
-    output_format: FormatOption = "table",
+    path: Path,
+    profile: Path,
+    assignments: Sequence[str],
+    row_count: int | None,
+    output_format: OutputFormat,
 ) -> None:
     """Run a request on local synthetic data. This spends nothing."""
     with connect(profile) as client, show_progress("Running on synthetic data"):
@@ -91,26 +95,31 @@ def dry_run_request(
     print_dry_run(dry_run, output_format)
 
 
-@app.command("submit")
-def submit_request(
-    path: FileArgument, profile: ProfileOption, output_format: FormatOption = "table"
-) -> None:
+@command.command("submit")
+@file_argument
+@profile_option
+@format_option
+def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> None:
     """Send a request to the data owners of its datasets."""
     with connect(profile) as client, show_progress("Submitting the request"):
         request = client.submit_request(path)
     print_request_state(request, output_format)
 
 
-@app.command("list")
+@command.command("list")
+@profile_option
+@click.option("--state", type=click.Choice(get_args(RequestState)), help="Only in this state.")
+@author_option
+@click.option("--inbox", is_flag=True, help="Only those that await your decision.")
+@limit_option
+@format_option
 def list_requests(
-    profile: ProfileOption,
-    state: Annotated[RequestState | None, typer.Option(help="Only in this state.")] = None,
-    author: AuthorOption = None,
-    inbox: Annotated[
-        bool, typer.Option("--inbox", help="Only those that await your decision.")
-    ] = False,
-    limit: LimitOption = None,
-    output_format: FormatOption = "table",
+    profile: Path,
+    state: RequestState | None,
+    author: str | None,
+    inbox: bool,
+    limit: int | None,
+    output_format: OutputFormat,
 ) -> None:
     """List the requests that you may see, newest first."""
     limit = get_limit(limit, output_format)
@@ -137,10 +146,11 @@ def _print_summaries(summaries: list[RequestSummary], output_format: OutputForma
         print_rows(rows, RequestSummary.__struct_fields__, output_format)
 
 
-@app.command("show")
-def show_request(
-    request_id: RequestIdArgument, profile: ProfileOption, output_format: FormatOption = "table"
-) -> None:
+@command.command("show")
+@request_id_argument
+@profile_option
+@format_option
+def show_request(request_id: str, profile: Path, output_format: OutputFormat) -> None:
     """Show a request's exact code, what it releases, its cost and its decisions."""
     with connect(profile) as client, show_progress("Calling the hub"):
         request = client.get_request(request_id)
@@ -148,14 +158,18 @@ def show_request(
     print_request(request, datasets, output_format)
 
 
-@app.command("diff")
+@command.command("diff")
+@request_id_argument
+@profile_option
+@click.argument(
+    "new_request_id",
+    required=False,
+    metavar="[NEW_REQUEST_ID]",
+    help="The request to compare with.",
+)
+@format_option
 def diff_request(
-    request_id: RequestIdArgument,
-    profile: ProfileOption,
-    new_request_id: Annotated[
-        str | None, typer.Argument(metavar="NEW_REQUEST_ID", help="The request to compare with.")
-    ] = None,
-    output_format: FormatOption = "table",
+    request_id: str, profile: Path, new_request_id: str | None, output_format: OutputFormat
 ) -> None:
     """Show how a request differs from its author's earlier one, or how two requests differ."""
     with connect(profile) as client, show_progress("Calling the hub"):
@@ -176,12 +190,13 @@ def diff_request(
         print_text("\n".join(lines) or "The requests do not differ.")
 
 
-@app.command("wait")
+@command.command("wait")
+@request_id_argument
+@profile_option
+@timeout_option
+@format_option
 def wait_for_request(
-    request_id: RequestIdArgument,
-    profile: ProfileOption,
-    timeout_seconds: TimeoutOption = None,
-    output_format: FormatOption = "table",
+    request_id: str, profile: Path, timeout_seconds: float | None, output_format: OutputFormat
 ) -> None:
     """Wait until a request is decided. Fail unless it is integrated."""
 
@@ -195,24 +210,31 @@ def wait_for_request(
         raise RiverbendError(f"request {request.id[:SHORT_ID_LENGTH]} is {request.state}")
 
 
-@app.command("withdraw")
-def withdraw_request(
-    request_id: RequestIdArgument, profile: ProfileOption, output_format: FormatOption = "table"
-) -> None:
+@command.command("withdraw")
+@request_id_argument
+@profile_option
+@format_option
+def withdraw_request(request_id: str, profile: Path, output_format: OutputFormat) -> None:
     """Withdraw your own pending request."""
     with connect(profile) as client, show_progress("Calling the hub"):
         request = client.withdraw_request(request_id)
     print_request_state(request, output_format)
 
 
-@app.command("approve")
+@command.command("approve")
+@profile_option
+@request_ids_argument
+@all_option
+@author_option
+@yes_option
+@format_option
 def approve_requests(
-    profile: ProfileOption,
-    request_ids: RequestIdsArgument = None,
-    select_all: AllOption = False,
-    author: AuthorOption = None,
-    is_confirmed: YesOption = False,
-    output_format: FormatOption = "table",
+    profile: Path,
+    request_ids: Sequence[str],
+    select_all: bool,
+    author: str | None,
+    is_confirmed: bool,
+    output_format: OutputFormat,
 ) -> None:
     """Approve requests for your hospital's dataset."""
     with connect(profile) as client:
@@ -222,15 +244,22 @@ def approve_requests(
         _decide_requests(selected, client.approve_request, select_all, output_format)
 
 
-@app.command("reject")
+@command.command("reject")
+@profile_option
+@request_ids_argument
+@reason_option
+@all_option
+@author_option
+@yes_option
+@format_option
 def reject_requests(
-    profile: ProfileOption,
-    request_ids: RequestIdsArgument = None,
-    reason: ReasonOption = "",
-    select_all: AllOption = False,
-    author: AuthorOption = None,
-    is_confirmed: YesOption = False,
-    output_format: FormatOption = "table",
+    profile: Path,
+    request_ids: Sequence[str],
+    reason: str,
+    select_all: bool,
+    author: str | None,
+    is_confirmed: bool,
+    output_format: OutputFormat,
 ) -> None:
     """Reject requests. A rejection is final."""
     with connect(profile) as client:
@@ -240,31 +269,35 @@ def reject_requests(
         )
 
 
-@app.command("revoke")
+@command.command("revoke")
+@click.argument(
+    "request_ids",
+    nargs=-1,
+    required=True,
+    metavar="REQUEST_ID...",
+    help="Ids, or unique prefixes of them.",
+)
+@profile_option
+@reason_option
+@format_option
 def revoke_requests(
-    request_ids: RequestIdsArgument,
-    profile: ProfileOption,
-    reason: ReasonOption = "",
-    output_format: FormatOption = "table",
+    request_ids: Sequence[str], profile: Path, reason: str, output_format: OutputFormat
 ) -> None:
     """Exclude your hospital's dataset from all further runs of requests."""
     with connect(profile) as client:
         _decide_requests(
-            request_ids or [],
-            lambda item: client.revoke_request(item, reason),
-            False,
-            output_format,
+            request_ids, lambda item: client.revoke_request(item, reason), False, output_format
         )
 
 
 def _select_requests(
     client: Client,
     action: str,
-    request_ids: list[str] | None,
+    request_ids: Sequence[str],
     select_all: bool,
     author: str | None,
     is_confirmed: bool,
-) -> list[str]:
+) -> Sequence[str]:
     """Return the ids to decide. A request that arrives after the confirmation is not among them."""
     if bool(request_ids) == select_all or (author and not select_all):
         raise InvalidRequestError("give either request ids, or --all with an optional --author")
@@ -284,7 +317,7 @@ def _select_requests(
 
 
 def _decide_requests(
-    request_ids: list[str],
+    request_ids: Sequence[str],
     decide_request: Callable[[str], Request],
     is_bulk: bool,
     output_format: OutputFormat,

@@ -1,23 +1,25 @@
 """`riverbend run`: runs of integrated requests, and their results."""
 
-from typing import Annotated
+from collections.abc import Sequence
+from pathlib import Path
 
+import click
 import msgspec
-import typer
 
 from riverbend import connect
+from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
-    FormatOption,
-    LimitOption,
-    ParametersOption,
-    ProfileOption,
-    RequestIdArgument,
-    TimeoutOption,
     fetch_pages,
+    format_option,
     get_limit,
     is_interactive,
+    limit_option,
     note_truncation,
+    parameters_option,
     parse_assignments,
+    profile_option,
+    request_id_argument,
+    timeout_option,
 )
 from riverbend.cli.output import (
     OutputFormat,
@@ -35,59 +37,69 @@ from riverbend.client.synchronous import Client
 from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 
-app = typer.Typer()
+command = CommandGroup()
 
-RunIdArgument = Annotated[
-    str, typer.Argument(metavar="RUN_ID", help="An id, or a unique prefix of one.")
-]
+run_id_argument = click.argument(
+    "run_id", metavar="RUN_ID", help="An id, or a unique prefix of one."
+)
 _MAX_NAMED_OWNERS = 3
 
 
-@app.command("submit")
+@command.command("submit")
+@request_id_argument
+@profile_option
+@parameters_option
+@click.option(
+    "--dataset",
+    "datasets",
+    multiple=True,
+    metavar="NAME",
+    help="Repeatable. Default: all of the request's.",
+)
+@click.option("--epsilon", metavar="EPSILON", help="Default: the request's.")
+@click.option(
+    "--deadline",
+    "deadline_seconds",
+    type=float,
+    default=DEFAULT_DEADLINE_SECONDS,
+    metavar="SECONDS",
+    help="A later hospital is excluded.",
+)
+@click.option(
+    "--idempotency-key", metavar="KEY", help="Repeating a command with the same key costs nothing."
+)
+@click.option(
+    "--reuse/--no-reuse",
+    default=None,
+    help="Take the free result of an identical earlier run. Default: ask on a terminal, "
+    "and otherwise run again.",
+)
+@click.option("--wait/--no-wait", default=True, help="Wait for the result and print it.")
+@format_option
 def submit_run(
-    request_id: RequestIdArgument,
-    profile: ProfileOption,
-    assignments: ParametersOption = None,
-    datasets: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--dataset", metavar="NAME", help="Repeatable. Default: all of the request's."
-        ),
-    ] = None,
-    epsilon: Annotated[
-        str | None, typer.Option("--epsilon", metavar="EPSILON", help="Default: the request's.")
-    ] = None,
-    deadline_seconds: Annotated[
-        float,
-        typer.Option("--deadline", metavar="SECONDS", help="A later hospital is excluded."),
-    ] = DEFAULT_DEADLINE_SECONDS,
-    idempotency_key: Annotated[
-        str | None,
-        typer.Option(metavar="KEY", help="Repeating a command with the same key costs nothing."),
-    ] = None,
-    reuse: Annotated[
-        bool | None,
-        typer.Option(
-            "--reuse/--no-reuse",
-            help="Take the free result of an identical earlier run. Default: ask on a terminal, "
-            "and otherwise run again.",
-        ),
-    ] = None,
-    wait: Annotated[bool, typer.Option(help="Wait for the result and print it.")] = True,
-    output_format: FormatOption = "table",
+    request_id: str,
+    profile: Path,
+    assignments: Sequence[str],
+    datasets: Sequence[str],
+    epsilon: str | None,
+    deadline_seconds: float,
+    idempotency_key: str | None,
+    reuse: bool | None,
+    wait: bool,
+    output_format: OutputFormat,
 ) -> None:
     """Run an integrated request. This spends epsilon of each dataset that contributes."""
-    parameters = parse_assignments(assignments, "--param")
+    parameters, names = parse_assignments(assignments, "--param"), datasets or None
     with connect(profile) as client:
         run = None
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
             if reuse or (reuse is None and idempotency_key is None):
-                run = client.find_earlier_run(request_id, parameters, datasets, epsilon)
+                run = client.find_earlier_run(request_id, parameters, names, epsilon)
         if run is None or not _offer_earlier_run(run, reuse):
             with show_progress("Submitting the run"):
                 run = client.submit_run(
-                    request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
+                    request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
                 )
         if wait:
             _print_outcome(wait_for_result(client, run.id), output_format)
@@ -103,32 +115,37 @@ def _offer_earlier_run(run: Run, reuse: bool | None) -> bool:
     )
     if reuse is None and is_interactive():
         question = f"Use it, instead of spending epsilon {run.epsilon:f} again?"
-        return typer.confirm(question, default=True, err=True)
+        return click.confirm(question, default=True, err=True)
     if not reuse:
         print_note("Starting a new run. Pass --reuse to take the stored result instead.")
     return bool(reuse)
 
 
-@app.command("wait")
+@command.command("wait")
+@run_id_argument
+@profile_option
+@timeout_option
+@click.option(
+    "--provisional", is_flag=True, help="Do not wait for a hospital that is still delivering."
+)
+@format_option
 def wait_for_run(
-    run_id: RunIdArgument,
-    profile: ProfileOption,
-    timeout_seconds: TimeoutOption = None,
-    provisional: Annotated[
-        bool,
-        typer.Option("--provisional", help="Do not wait for a hospital that is still delivering."),
-    ] = False,
-    output_format: FormatOption = "table",
+    run_id: str,
+    profile: Path,
+    timeout_seconds: float | None,
+    provisional: bool,
+    output_format: OutputFormat,
 ) -> None:
     """Wait for a run's result and print it. This spends nothing."""
     with connect(profile) as client:
         _print_outcome(wait_for_result(client, run_id, timeout_seconds, provisional), output_format)
 
 
-@app.command("show")
-def show_run(
-    run_id: RunIdArgument, profile: ProfileOption, output_format: FormatOption = "table"
-) -> None:
+@command.command("show")
+@run_id_argument
+@profile_option
+@format_option
+def show_run(run_id: str, profile: Path, output_format: OutputFormat) -> None:
     """Print a finished run's result, or an unfinished run's progress."""
     with connect(profile) as client:
         with show_progress("Calling the hub"):
@@ -139,14 +156,13 @@ def show_run(
             print_record(_describe_run(run), output_format)
 
 
-@app.command("list")
+@command.command("list")
+@profile_option
+@click.option("--request", "request_id", metavar="REQUEST_ID", help="Only this request's.")
+@limit_option
+@format_option
 def list_runs(
-    profile: ProfileOption,
-    request_id: Annotated[
-        str | None, typer.Option("--request", metavar="REQUEST_ID", help="Only this request's.")
-    ] = None,
-    limit: LimitOption = None,
-    output_format: FormatOption = "table",
+    profile: Path, request_id: str | None, limit: int | None, output_format: OutputFormat
 ) -> None:
     """List your runs, newest first."""
     limit = get_limit(limit, output_format)

@@ -1,0 +1,18 @@
+"""The group of subcommands that `riverbend` and each of its commands are."""
+
+import click
+
+_INTERRUPTED_EXIT_CODE = 130
+
+
+class CommandGroup(click.Group):
+    """Lists commands in the order of their definition, and exits with 130 after Ctrl-C."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(self.commands)
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except KeyboardInterrupt:
+            ctx.exit(_INTERRUPTED_EXIT_CODE)
