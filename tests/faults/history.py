@@ -4,14 +4,40 @@ Times are time.monotonic() seconds, so all recorders of one history run on one m
 epsilon in units of 1e-9, and digests are hexadecimal.
 """
 
+import array
+import contextlib
+import gc
+import hashlib
+import os
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 # After these errors an operation may still take effect, at any later time.
 INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
+# A partial of one value, or the digest of a longer one.
+PartialView = list[int] | str
+
+
+def compute_digest(content):
+    return hashlib.sha256(content).hexdigest()[:16]
+
+
+def summarize_partial(values):
+    """Return a PartialView. A burst's values would take a hundred times the space of its events."""
+    if values is None or len(values) == 1:
+        return values
+    return f"{len(values)}:{compute_digest(array.array('q', values))}"
+
+
+def format_parameters(parameters):
+    """Return text that is equal for equal encoded parameters."""
+    return " ".join(
+        f"{name}={value if isinstance(value, str) else sorted(value)}"
+        for name, value in sorted(parameters.items())
+    )
 
 
 class Record(msgspec.Struct, kw_only=True, tag=True, omit_defaults=True):
@@ -21,7 +47,7 @@ class Record(msgspec.Struct, kw_only=True, tag=True, omit_defaults=True):
 class Header(Record, kw_only=True):
     """The first line of a history file."""
 
-    format_version: Literal[1]
+    format_version: Literal[2]
 
 
 class RequestView(msgspec.Struct):
@@ -33,13 +59,20 @@ class RequestView(msgspec.Struct):
 
 
 class ResultView(msgspec.Struct):
-    """A result as a client saw it. total is the combined count, if there is a contributor."""
+    """A result as a client saw it. total is the combined value of a statistic that is one count.
+
+    table_digest covers the rows and intervals. If the result has an exclusion, the recorder also
+    combines the contributors' partials itself, which gives expected_table_digest.
+    """
 
     contributors: list[str]
     excluded: dict[str, str]
-    partials: dict[str, list[int]]
+    partials: dict[str, PartialView]
     commitments: dict[str, str]
     total: int | None
+    is_single_count: bool = True
+    table_digest: str = ""
+    expected_table_digest: str = ""
 
 
 class RunView(msgspec.Struct):
@@ -97,10 +130,13 @@ class RunOperation(Operation, kw_only=True):
 
 
 class RunSubmission(RunOperation, kw_only=True):
+    """minimum_age is None unless the statistic is the one that ExactCounts answers."""
+
     request_id: str
     datasets: list[str]
     epsilon: int
-    minimum_age: int
+    minimum_age: int | None
+    parameters: str = ""
     deadline_seconds: float
 
 
@@ -119,6 +155,13 @@ class BudgetRead(BudgetOperation, kw_only=True):
 
 class BudgetChange(BudgetOperation, kw_only=True):
     limit: int
+
+
+class Listing(Operation, kw_only=True):
+    """One page of list_requests or list_runs. view maps each id to its state."""
+
+    subject: Literal["request", "run"]
+    view: dict[str, str] | None = None
 
 
 class OwnerAnswer(Record, kw_only=True):
@@ -150,6 +193,20 @@ class Fault(Record, kw_only=True):
     targets: list[str]
 
 
+class Burst(Record, kw_only=True):
+    """The runs that were scheduled within a second from started_at."""
+
+    started_at: float
+    run_ids: list[str]
+
+
+class ValueCheck(Record, kw_only=True):
+    """The comparison of a sample of stored partials with exact values from the snapshots."""
+
+    partial_count: int
+    problems: list[str]
+
+
 class ExactCounts(Record, kw_only=True):
     """A dataset's true answers, indexed by minimum_age."""
 
@@ -169,6 +226,9 @@ class Hold(LedgerEntry, kw_only=True):
     epsilon: int
     is_escrow: bool
     commitment: str
+    cost: int
+    researcher: str = ""
+    parameters: str = ""
 
 
 class Settlement(LedgerEntry, kw_only=True):
@@ -197,6 +257,8 @@ class PolicyChange(LedgerEntry, kw_only=True):
     year: int
     limit: int
     escrow_allowance: int
+    request_cap: int | None = None
+    researcher_cap: int | None = None
 
 
 class DebitView(msgspec.Struct):
@@ -204,7 +266,7 @@ class DebitView(msgspec.Struct):
 
     run_id: str
     state: str
-    partial: list[int] | None
+    partial: PartialView | None
 
 
 class Ledger(Record, kw_only=True):
@@ -228,35 +290,50 @@ Event = (
     | RunRead
     | BudgetRead
     | BudgetChange
+    | Listing
     | OwnerAnswer
     | HubVerdict
     | Fault
+    | Burst
+    | ValueCheck
     | ExactCounts
     | Ledger
 )
 
 
 class HistoryWriter:
-    """Appends events to a new file."""
+    """Appends events to a file. Each is one write, so several processes can share the file."""
 
-    def __init__(self, path):
+    def __init__(self, path, is_new=True):
         self.path = Path(path)
-        self._file = self.path.open("xb")
-        self.append(Header(format_version=FORMAT_VERSION))
+        flags = os.O_WRONLY | os.O_APPEND | (os.O_CREAT | os.O_EXCL) * is_new
+        self._descriptor = os.open(self.path, flags, 0o644)
+        if is_new:
+            self.append(Header(format_version=FORMAT_VERSION))
 
     def append(self, event):
-        self._file.write(msgspec.json.encode(event) + b"\n")
-
-    def flush(self):
-        self._file.flush()
+        line = msgspec.json.encode(event) + b"\n"
+        if os.write(self._descriptor, line) != len(line):
+            raise OSError(f"an event was truncated in {self.path}")
 
     def close(self):
-        self._file.close()
+        os.close(self._descriptor)
 
 
 decode_events = msgspec.json.Decoder(Event).decode_lines
 
 
+@contextlib.contextmanager
+def suspend_garbage_collection():
+    """The collector would traverse millions of events many times, and find no garbage."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+
+
 def load_events(paths):
     """Return the events of the history files."""
-    return [event for path in paths for event in decode_events(Path(path).read_bytes())]
+    with suspend_garbage_collection():
+        return [event for path in paths for event in decode_events(Path(path).read_bytes())]

@@ -74,11 +74,11 @@ class FaultyCluster(LocalCluster):
 
 
 class FaultInjector:
-    """Each action is recorded in the history. proxy is the process that proxy.py runs in."""
+    """Each action is recorded in the history. proxies are the processes that run proxy.py."""
 
-    def __init__(self, cluster, proxy, recorder, random):
+    def __init__(self, cluster, proxies, recorder, random):
         self.cluster, self.random = cluster, random
-        self._proxy, self._recorder = proxy, recorder
+        self._proxies, self._recorder = proxies, recorder
         self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
         self._paused_names, self._cut_links = set(), set()
 
@@ -180,9 +180,11 @@ class FaultInjector:
 
     def _set_cut_links(self, links):
         self._cut_links = links
-        self._proxy.stdin.write(msgspec.json.encode(links) + b"\n")
-        self._proxy.stdin.flush()
-        assert self._proxy.stdout.readline() == b"applied\n"
+        for proxy in self._proxies:
+            proxy.stdin.write(msgspec.json.encode(links) + b"\n")
+            proxy.stdin.flush()
+        for proxy in self._proxies:
+            assert proxy.stdout.readline() == b"applied\n"
 
     def set_disk_faults(self, name, **faults):
         self.record_fault(" ".join(["set_disk_faults", *faults]), [name])
@@ -210,13 +212,15 @@ class FaultInjector:
         """Roll a stopped node's disk back. Its witness stays."""
         self.record_fault("restore_backup", [name])
         self.cluster.disks[name].clear_undo_logs()
-        restore_backup(self.configs[name], path)
+        _, replaced_path = restore_backup(self.configs[name], path)
+        if replaced_path:
+            shutil.rmtree(replaced_path)
 
-    def erase_disk(self, name):
-        """Delete all of a stopped node's data, its dataset included. Its witness stays."""
-        self.record_fault("erase_disk", [name])
+    def erase_disk(self, name, subdirectory=""):
+        """Delete a stopped node's data, by default its dataset too. Its witness stays."""
+        self.record_fault(f"erase_disk {subdirectory}".strip(), [name])
         self.cluster.disks[name].clear_undo_logs()
-        shutil.rmtree(self.configs[name].data_directory)
+        shutil.rmtree(Path(self.configs[name].data_directory, subdirectory))
 
     def damage_files(self, name, subdirectory, pattern="*"):
         """Invert a byte in each matching file in a subdirectory of a stopped node's data."""

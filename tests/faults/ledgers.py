@@ -18,8 +18,9 @@ def _convert_entry(record, dataset):
     common = {"position": record.position, "is_recovered": record.is_recovered}
     match entry:
         case ledger.HoldEntry() if entry.dataset == dataset:
-            names = ("run_id", "request_id", "year", "epsilon", "is_escrow")
+            names = ("run_id", "request_id", "researcher", "year", "epsilon", "cost", "is_escrow")
             fields = {name: getattr(entry, name) for name in names}
+            fields["parameters"] = history.format_parameters(entry.parameters)
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
         case ledger.SettlementEntry():
             return history.Settlement(settled=entry.settled, voided=entry.voided, **common)
@@ -34,9 +35,13 @@ def _convert_entry(record, dataset):
             request_id = hashlib.sha256(entry.request.payload).hexdigest()
             return history.Integration(request_id=request_id, **common)
         case ledger.PolicyEntry() if entry.dataset == dataset:
-            allowance = entry.policy.get_escrow_allowance()
             return history.PolicyChange(
-                year=entry.year, limit=entry.policy.budget, escrow_allowance=allowance, **common
+                year=entry.year,
+                limit=entry.policy.budget,
+                escrow_allowance=entry.policy.get_escrow_allowance(),
+                request_cap=entry.policy.request_cap,
+                researcher_cap=entry.policy.researcher_cap,
+                **common,
             )
     return None
 
@@ -58,7 +63,7 @@ async def _read_ledger(client, dataset):
             if entry := _convert_entry(record, dataset):
                 result.entries.append(entry)
     result.debits = [
-        history.DebitView(debit.run_id, debit.state, debit.partial)
+        history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)
     ]
     return result

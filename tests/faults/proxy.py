@@ -110,8 +110,7 @@ class Proxy:
         self.node_names |= {member.peer_address: member.name for member in members}
         self.cut_links, self.blocked_ends = set(), set()
         self.loop = asyncio.get_running_loop()
-        self._writer = HistoryWriter(history_path)
-        self._writer.flush()
+        self._writer = HistoryWriter(history_path, is_new=not history_path.exists())
         self._get_context = functools.cache(
             lambda name, protocol: _create_tls_context(self.configs[name], protocol)
         )

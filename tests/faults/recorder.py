@@ -1,19 +1,24 @@
 """Calls a deployment through the public client, and records each call in the history."""
 
 import asyncio
-import collections
 import time
 from pathlib import Path
 
+import msgspec
+
 import riverbend
+from riverbend.aggregator.combine import combine_partials
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.protocol.relations import Scan
+from riverbend.protocol.statistic import decode_parameters
 from tests.faults import history
 
 MINIMUM_AGES = range(91)
 CALL_TIMEOUT_SECONDS = 10.0
 PINNED_CALL_TIMEOUT_SECONDS = 3.0
+_LISTING_SIZE = 20
 
 
 def build_request_source(title, datasets, epsilon, max_runs, collaborators=()):
@@ -54,15 +59,38 @@ def _convert_run(run):
     return history.RunView(run.state, run.owners)
 
 
+def _compute_table_digest(table):
+    return history.compute_digest(msgspec.json.encode([table.rows, table.intervals]))
+
+
+def _combine_contributors(result):
+    request, run = result.request, result.run
+    parameters = decode_parameters(request.draft.statistic.parameters, run.parameters)
+    partials = [result.partials[owner] for owner in result.contributors]
+    return combine_partials(request.release, partials, parse_epsilon(run.epsilon), parameters)
+
+
+def _is_single_count(release):
+    return (
+        release.value_count == len(release.columns) == 1
+        and isinstance(release.output, Scan)
+        and release.tables[0].measures[0].function == "count"
+    )
+
+
 def _convert_result(result):
     commitments = {
         owner: decode(signed.payload, PartialDocument).commitment.hex()
         for owner, (signed, _) in result.openings.items()
     }
-    total = result.rows[0]["patient_count"] if result.rows else None
-    view = history.ResultView(
-        result.contributors, result.excluded, result.partials, commitments, total
-    )
+    partials = {name: history.summarize_partial(values) for name, values in result.partials.items()}
+    view = history.ResultView(result.contributors, result.excluded, partials, commitments, None)
+    view.is_single_count = _is_single_count(result.request.release)
+    view.table_digest = _compute_table_digest(result)
+    if view.is_single_count and result.rows:
+        view.total = result.rows[0][result.columns[0]]
+    if result.excluded and result.contributors:
+        view.expected_table_digest = _compute_table_digest(_combine_contributors(result))
     return history.RunView(result.state, result.run.owners, view)
 
 
@@ -71,30 +99,45 @@ def _convert_budget(budget):
     return history.BudgetView(budget.year, *(parse_epsilon(a, allow_zero=True) for a in amounts))
 
 
+class Profiles(msgspec.Struct):
+    """A deployment's users. paths is keyed by name, and data_owners by hospital."""
+
+    paths: dict[str, str]
+    researchers: list[str]
+    data_owners: dict[str, list[str]]
+    hub_addresses: list[str]
+
+
+def load_profiles(directory):
+    profiles = Profiles({}, [], {}, [])
+    for path in sorted(Path(directory).glob("*.toml")):
+        client = riverbend.connect_async(path)
+        profiles.paths[client.name] = str(path)
+        if client.role == "researcher":
+            profiles.researchers.append(client.name)
+            profiles.hub_addresses = profiles.hub_addresses or list(client.profile.hub_addresses)
+        elif client.role == "data_owner":
+            profiles.data_owners.setdefault(client.group, []).append(client.name)
+    if not profiles.researchers or not profiles.data_owners:
+        raise ValueError(f"{directory} lacks a researcher's or a data owner's profile")
+    return profiles
+
+
 class Recorder:
     """Each call returns its recorded operation and raises nothing. address pins one replica."""
 
-    def __init__(self, profile_directory, writer):
-        self.writer = writer
-        self.researchers = []
-        self.data_owners = collections.defaultdict(list)
-        self._profile_paths, self._clients = {}, {}
-        for path in sorted(Path(profile_directory).glob("*.toml")):
-            client = riverbend.connect_async(path, timeout_seconds=CALL_TIMEOUT_SECONDS)
-            self._profile_paths[client.name] = path
-            self._clients[client.name, ""] = client
-            if client.role == "researcher":
-                self.researchers.append(client.name)
-            elif client.role == "data_owner":
-                self.data_owners[client.group].append(client.name)
-        if not self.researchers or not self.data_owners:
-            raise ValueError(f"{profile_directory} lacks a researcher's or a data owner's profile")
-        self.hub_addresses = self.get_client(self.researchers[0]).profile.hub_addresses
+    def __init__(self, profiles, writer):
+        self.profiles, self.writer = profiles, writer
+        self.researchers, self.data_owners = profiles.researchers, profiles.data_owners
+        self.hub_addresses = profiles.hub_addresses
+        self._clients = {}
 
     def get_client(self, name, address=""):
         if (name, address) not in self._clients:
             self._clients[name, address] = riverbend.connect_async(
-                self._profile_paths[name], address, PINNED_CALL_TIMEOUT_SECONDS
+                self.profiles.paths[name],
+                address or None,
+                PINNED_CALL_TIMEOUT_SECONDS if address else CALL_TIMEOUT_SECONDS,
             )
         return self._clients[name, address]
 
@@ -157,7 +200,7 @@ class Recorder:
         def invoke(client):
             return client.submit_run(
                 run.request_id,
-                {"minimum_age": run.minimum_age},
+                run.parameters,
                 run.datasets,
                 run.epsilon,
                 run.deadline_seconds,
@@ -170,6 +213,7 @@ class Recorder:
             datasets=run.datasets,
             epsilon=parse_epsilon(run.epsilon),
             minimum_age=run.minimum_age,
+            parameters=history.format_parameters(run.parameters),
             deadline_seconds=run.deadline_seconds,
         )
         return await self._record(operation, run.researcher, address, invoke, _convert_run)
@@ -188,6 +232,17 @@ class Recorder:
         operation = history.RunRead(run_id=run.id)
         return await self._record(operation, run.researcher, address, invoke, _convert_result)
 
+    async def read_listing(self, name, subject, address=""):
+        """List name's latest requests or runs."""
+
+        def invoke(client):
+            return getattr(client, f"list_{subject}s")(limit=_LISTING_SIZE)
+
+        def convert(items):
+            return {item.id: item.state for item in items}
+
+        return await self._record(history.Listing(subject=subject), name, address, invoke, convert)
+
     async def read_budget(self, dataset, address=""):
         def invoke(client):
             return client.get_budget(dataset)
@@ -195,9 +250,11 @@ class Recorder:
         operation, name = history.BudgetRead(dataset=dataset), self.get_data_owner(dataset)
         return await self._record(operation, name, address, invoke, _convert_budget)
 
-    async def set_budget(self, dataset, limit, address=""):
+    async def set_budget(self, dataset, limit, address="", **policy):
+        """policy has further arguments of set_policy."""
+
         def invoke(client):
-            return client.set_policy(dataset, budget=limit)
+            return client.set_policy(dataset, budget=limit, **policy)
 
         operation = history.BudgetChange(dataset=dataset, limit=parse_epsilon(limit))
         name = self.get_data_owner(dataset)

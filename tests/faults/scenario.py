@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import os
 import random
 import subprocess
@@ -15,11 +16,12 @@ from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.snapshot import open_snapshot
 from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.documents import get_owner
 from tests.faults import history
 from tests.faults.checker.report import Report
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster, wait_until
 from tests.faults.proxy import build_proxy_url
-from tests.faults.recorder import MINIMUM_AGES, Recorder
+from tests.faults.recorder import MINIMUM_AGES, Recorder, load_profiles
 from tests.faults.workload import Workload, retry_call
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -108,14 +110,17 @@ def _count_patients(snapshot_path):
     return [sum(age >= minimum for age in maximum_ages.values()) for minimum in MINIMUM_AGES]
 
 
-def _provision_cluster(directory, proxy_address, can_cut_peers, fields):
+def _provision_cluster(directory, proxy_addresses, can_cut_peers, fields):
+    addresses = itertools.cycle(proxy_addresses)
+
     def edit_config(config):
-        url = build_proxy_url(proxy_address, config.name)
+        url = build_proxy_url(next(addresses), config.name)
         return msgspec.structs.replace(config, proxy=url, peer_proxy=url if can_cut_peers else "")
 
     fields = _DEFAULT_SETTINGS | fields
     # Sizes differ, so that a partial of the wrong hospital is far outside its noise.
-    fields.setdefault("row_counts", [3000 + 500 * i for i in range(fields["hospital_count"])])
+    if "snapshot_paths" not in fields:
+        fields.setdefault("row_counts", [3000 + 500 * i for i in range(fields["hospital_count"])])
     cluster = FaultyCluster.provision(directory, ClusterSettings(**fields), edit_config=edit_config)
     cluster.attach_disks()
     return cluster
@@ -128,7 +133,7 @@ def _start_proxy(cluster, address, history_path):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     log_path = history_path.with_suffix(".log")
     with (
-        log_path.open("wb") as log_file,
+        log_path.open("ab") as log_file,
         subprocess.Popen(command, cwd=_REPOSITORY_DIRECTORY, stderr=log_file, **pipes) as process,
     ):
         assert process.stdout.readline() == b"ready\n", log_path.read_text()
@@ -144,6 +149,9 @@ async def run_scenario(
     deadline_seconds=LONG_DEADLINE_SECONDS,
     deadline_slack_seconds=None,
     can_cut_peers=True,
+    proxy_count=1,
+    has_exact_counts=True,
+    create_workload=Workload,
     **fields,
 ):
     """Yield a Scenario. Afterwards repair every fault, and assert that no promise was broken.
@@ -152,19 +160,18 @@ async def run_scenario(
     """
     directory = Path(directory).resolve()
     paths = [directory / "clients.jsonl", directory / "tap.jsonl"]
-    (proxy_address,) = choose_addresses(1)
-    cluster = _provision_cluster(directory / "cluster", proxy_address, can_cut_peers, fields)
-    with (
-        _start_proxy(cluster, proxy_address, paths[1]) as proxy,
-        cluster.run(),
-        contextlib.closing(history.HistoryWriter(paths[0])) as writer,
-    ):
-        for hospital, dataset in zip(cluster.hospitals, cluster.datasets, strict=True):
-            counts = _count_patients(cluster.get_snapshot_path(hospital))
+    addresses = choose_addresses(proxy_count)
+    cluster = _provision_cluster(directory / "cluster", addresses, can_cut_peers, fields)
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(_start_proxy(cluster, item, paths[1])) for item in addresses]
+        stack.enter_context(cluster.run())
+        writer = stack.enter_context(contextlib.closing(history.HistoryWriter(paths[0])))
+        for dataset in cluster.datasets if has_exact_counts else ():
+            counts = _count_patients(cluster.get_snapshot_path(get_owner(dataset)))
             writer.append(history.ExactCounts(dataset=dataset, counts=counts))
-        recorder = Recorder(cluster.directory / "profiles", writer)
-        workload = Workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
-        faults = FaultInjector(cluster, proxy, recorder, random.Random(seed))
+        recorder = Recorder(load_profiles(cluster.directory / "profiles"), writer)
+        workload = create_workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
+        faults = FaultInjector(cluster, proxies, recorder, random.Random(seed))
         scenario = Scenario(cluster, workload, faults, paths[1])
         try:
             yield scenario
@@ -177,3 +184,4 @@ async def run_scenario(
     assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
     assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
     assert not cluster.list_crashes(), f"see {directory}\n{cluster.list_crashes()[0]}"
+    assert "Traceback" not in paths[1].with_suffix(".log").read_text(), f"see {directory}/tap.log"

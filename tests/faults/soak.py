@@ -19,10 +19,13 @@ _ROUND_SECONDS = 45
 
 
 class GroupFaults:
-    """One group's faults. Each inject method also repairs its fault."""
+    """One group's faults. Each inject method also repairs its fault.
 
-    def __init__(self, faults, group, seed):
-        self._faults, self._group = faults, group
+    Without can_lose_dataset, a lost disk keeps its snapshot, which would otherwise be copied.
+    """
+
+    def __init__(self, faults, group, seed, can_lose_dataset=True):
+        self._faults, self._group, self._can_lose_dataset = faults, group, can_lose_dataset
         self._names = faults.list_nodes(group)
         self._random = random.Random(f"{seed} {group}")
         self._methods = [getattr(self, name) for name in dir(self) if name.startswith("_inject_")]
@@ -30,9 +33,34 @@ class GroupFaults:
     async def run_until(self, end_time):
         while time.monotonic() < end_time:
             await asyncio.sleep(self._random.uniform(*_GAP_SECONDS))
-            leader, *followers = await self._faults.list_leader_first(self._group)
-            target = self._random.choice([leader, self._random.choice(followers)])
-            await self._random.choice(self._methods)(target)
+            await self.run_fault()
+
+    async def run_fault(self, start_time=0.0):
+        """Inject one random fault, not before the monotonic start_time, and repair it."""
+        leader, *followers = await self._faults.list_leader_first(self._group)
+        target = self._random.choice([leader, self._random.choice(followers)])
+        await asyncio.sleep(max(0, start_time - time.monotonic()))
+        await self._random.choice(self._methods)(target)
+
+    async def run_outage(self, start_time, duration_seconds):
+        """Pause the whole group, cut its power, or cut it off from all other groups."""
+        faults, names = self._faults, self._names
+        kind = self._random.choice(["pause", "power", "cut", "cut_replies"])
+        others = [name for name in faults.configs if name not in names]
+        await asyncio.sleep(max(0, start_time - time.monotonic()))
+        faults.record_fault("outage", [self._group])
+        if kind == "pause":
+            faults.pause(*names)
+            await asyncio.sleep(duration_seconds)
+            faults.resume(*names)
+        elif kind == "power":
+            await faults.cut_power(*names)
+            await asyncio.sleep(duration_seconds)
+            faults.start(*names)
+        else:
+            links = faults.cut_links(others, names, is_one_way=kind == "cut_replies")
+            await asyncio.sleep(duration_seconds)
+            faults.heal_links(links)
 
     async def _hold_fault(self):
         await asyncio.sleep(self._random.uniform(*_FAULT_SECONDS))
@@ -113,14 +141,13 @@ class GroupFaults:
         backup_path = await faults.create_backup(target)
         await self._hold_fault()
         await faults.kill(target)
-        self._random.choice(
-            [
-                lambda: faults.restore_backup(target, backup_path),
-                lambda: faults.erase_disk(target),
-                lambda: faults.damage_files(target, "consensus"),
-                lambda: faults.damage_files(target, "snapshots"),
-            ]
-        )()
+        losses = [
+            lambda: faults.restore_backup(target, backup_path),
+            lambda: faults.erase_disk(target, "" if self._can_lose_dataset else "consensus"),
+            lambda: faults.damage_files(target, "consensus"),
+            lambda: faults.damage_files(target, "snapshots"),
+        ]
+        await asyncio.to_thread(self._random.choice(losses[: 3 + self._can_lose_dataset]))
         if self._random.random() < 0.5:
             faults.delete_witnesses(target)
         backup_path.unlink()

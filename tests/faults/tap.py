@@ -40,7 +40,6 @@ class Tap:
                 self._run_ids_by_call[call_id] = [answer.run_id for answer in answers]
                 for answer in answers:
                     self._record_answer(answer)
-                self._writer.flush()
 
     def observe_hub(self, data):
         self._hub_bytes += data
@@ -55,7 +54,6 @@ class Tap:
                         outcome=outcome.name.lower(),
                     )
                     self._writer.append(verdict)
-                self._writer.flush()
 
     def _record_answer(self, answer):
         event = history.OwnerAnswer(

@@ -40,6 +40,7 @@ def build_ledger(dataset, is_escrow, debit):
             request_id="request",
             year=YEAR,
             epsilon=EPSILON,
+            cost=EPSILON,
             is_escrow=is_escrow,
             commitment=f"commitment of {dataset}",
         ),
@@ -112,6 +113,8 @@ def build_history():
             **build_request_fields(20, "integrated", "approved", "approved", run_count=1)
         ),
         final_budget=build_budget_read(21, EPSILON, 0),
+        listing=model.Listing(subject="request", view={"request": "pending"}, **build_interval(3)),
+        value_check=model.ValueCheck(partial_count=1, problems=[]),
         counts=model.ExactCounts(dataset=FIRST, counts=[100]),
         ledger=build_ledger(FIRST, False, model.DebitView("run", "settled", [101])),
         late_ledger=build_ledger(SECOND, True, model.DebitView("run", "voided", None)),
@@ -201,6 +204,16 @@ def lose_strict_value(history):
     )
 
 
+def repeat_long_partial(history):
+    history.result.view.result.partials = {"first": model.summarize_partial(list(range(10)))}
+    history.result.view.result.is_single_count = False
+    history.run.minimum_age = None
+    view = copy.deepcopy(history.result.view)
+    view.result.commitments = {"first": "another salt"}
+    add_copy("run", run_id="another run")(history)
+    add_copy("result", run_id="another run", view=view)(history)
+
+
 def combine_mutations(*mutations):
     def mutate(history):
         for mutation in mutations:
@@ -235,6 +248,28 @@ BAD_HISTORIES = [
         add_entry(3, model.LoggedDecision(position=4, request_id="request", kind="revoke")),
     ),
     ("revocation_blocks_later_runs", add_copy("first_approval", **LOST_REJECTION)),
+    (
+        "logged_decisions_were_sent",
+        add_entry(5, model.LoggedDecision(position=7, request_id="request", kind="revoke")),
+    ),
+    ("reported_decisions_are_logged", lambda history: history.late_ledger.entries.pop(1)),
+    (
+        "reported_decisions_are_logged",
+        set_field("final_read.view.decisions", {FIRST: "revoked", SECOND: "approved"}),
+    ),
+    ("listings_are_current", add_copy("listing", **build_interval(5))),
+    (
+        "listings_are_current",
+        add_copy("listing", view={"request": "integrated"}, **build_interval(1)),
+    ),
+    (
+        "listings_are_current",
+        add_copy("listing", view={"request": "rejected"}, **build_interval(4)),
+    ),
+    (
+        "listings_are_current",
+        add_copy("listing", subject="run", view={"run": "running"}, **build_interval(17)),
+    ),
     ("errors_are_documented", add_copy("result", view=None, error="KeyError")),
     ("acknowledged_writes_are_found", add_copy("result", view=None, error="NotFoundError")),
     ("acknowledged_writes_are_found", add_copy("final_read", view=None, error="NotFoundError")),
@@ -244,15 +279,31 @@ BAD_HISTORIES = [
     ("results_list_every_owner", set_field("result.view.result.excluded", {})),
     ("result_state_matches_contributors", set_field("result.view.state", "complete")),
     ("results_combine_only_contributors", set_field("result.view.result.total", 150)),
+    (
+        "results_combine_only_contributors",
+        set_field("result.view.result.expected_table_digest", "other rows"),
+    ),
+    ("results_never_change", set_field("final_result.view.result.table_digest", "other rows")),
     ("exclusions_have_a_cause", set_field("result.completed_at", 12)),
     *(
         (
             "exclusions_have_a_cause",
             set_field("result.view.owners", {"first": "delivered", "second": reason}),
         )
-        for reason in ("revoked", "budget_exhausted", "restored", "lost", "internal_error")
+        for reason in (
+            "revoked",
+            "budget_exhausted",
+            "restored",
+            "lost",
+            "internal_error",
+            "request_cap",
+            "researcher_cap",
+        )
     ),
     ("partials_are_within_their_noise", set_field("counts.counts", [140])),
+    ("partials_are_within_their_noise", set_field("value_check.problems", ["40 scales off"])),
+    ("noise_is_never_reused", repeat_long_partial),
+    ("noise_is_never_reused", add_exact_partials),
     ("partials_are_noised", add_exact_partials),
     ("runs_end_by_their_deadline", set_field("result.completed_at", 17.6)),
     ("one_debit_per_run", add_second_debit),
@@ -284,6 +335,9 @@ BAD_HISTORIES = [
     ("exclusions_have_a_cause", combine_mutations(lose_strict_value, set_field("additions", []))),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.epsilon", EPSILON // 2)),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.run_id", "unknown run")),
+    ("debits_match_admitted_runs", set_field("ledger.entries.3.researcher", "another")),
+    ("debits_match_admitted_runs", set_field("ledger.entries.3.parameters", "minimum_age=1")),
+    ("debits_cost_their_epsilon", set_field("ledger.entries.3.cost", EPSILON - 1)),
     ("refused_runs_spend_nothing", set_field("run.error", "ConflictError")),
     ("holds_are_resolved", set_field("late_ledger.entries.4.voided", [])),
     ("ledgers_are_recorded", set_field("late_ledger", None)),
@@ -296,6 +350,8 @@ BAD_HISTORIES = [
     ("claims_have_a_saved_debit", set_field("late_claim.commitment", "uncommitted")),
     ("claims_have_a_saved_debit", lambda history: history.late_ledger.entries.pop(3)),
     ("strict_envelopes_follow_acceptance", set_field("envelope.sent_at", 7.5)),
+    ("released_partials_were_sent", set_field("envelope", None)),
+    ("released_partials_were_sent", set_field("envelope.sent_at", 17)),
     ("hub_verdicts_are_final", add_copy("refusal", outcome="accepted")),
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
     ("voids_follow_a_refusal", set_field("refusal", None)),
@@ -307,6 +363,16 @@ BAD_HISTORIES = [
     ("debit_list_matches_the_ledger", set_field("ledger.debits.0.partial", None)),
     ("unsettled_values_are_hidden", set_field("late_ledger.debits.0.partial", [7])),
     ("debits_stay_within_budget", set_field("late_ledger.entries.0.limit", EPSILON - 1)),
+    ("debits_stay_within_caps", set_field("ledger.entries.0.request_cap", EPSILON - 1)),
+    ("debits_stay_within_caps", set_field("ledger.entries.0.researcher_cap", EPSILON - 1)),
+    (
+        "budget_changes_take_effect",
+        lambda history: history.additions.append(
+            model.BudgetChange(
+                dataset=FIRST, limit=1, view=history.final_budget.view, **build_interval(22)
+            )
+        ),
+    ),
     ("escrow_stays_within_allowance", set_field("late_ledger.entries.0.escrow_allowance", 0)),
     ("budget_reads_are_linearizable", add_copy("early_budget", **build_interval(7.2))),
     ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),

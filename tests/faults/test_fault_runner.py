@@ -4,6 +4,8 @@ import subprocess
 import sys
 
 from riverbend.deploy.provisioning import ClusterSettings
+from tests.faults.burst_soak import run_burst_soak
+from tests.faults.bursts import BurstOptions
 from tests.faults.injector import FaultyCluster
 from tests.faults.scenario import RUNS_PER_SECOND
 from tests.faults.soak import run_soak
@@ -14,20 +16,29 @@ async def test_a_short_soak_breaks_no_promise(tmp_path):
     assert report.counts["Debit settled"] and report.counts["Fault cut_power"]
 
 
+async def test_bursts_with_faults_break_no_promise(tmp_path):
+    options = BurstOptions(row_counts=[3000] * 3, run_count=40, interval_seconds=2, process_count=2)
+    report = await run_burst_soak(tmp_path, 0, 1, RUNS_PER_SECOND, options, None)
+    assert report.counts["Burst run"] == 40 and report.counts["Exclusion budget_exhausted"]
+    assert report.counts["Partial compared with its exact values"]
+
+
 def test_a_used_deployment_is_loaded_and_checked_from_its_profiles(cluster, tmp_path, pytestconfig):
     def run_command(*arguments):
         command = [sys.executable, "-m", "tests.faults", *map(str, arguments)]
         options = {"cwd": pytestconfig.rootpath, "stdout": subprocess.PIPE, "text": True}
         return subprocess.Popen(command, **options)
 
-    for group in ("hospital-01", "hub"):
+    for group, burst_options in (("hospital-01", []), ("hub", ["--bursts", "--burst-runs", 40])):
         path = tmp_path / f"{group}.jsonl"
         options = ["--history", path, "--seconds", 4, "--runs-per-second", RUNS_PER_SECOND]
+        options += burst_options
         with run_command("load", "--profiles", cluster.directory / "profiles", *options) as process:
             assert process.stdout.readline().startswith("loading 3 datasets")
             cluster.stop(cluster.find_leader(group).name, force=True)
             output = process.stdout.read()
         assert process.returncode == 0 and "Run complete" in output, output
+        assert ("Burst partial" in output) == bool(burst_options), output
 
     path.write_text(path.read_text().replace('"settled":[', '"voided":['))
     with run_command("check", path) as process:

@@ -10,6 +10,7 @@ from decimal import Decimal
 import msgspec
 
 from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.statistic import EncodedParameters
 from tests.faults.ledgers import record_ledger
 from tests.faults.recorder import MINIMUM_AGES, build_request_source, build_run_document
 
@@ -22,10 +23,11 @@ _MAX_CONCURRENT_FINAL_READS = 32
 _MAX_RACE_OFFSET_SECONDS = 0.004
 _READS_PER_RUN = 4
 _RUNS_PER_RACE = 8
+_RUNS_PER_LISTING = 4
 
 
 class RunPlan(msgspec.Struct, frozen=True):
-    """The arguments of one run."""
+    """The arguments of one run. minimum_age is set for the statistic of build_request_source."""
 
     id: str
     researcher: str
@@ -33,8 +35,16 @@ class RunPlan(msgspec.Struct, frozen=True):
     idempotency_key: str
     datasets: list[str]
     epsilon: Decimal
-    minimum_age: int
+    parameters: EncodedParameters
     deadline_seconds: float
+    minimum_age: int | None = None
+
+
+def build_run_plan(researcher, request_id, **fields):
+    """Return a plan with a new idempotency key."""
+    key = secrets.token_hex(8)
+    run_id = build_run_document(researcher, request_id, key, ()).compute_id()
+    return RunPlan(run_id, researcher, request_id, key, **fields)
 
 
 class RequestRefusedError(Exception):
@@ -58,7 +68,7 @@ class Workload:
         self.random = random.Random(seed)
         self.runs = []
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
-        self._request_ids = []
+        self._request_ids, self._authors = [], {}
         self._tasks = set()
 
     def start_task(self, coroutine):
@@ -78,6 +88,7 @@ class Workload:
             await asyncio.sleep(0)
 
     async def cancel_tasks(self):
+        """Stop all that is outstanding."""
         tasks = list(self._tasks)
         for task in tasks:
             task.cancel()
@@ -88,12 +99,14 @@ class Workload:
         datasets = sorted(datasets or self.datasets)
         return build_request_source(title, datasets, self.epsilon, max_runs, self._collaborators)
 
-    async def submit_request(self, source):
-        call = functools.partial(self.recorder.submit_request, self.author, source)
+    async def submit_request(self, source, author=None):
+        author = author or self.author
+        call = functools.partial(self.recorder.submit_request, author, source)
         operation = await retry_call(call)
         if operation.error:
             raise RequestRefusedError(operation)
         self._request_ids.append(operation.request_id)
+        self._authors[operation.request_id] = author
         return operation.request_id
 
     async def decide_request(self, request_id, kind, dataset, address=""):
@@ -115,20 +128,19 @@ class Workload:
 
     async def read_request(self, request_id):
         """Return the operations of one read from each hub replica."""
-        read = functools.partial(self.recorder.read_request, self.author, request_id)
+        read = functools.partial(self.recorder.read_request, self._authors[request_id], request_id)
         return await asyncio.gather(*map(read, self.recorder.hub_addresses))
 
     def plan_run(self, request_id, datasets=None, deadline_seconds=None, researcher=None):
         researcher = researcher or self.random.choice([self.author, *self._collaborators])
-        key = secrets.token_hex(8)
-        return RunPlan(
-            id=build_run_document(researcher, request_id, key, ()).compute_id(),
-            researcher=researcher,
-            request_id=request_id,
-            idempotency_key=key,
+        minimum_age = self.random.choice(MINIMUM_AGES)
+        return build_run_plan(
+            researcher,
+            request_id,
             datasets=sorted(datasets or self.datasets),
             epsilon=self.epsilon,
-            minimum_age=self.random.choice(MINIMUM_AGES),
+            parameters={"minimum_age": str(minimum_age)},
+            minimum_age=minimum_age,
             deadline_seconds=deadline_seconds or self.deadline_seconds,
         )
 
@@ -191,9 +203,14 @@ class Workload:
             await recorder.read_run(choose(self.runs[-_RECENT_COUNT:]), hub_address)
         elif subject == "request":
             request_id = choose([request_id, choose(self._request_ids[-_RECENT_COUNT:])])
-            await recorder.read_request(self.author, request_id, hub_address)
+            await recorder.read_request(self._authors[request_id], request_id, hub_address)
         else:
             await recorder.read_budget(dataset, choose(recorder.get_owner_addresses(dataset)))
+
+    async def _list_from_random_replica(self):
+        subject = self.random.choice(["request", "run"])
+        address = self.random.choice(self.recorder.hub_addresses)
+        await self.recorder.read_listing(self.author, subject, address)
 
     async def _race_random_decision(self):
         kind = self.random.choice(["reject", "reject", "revoke", "withdraw"])
@@ -216,6 +233,7 @@ class Workload:
         ]
         if has_races:
             streams.append((runs_per_second / _RUNS_PER_RACE, self._race_random_decision))
+            streams.append((runs_per_second / _RUNS_PER_LISTING, self._list_from_random_replica))
         tasks = [asyncio.create_task(self._repeat_task(*stream)) for stream in streams]
         try:
             yield request_id
@@ -255,7 +273,7 @@ class Workload:
                 read(recorder.read_result, run)
                 for run in {run.id: run for run in self.runs}.values()
             ),
-            *(read(recorder.read_request, self.author, key) for key in self._request_ids),
+            *(read(recorder.read_request, author, key) for key, author in self._authors.items()),
             *(read(recorder.read_budget, dataset) for dataset in self.datasets),
         )
 

@@ -58,6 +58,16 @@ def check_limits(index):
                     yield Violation("escrow_stays_within_allowance", log.dataset, entry)
 
 
+def check_policies(index):
+    for log in index.ledgers.values():
+        for entry, scope, cap, spent in log.replay_caps():
+            if isinstance(entry, history.Hold) and not entry.is_recovered and spent > cap:
+                yield Violation("debits_stay_within_caps", log.dataset, (entry, scope, cap, spent))
+    for change in index.list_events(history.BudgetChange):
+        if change.view and change.view.limit != change.limit:
+            yield Violation("budget_changes_take_effect", change.dataset, change)
+
+
 def _list_known_positions(index, log):
     """Return (time, position) for each entry that is known to have been committed by time."""
     known = []
@@ -76,18 +86,16 @@ def _list_known_positions(index, log):
 
 def _list_earliest_times(index, log):
     """Return, by position, a time before which the entry cannot have been committed."""
-    changes = [
-        item
-        for item in index.budget_operations[log.dataset]
-        if isinstance(item, history.BudgetChange)
-    ]
+    change_times = collections.defaultdict(list)
+    for item in index.budget_operations[log.dataset]:
+        if isinstance(item, history.BudgetChange):
+            change_times[item.limit].append(item.invoked_at)
 
     def get_earliest_time(entry):
         if isinstance(entry, history.Hold) and entry.run_id in index.runs:
             return index.runs[entry.run_id].submitted_at
         if isinstance(entry, history.PolicyChange) and entry is not log.ledger.entries[0]:
-            times = (item.invoked_at for item in changes if item.limit == entry.limit)
-            return min(times, default=-math.inf)
+            return min(change_times[entry.limit], default=-math.inf)
         return -math.inf
 
     times = itertools.accumulate(map(get_earliest_time, log.ledger.entries), max)

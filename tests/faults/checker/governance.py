@@ -1,6 +1,7 @@
 """Rules about requests: one outcome, linearizable reads, and execution only after integration."""
 
 import bisect
+import collections
 import math
 
 from tests.faults import history
@@ -134,6 +135,28 @@ def check_ledger_governance(index):
                     yield Violation("holds_follow_integration", log.dataset, entry)
                 if entry.request_id in refused:
                     yield Violation("no_hold_follows_a_refusal", log.dataset, entry)
+
+
+def check_logged_decisions(index):
+    """A hospital's ledger has the decisions that took effect, and none that nobody sent."""
+    for log in index.ledgers.values():
+        kinds_by_request = collections.defaultdict(set)
+        for entry in log.ledger.entries:
+            if isinstance(entry, history.LoggedDecision):
+                kinds_by_request[entry.request_id].add(entry.kind)
+                request = index.requests.get(entry.request_id)
+                if request and request.get_first_invocation(log.dataset, entry.kind) == math.inf:
+                    yield Violation("logged_decisions_were_sent", log.dataset, entry)
+        for request_id, request in index.requests.items():
+            if log.dataset not in request.submission.datasets:
+                continue
+            kinds = kinds_by_request[request_id]
+            states = {item.view.decisions[log.dataset] for item in request.observations}
+            is_approved = "approved" in states or "integrated" in request.outcomes
+            if (is_approved and "approve" not in kinds) or (
+                states & {"rejected", "revoked"} and kinds.isdisjoint(_REFUSALS)
+            ):
+                yield Violation("reported_decisions_are_logged", request_id, (log.dataset, states))
 
 
 def check_revocations(index):

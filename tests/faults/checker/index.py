@@ -81,15 +81,13 @@ class RequestLog(OperationLog):
         self.decisions = [item for item in operations if isinstance(item, history.Decision)]
         self.outcomes = {item.view.state for item in self.observations} - {"pending"}
         self.runs = []
+        self._first_invocations = {}
+        for item in sorted(self.decisions, key=lambda item: item.invoked_at):
+            self._first_invocations.setdefault((item.dataset, item.kind), item.invoked_at)
 
     def get_first_invocation(self, dataset, *kinds):
         """Return the earliest time at which a decision of one of kinds can have taken effect."""
-        times = (
-            item.invoked_at
-            for item in self.decisions
-            if item.dataset == dataset and item.kind in kinds
-        )
-        return min(times, default=math.inf)
+        return min(self._first_invocations.get((dataset, kind), math.inf) for kind in kinds)
 
     def get_earliest_integration(self):
         """Return the time at which the last of the required approvals was first sent."""
@@ -126,6 +124,33 @@ class LedgerLog:
     def get_state(self, run_id):
         """Return "held", "settled", "voided", or None if the run has no debit."""
         return self.settlements.get(run_id, ("held",))[0] if run_id in self.holds else None
+
+    def replay_caps(self):
+        """Yield (entry, scope, cap, spent) for the capped scopes that a hold or policy affects.
+
+        scope is ("request", id) or ("researcher", name).
+        """
+        caps, spent, open_holds = {}, collections.Counter(), {}
+
+        def list_scopes(hold):
+            return [("request", hold.request_id), ("researcher", hold.researcher)]
+
+        for entry in self.ledger.entries:
+            if isinstance(entry, history.PolicyChange):
+                caps = {"request": entry.request_cap, "researcher": entry.researcher_cap}
+                scopes = list(spent)
+            elif isinstance(entry, history.Hold):
+                open_holds[entry.run_id], scopes = entry, list_scopes(entry)
+                spent.update(dict.fromkeys(scopes, entry.epsilon))
+            else:
+                is_supersession = isinstance(entry, history.Supersession)
+                for run_id in [entry.run_id] if is_supersession else getattr(entry, "voided", ()):
+                    if hold := open_holds.pop(run_id, None):
+                        spent.subtract(dict.fromkeys(list_scopes(hold), hold.epsilon))
+                continue
+            for scope in scopes:
+                if caps.get(scope[0]) is not None:
+                    yield entry, scope, caps[scope[0]], spent[scope]
 
     def replay_budget(self, year):
         """Yield (entry, budget, escrow allowance left) after each entry."""
@@ -196,6 +221,9 @@ class HistoryIndex:
             history.OwnerAnswer,
             lambda item: (item.owner, item.run_id),
         )
+
+    def list_events(self, event_type):
+        return [event for event in self.events if isinstance(event, event_type)]
 
     def _is_lost_answer(self, event):
         """An answer that the hub had not committed when all of its owner's disks were rolled back

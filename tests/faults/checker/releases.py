@@ -31,11 +31,15 @@ def check_debits(index):
             if not run or (
                 (hold.request_id, hold.epsilon)
                 != (run.submission.request_id, run.submission.epsilon)
+                or (hold.researcher, hold.parameters)
+                != (run.submission.client, run.submission.parameters)
                 or log.dataset not in run.submission.datasets
             ):
                 yield Violation("debits_match_admitted_runs", log.dataset, hold)
             elif run.is_refused or not run.observations:
                 yield Violation("refused_runs_spend_nothing", log.dataset, (hold, run.submissions))
+            if hold.cost != hold.epsilon:
+                yield Violation("debits_cost_their_epsilon", log.dataset, hold)
             if log.get_state(hold.run_id) == "held":
                 yield Violation("holds_are_resolved", log.dataset, hold)
 
@@ -115,6 +119,19 @@ def check_owner_answers(index):
                 and (answer.sent_at < accepted_at or logs[owner].get_state(run_id) != "settled")
             ):
                 yield Violation("strict_envelopes_follow_acceptance", run_id, (answer, hold))
+
+
+def check_tapped_releases(index):
+    """Also shows that the tap misses nothing, without which the rules on answers could not fail."""
+    tapped_owners = {owner for owner, _ in index.answers}
+    for run in index.runs.values():
+        for owner in tapped_owners.intersection(run.result.commitments) if run.result else ():
+            if owner not in index.restored_at and not any(
+                answer.commitment == run.result.commitments[owner]
+                and answer.sent_at < run.results[0].completed_at
+                for answer in index.answers.get((owner, run.id), [])
+            ):
+                yield Violation("released_partials_were_sent", run.id, owner)
 
 
 def check_hub_verdicts(index):

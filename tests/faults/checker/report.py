@@ -3,30 +3,39 @@
 import collections
 
 from tests.faults import history
-from tests.faults.checker import budgets, governance, releases, runs
+from tests.faults.checker import budgets, bursts, governance, releases, runs
 from tests.faults.checker.index import HistoryIndex
 
 _CHECKS = (
     governance.check_request_reads,
     governance.check_run_admission,
     governance.check_ledger_governance,
+    governance.check_logged_decisions,
     governance.check_revocations,
     runs.check_errors,
     runs.check_run_reads,
     runs.check_results,
     runs.check_exclusions,
     runs.check_values,
+    runs.check_noise,
+    runs.check_listings,
     releases.check_debits,
     releases.check_supersessions,
     releases.check_charges,
     releases.check_owner_answers,
+    releases.check_tapped_releases,
     releases.check_hub_verdicts,
     budgets.check_ledger_integrity,
     budgets.check_limits,
+    budgets.check_policies,
     budgets.check_budget_reads,
 )
 _EXAMPLES_PER_RULE = 3
 _MAX_EXAMPLE_LENGTH = 2000
+
+
+def format_counts(counts):
+    return [f"{count:>9,}  {name}" for name, count in sorted(counts.items()) if count]
 
 
 class Report:
@@ -36,12 +45,13 @@ class Report:
     hub is available and under escrow release.
     """
 
+    @history.suspend_garbage_collection()
     def __init__(self, events, deadline_slack_seconds=None):
         self.index = HistoryIndex(events)
         self.violations = [violation for check in _CHECKS for violation in check(self.index)]
         if deadline_slack_seconds is not None:
             self.violations += runs.check_deadlines(self.index, deadline_slack_seconds)
-        self.counts = self._count_events()
+        self.counts = self._count_events() + bursts.count_bursts(self.index)
 
     def _count_events(self):
         counts = collections.Counter()
@@ -50,6 +60,8 @@ class Report:
                 counts[f"{type(event).__name__} {event.error or 'ok'}"] += 1
             elif isinstance(event, history.Fault):
                 counts[f"Fault {event.action}"] += 1
+            elif isinstance(event, history.ValueCheck):
+                counts["Partial compared with its exact values"] += event.partial_count
             elif isinstance(event, history.HubVerdict):
                 counts[f"HubVerdict {event.outcome}"] += 1
         for request in self.index.requests.values():
@@ -70,7 +82,7 @@ class Report:
         return counts
 
     def __str__(self):
-        lines = [f"{count:>9,}  {name}" for name, count in sorted(self.counts.items()) if count]
+        lines = format_counts(self.counts) + bursts.describe_bursts(self.index)
         by_rule = collections.defaultdict(list)
         for violation in self.violations:
             by_rule[violation.rule].append(violation)

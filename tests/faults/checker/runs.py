@@ -7,23 +7,26 @@ import math
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
 
-_STATE_RANKS = {"running": 0, "delivering": 1}
+_STATE_RANKS = {"pending": 0, "running": 0, "delivering": 1}
 _PROGRESS_STATES = ("pending", "accepted", "delivered")
 _EXPECTED_ERRORS = ("", "ConflictError", "OverloadedError", *history.INDEFINITE_ERRORS)
 # Laplace noise exceeds this many times its scale with probability 1e-13.
 _NOISE_BOUND_IN_SCALES = 30
 # At epsilon 1 or less, this many partials are all free of noise with probability below 1e-13.
 _MIN_NOISE_SAMPLE_COUNT = 40
+# At the epsilon of a burst, two partials this long are equal with probability below 1e-20.
+_MIN_UNIQUE_LENGTH = 10
 _UNITS_PER_EPSILON = 10**9
 # The clocks of other machines may run this much faster than the recorder's.
 _CLOCK_RATE_TOLERANCE = 0.01
 
 
+def _is_state_at_most(first, second):
+    return first == second or _STATE_RANKS.get(first, 2) < _STATE_RANKS.get(second, 2)
+
+
 def _is_at_most(first, second):
-    is_state_ordered = first.state == second.state or (
-        _STATE_RANKS.get(first.state, 2) < _STATE_RANKS.get(second.state, 2)
-    )
-    return is_state_ordered and all(
+    return _is_state_at_most(first.state, second.state) and all(
         answer in ("pending", second.owners.get(owner))
         or (answer == "accepted" and second.owners.get(owner) in ("delivered", "lost"))
         for owner, answer in first.owners.items()
@@ -68,8 +71,10 @@ def check_results(index):
         state = FINAL_RUN_STATES[bool(result.excluded) + (not result.contributors)]
         if view.state != state:
             yield Violation("result_state_matches_contributors", run.id, view)
-        counts = [values[0] for values in result.partials.values()]
-        if result.total != (sum(counts) if counts else None):
+        counts = [values[0] for values in result.partials.values() if result.is_single_count]
+        if result.total != (sum(counts) if counts else None) or (
+            result.expected_table_digest not in ("", result.table_digest)
+        ):
             yield Violation("results_combine_only_contributors", run.id, view)
 
 
@@ -86,6 +91,18 @@ def check_exclusions(index):
             if entry.position >= changes[0].position
         )
 
+    @functools.cache
+    def get_minimum_cap_margins(dataset):
+        """Return the least amount that a cap left, by scope. The key None stands for any scope."""
+        log, margins = index.ledgers[dataset], collections.defaultdict(lambda: math.inf)
+        for _, scope, cap, spent in log.replay_caps():
+            margins[scope] = min(margins[scope], cap - spent)
+        for entry in log.ledger.entries:
+            for kind in ("request", "researcher"):
+                if (cap := getattr(entry, f"{kind}_cap", None)) is not None:
+                    margins[kind, None] = min(margins[kind, None], cap)
+        return margins
+
     def has_cause(run, dataset, reason, seen_at):
         if reason == "deadline":
             duration = run.submission.deadline_seconds * (1 - _CLOCK_RATE_TOLERANCE)
@@ -97,6 +114,10 @@ def check_exclusions(index):
             return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < run.submission.epsilon
+        if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
+            kind, margins = reason.removesuffix("_cap"), get_minimum_cap_margins(dataset)
+            key = run.submission.request_id if kind == "request" else run.submission.client
+            return min(margins[kind, key], margins[kind, None]) < run.submission.epsilon
         return reason in _PROGRESS_STATES
 
     for run in index.runs.values():
@@ -116,7 +137,7 @@ def check_values(index):
         bound = _NOISE_BOUND_IN_SCALES * _UNITS_PER_EPSILON / submission.epsilon
         for dataset in submission.datasets:
             values = run.result and run.result.partials.get(get_owner(dataset))
-            if not values:
+            if not values or submission.minimum_age is None:
                 continue
             key = (dataset, submission.minimum_age)
             intervals[key].append((values[0] - bound, values[0] + bound, run.id))
@@ -132,6 +153,38 @@ def check_values(index):
     for dataset, samples in noise_samples.items():
         if len(samples) >= _MIN_NOISE_SAMPLE_COUNT and not any(samples):
             yield Violation("partials_are_noised", dataset, f"{len(samples)} exact partials")
+
+
+def check_noise(index):
+    """Apply the verdict on sampled partials, and require that no two releases share their noise."""
+    for event in index.list_events(history.ValueCheck):
+        for problem in event.problems:
+            yield Violation("partials_are_within_their_noise", "sample", problem)
+    first_run_ids = {}
+    for run in index.runs.values():
+        for owner, partial in run.result.partials.items() if run.result else ():
+            keys = [run.result.commitments[owner]]
+            if isinstance(partial, str) and int(partial.partition(":")[0]) >= _MIN_UNIQUE_LENGTH:
+                keys.append(partial)
+            for key in keys:
+                if (first := first_run_ids.setdefault(key, (run.id, owner))) != (run.id, owner):
+                    yield Violation("noise_is_never_reused", run.id, (owner, first, key))
+
+
+def check_listings(index):
+    """A listed state lies between those of the reads that precede and follow the listing."""
+    for listing in index.list_events(history.Listing):
+        logs = index.requests if listing.subject == "request" else index.runs
+        for key, state in (listing.view or {}).items():
+            for operation in logs[key].observations if key in logs else ():
+                is_later = _is_state_at_most(state, operation.view.state)
+                is_earlier = _is_state_at_most(operation.view.state, state)
+                if not (
+                    (is_later and operation.completed_at >= listing.invoked_at)
+                    or (is_earlier and operation.invoked_at <= listing.completed_at)
+                    or (is_later and is_earlier)
+                ):
+                    yield Violation("listings_are_current", key, (state, listing, operation))
 
 
 def check_deadlines(index, slack_seconds):

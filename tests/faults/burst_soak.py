@@ -1,0 +1,147 @@
+"""Repeated bursts on a local cluster, with seeded random faults in the middle of each."""
+
+import asyncio
+import functools
+import os
+import random
+import time
+
+from benchmarks.deployment import find_snapshots, generate_snapshots
+from benchmarks.values import check_values
+from benchmarks.workload import Traffic
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.protocol.config import HUB_GROUP
+from riverbend.protocol.documents import get_owner
+from tests.faults import history
+from tests.faults.bursts import (
+    ACTIVE_SECONDS,
+    SHORT_DEADLINE_SECONDS,
+    BurstWorkload,
+)
+from tests.faults.scenario import run_scenario
+from tests.faults.soak import GroupFaults
+
+_STEADY_EPSILON = "0.005"
+_HUB_FAULT_SHARE = 0.7
+_HOSPITALS_PER_FAULT = 6
+_BURSTS_PER_OUTAGE = 7
+_BURSTS_PER_POWER_LOSS = 15
+# An outage ends around the burst's deadline, so that late claims race with the runs' closure.
+_OUTAGE_SECONDS = (Traffic().deadline_seconds - 4, Traffic().deadline_seconds + 6)
+# A replica that loses a larger dataset would fetch a copy that the disk may not have room for.
+_MAX_LOST_DATASET_ROWS = 7_000_000
+_NODES_PER_PROXY = 12
+_SAMPLE_PAGE_COUNT = 10
+_SAMPLE_PAGE_SIZE = 20
+
+
+class BurstFaults:
+    """Chooses the faults of each burst. A group has one fault at a time."""
+
+    def __init__(self, scenario, seed):
+        self._faults, self._workload = scenario.faults, scenario.workload
+        self._random = random.Random(seed)
+        self._row_counts = {get_owner(name): n for name, n in self._workload.row_counts.items()}
+        self._groups = {
+            group: GroupFaults(self._faults, group, seed, row_count <= _MAX_LOST_DATASET_ROWS)
+            for group, row_count in {HUB_GROUP: 0, **self._row_counts}.items()
+        }
+        self._tasks = {}
+
+    async def wait_for_repairs(self):
+        await asyncio.gather(*self._tasks.values())
+
+    async def run_burst(self, index):
+        """Start a burst and its faults. Only a power loss of the whole network is awaited."""
+        if index % _BURSTS_PER_POWER_LOSS == _BURSTS_PER_POWER_LOSS // 2:
+            await self.wait_for_repairs()
+            fault_time = self._draw_time(self._workload.start_burst(index))
+            await asyncio.sleep(fault_time - time.monotonic())
+            self._faults.record_fault("network_power_loss", [])
+            await self._faults.cut_power(*self._faults.configs)
+            await self._faults.repair_all()
+            return
+        start_time = self._workload.start_burst(index)
+        hospitals, weights = list(self._row_counts), list(self._row_counts.values())
+        if index % _BURSTS_PER_OUTAGE == 1:
+            (hospital,) = self._random.choices(hospitals, weights)
+            arguments = (self._draw_time(start_time), self._random.uniform(*_OUTAGE_SECONDS))
+            self._start_fault(hospital, GroupFaults.run_outage, *arguments)
+        # Half are drawn by size, since the largest hospitals have the most runs in flight.
+        count = max(1, len(hospitals) // _HOSPITALS_PER_FAULT // 2)
+        groups = self._random.choices(hospitals, weights, k=count)
+        groups += self._random.sample(hospitals, count)
+        groups += [HUB_GROUP] * (self._random.random() < _HUB_FAULT_SHARE)
+        for group in groups:
+            self._start_fault(group, GroupFaults.run_fault, self._draw_time(start_time))
+
+    def _draw_time(self, start_time):
+        return start_time + self._random.uniform(0, ACTIVE_SECONDS)
+
+    def _start_fault(self, group, method, *arguments):
+        if task := self._tasks.get(group):
+            if not task.done():
+                return
+            task.result()
+        self._tasks[group] = self._workload.start_task(method(self._groups[group], *arguments))
+
+
+async def _sample_debits(recorder, dataset, generator):
+    """Return the settled debits of a few random ranges of dataset's ledger."""
+    client, debits = recorder.get_client(recorder.get_data_owner(dataset)), {}
+    for last_debit in await client.list_debits(dataset, limit=1):
+        for _ in range(_SAMPLE_PAGE_COUNT):
+            position = generator.randint(1, last_debit.position) + 1
+            page = await client.list_debits(
+                dataset, before_position=position, limit=_SAMPLE_PAGE_SIZE
+            )
+            debits |= {debit.position: debit for debit in page if debit.partial}
+    return list(debits.values())
+
+
+async def _record_value_check(scenario):
+    cluster, recorder = scenario.cluster, scenario.recorder
+    debits = {
+        get_owner(dataset): await _sample_debits(recorder, dataset, scenario.workload.random)
+        for dataset in scenario.datasets
+    }
+    paths = find_snapshots(cluster, cluster.get_node_names())
+    problems = await asyncio.to_thread(check_values, cluster, paths, debits, 0)
+    partial_count = sum(map(len, debits.values()))
+    recorder.writer.append(history.ValueCheck(partial_count=partial_count, problems=problems))
+
+
+async def run_burst_soak(
+    directory, seed, duration_seconds, runs_per_second, options, data_directory, **fields
+):
+    """Return the report. data_directory has the benchmark's snapshots, or else is None.
+
+    fields are those of ClusterSettings, and options.row_counts gives the hospitals.
+    """
+    fields |= {"hospital_count": len(options.row_counts), "row_counts": options.row_counts}
+    settings = ClusterSettings(**fields)
+    if data_directory:
+        paths = generate_snapshots(settings, settings.get_hospital_names(), data_directory)
+        fields |= {"row_counts": [], "snapshot_paths": list(map(os.fspath, paths.values()))}
+    async with run_scenario(
+        directory,
+        seed=seed,
+        epsilon=_STEADY_EPSILON,
+        deadline_seconds=SHORT_DEADLINE_SECONDS,
+        proxy_count=max(1, len(settings.get_node_groups()) // _NODES_PER_PROXY),
+        has_exact_counts=False,
+        create_workload=functools.partial(BurstWorkload, options),
+        budget=settings.budget,
+        **fields,
+    ) as scenario:
+        workload, faults = scenario.workload, BurstFaults(scenario, seed)
+        await workload.prepare_bursts()
+        async with workload.generate_load(runs_per_second, has_races=True):
+            print(f"{time.strftime('%X')} bursts and faults for {duration_seconds:g} s", flush=True)
+            async for index in workload.schedule_bursts(duration_seconds):
+                await faults.run_burst(index)
+        await faults.wait_for_repairs()
+        await scenario.faults.repair_all()
+        print(f"{time.strftime('%X')} repaired; reading the final state", flush=True)
+        await _record_value_check(scenario)
+    return scenario.report

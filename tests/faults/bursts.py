@@ -1,0 +1,183 @@
+"""The benchmark's bursts as a recorded workload, with revocations and policy changes among them."""
+
+import asyncio
+import collections
+import functools
+import itertools
+import secrets
+import time
+import tomllib
+import zlib
+from decimal import Decimal
+
+import msgspec
+
+from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
+from riverbend.protocol.epsilon import to_decimal
+from riverbend.protocol.request_file import load_request_draft
+from tests.faults import history
+from tests.faults.burst_process import BurstProcess, ExecuteRuns, ReadResults, RecordLedger
+from tests.faults.workload import MAX_RUNS, Workload, build_run_plan, retry_call
+
+# Shorter than most faults, so that owners are excluded and their holds voided.
+SHORT_DEADLINE_SECONDS = 3
+# Faults and revocations land within this long after a burst's start.
+ACTIVE_SECONDS = 2.5
+_BURSTS_PER_SHORT_DEADLINE = 5
+_BURSTS_PER_REVOCATION = 2
+_MAX_OPEN_BURST_COUNT = 4
+# The time in which the processes load their profiles, and budgets are raised.
+_PREPARATION_SECONDS = 1.0
+_REQUEST_READ_COUNT = 5
+_AMPLE_EPSILON = Decimal(100)
+# By a dataset's rank in size. All others have ample budgets and the default escrow allowance.
+_POLICY_KINDS = {1: "scarce", 2: "small_escrow", 4: "strict", 5: "capped", 7: "small_escrow"}
+
+
+class BurstOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """row_counts, in the order of the datasets, are the weights with which runs choose them."""
+
+    row_counts: list[int]
+    run_count: int
+    interval_seconds: float
+    process_count: int
+
+
+class BurstWorkload(Workload):
+    """Call prepare_bursts, and then start_burst for each index of schedule_bursts."""
+
+    def __init__(self, options, recorder, datasets, epsilon, deadline_seconds, seed):
+        super().__init__(recorder, datasets, epsilon, deadline_seconds, seed)
+        self._options = options
+        self._traffic = Traffic(run_count=options.run_count, seed=seed)
+        self.row_counts = dict(zip(datasets, options.row_counts, strict=True))
+        by_size = sorted(datasets, key=self.row_counts.get, reverse=True)
+        self._policy_kinds = {name: _POLICY_KINDS.get(rank) for rank, name in enumerate(by_size)}
+        self._paths = find_request_files(["*"])
+        self._statistics = [None] * len(self._paths)
+        self._processes, self._burst_tasks, self._budget_tasks = [], [], {}
+        self._run_ids = collections.defaultdict(set)
+
+    async def prepare_bursts(self):
+        """Start the processes, and integrate every statistic on every dataset."""
+        start = functools.partial(BurstProcess.start, self.recorder.profiles)
+        self._processes = await asyncio.gather(
+            *(start(self.recorder.writer.path) for _ in range(self._options.process_count))
+        )
+        await asyncio.gather(*(self._raise_budget(name, Decimal(0)) for name in self.datasets))
+        for index in range(len(self._paths)):
+            await self._integrate_statistic(index)
+
+    async def _integrate_statistic(self, index):
+        """Each researcher belongs to the team of one statistic, as in the benchmark."""
+        path, researchers = self._paths[index], self.recorder.researchers
+        team = researchers[index % len(researchers) :: len(self._paths)]
+        source = tomllib.loads(path.read_text(), parse_float=Decimal) | {
+            "title": f"{path.stem} {secrets.token_hex(8)}",
+            "datasets": self.datasets,
+            "collaborators": team[1:],
+            "max_runs": MAX_RUNS,
+        }
+        request_id = await self.submit_request(source, team[0])
+        await self.approve_request(request_id, self.datasets)
+        parameters = load_request_draft(source).statistic.parameters
+        self._statistics[index] = ApprovedStatistic(
+            path.stem, path.parent.name, request_id, team, parameters
+        )
+
+    async def schedule_bursts(self, duration_seconds):
+        """Yield each burst's index when it is due, and earlier bursts leave room for it."""
+        end_time = time.monotonic() + duration_seconds
+        for index in itertools.count():
+            if index >= _MAX_OPEN_BURST_COUNT:
+                timeout = max(0, end_time - time.monotonic())
+                await asyncio.wait([self._burst_tasks[-_MAX_OPEN_BURST_COUNT]], timeout=timeout)
+            if time.monotonic() >= end_time:
+                return
+            next_time = time.monotonic() + self._options.interval_seconds
+            yield index
+            await asyncio.sleep(max(0, min(next_time, end_time) - time.monotonic()))
+
+    def start_burst(self, index):
+        """Return the monotonic time at which the burst starts."""
+        traffic = self._traffic
+        if index % _BURSTS_PER_SHORT_DEADLINE == _BURSTS_PER_SHORT_DEADLINE - 1:
+            traffic = msgspec.structs.replace(traffic, deadline_seconds=SHORT_DEADLINE_SECONDS)
+        planned_runs = plan_burst(traffic, self._statistics, self.row_counts, index)
+        start_time = time.monotonic() + _PREPARATION_SECONDS
+        names = ("researcher", "request_id", "datasets", "epsilon", "parameters")
+        shares, demands = collections.defaultdict(list), collections.defaultdict(Decimal)
+        for planned in planned_runs:
+            fields = {name: getattr(planned, name) for name in names}
+            run = build_run_plan(deadline_seconds=planned.deadline_seconds, **fields)
+            process = self._processes[zlib.crc32(run.id.encode()) % len(self._processes)]
+            shares[process].append((start_time + planned.offset_seconds, run))
+            for dataset in run.datasets:
+                self._run_ids[dataset].add(run.id)
+                demands[dataset] += run.epsilon
+        run_ids = [run.id for share in shares.values() for _, run in share]
+        self.recorder.writer.append(history.Burst(started_at=start_time, run_ids=run_ids))
+        self._burst_tasks.append(self.start_task(self._execute_shares(shares)))
+        for dataset, demand in demands.items():
+            if dataset not in self._budget_tasks or self._budget_tasks[dataset].done():
+                self._budget_tasks[dataset] = self.start_task(self._raise_budget(dataset, demand))
+        for run in self.random.sample(planned_runs, min(_REQUEST_READ_COUNT, len(planned_runs))):
+            self.start_task(self._read_request_in_burst(run.request_id, start_time))
+        if index % _BURSTS_PER_REVOCATION:
+            self.start_task(self._revoke_statistic(self.random.choice(planned_runs), start_time))
+        return start_time
+
+    async def _execute_shares(self, shares):
+        await asyncio.gather(*(item.run_job(ExecuteRuns(runs)) for item, runs in shares.items()))
+
+    async def _sleep_into_burst(self, start_time, maximum_seconds):
+        await asyncio.sleep(start_time + self.random.uniform(0, maximum_seconds) - time.monotonic())
+
+    async def _read_request_in_burst(self, request_id, start_time):
+        await self._sleep_into_burst(start_time, ACTIVE_SECONDS)
+        await self.read_request(request_id)
+
+    async def _revoke_statistic(self, run, start_time):
+        """Revoke one dataset of run's request, and give later bursts a new request."""
+        await self._sleep_into_burst(start_time, self._traffic.window_seconds)
+        await self.decide_request(run.request_id, "revoke", self.random.choice(run.datasets))
+        await self._integrate_statistic([path.stem for path in self._paths].index(run.statistic))
+
+    async def _raise_budget(self, dataset, demand):
+        """Set dataset's policy for a burst that would spend demand."""
+        budget = (await retry_call(functools.partial(self.recorder.read_budget, dataset))).view
+        if not budget:
+            return
+        spent, kind = to_decimal(budget.spent), self._policy_kinds[dataset]
+        if not kind and to_decimal(budget.limit) - spent > _AMPLE_EPSILON / 2:
+            return
+        # The escrow allowance also pays for voided debits, so a constant one would end as strict.
+        policy = {
+            "strict": {"escrow_allowance": 0},
+            "small_escrow": {"escrow_allowance": round(1 + spent / 100, 4)},
+            "capped": {
+                "request_cap": round((spent + demand) / 10, 4),
+                "researcher_cap": round((spent + demand) / 50, 4),
+            },
+        }.get(kind, {})
+        limit = spent + (round(demand * 4 / 5, 4) if kind == "scarce" else _AMPLE_EPSILON)
+        await self.recorder.set_budget(dataset, max(limit, self.epsilon), **policy)
+
+    async def _read_everything_again(self):
+        await self.wait_for_tasks()
+        jobs = [process.run_job(ReadResults()) for process in self._processes]
+        await asyncio.gather(super()._read_everything_again(), *jobs)
+
+    async def _record_ledgers(self):
+        background_ids = {run.id for run in self.runs}
+        by_size = sorted(self.datasets, key=self.row_counts.get, reverse=True)
+        await asyncio.gather(
+            *(
+                process.run_job(RecordLedger(dataset, self._run_ids[dataset] | background_ids))
+                for dataset, process in zip(by_size, itertools.cycle(self._processes))
+            )
+        )
+
+    async def cancel_tasks(self):
+        await super().cancel_tasks()
+        await asyncio.gather(*(process.stop() for process in self._processes))
