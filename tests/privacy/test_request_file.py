@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.request_file import (
@@ -102,7 +103,7 @@ def test_unusable_file_is_refused_with_its_cause(tmp_path, data, message):
 
 
 def test_missing_file_is_refused(tmp_path):
-    with pytest.raises(InvalidRequestError, match=r"absent\.toml: cannot read"):
+    with pytest.raises(InvalidRequestError, match=r"absent\.toml: cannot open the file \(No such"):
         load_request_draft(tmp_path / "absent.toml")
 
 
@@ -242,3 +243,14 @@ def test_fuzzed_drafts_never_crash_server_validation():
         return draft
 
     run_fuzz_cases(6_000, load_case)
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [(b"x" + b".x" * 100_000 + b" = 1", "dotted key"), (b"#" * 2**20, "larger than the limit")],
+    ids=["dotted_key", "size"],
+)
+def test_profile_has_the_limits_of_other_toml_files(tmp_path, data, message):
+    (tmp_path / "profile.toml").write_bytes(data)
+    with pytest.raises(InvalidRequestError, match=f"as a profile: .*{message}"):
+        load_config(tmp_path / "profile.toml", Profile)

@@ -208,6 +208,10 @@ BY_YEAR = (
 QUERIES = f"""
 FROM visits SELECT count(*) AS n, count(DISTINCT visit_id), count(DISTINCT (patient_id, admit_date))
 SELECT var_samp(age), var_pop(hba1c), stddev(systolic_bp), stddev_pop(length_of_stay) FROM visits
+SELECT count(*) FROM (FROM (SELECT age, length_of_stay, patient_id FROM visits) a RIGHT JOIN (SELECT patient_id, max(age) AS age FROM visits GROUP BY 1) b USING (patient_id, age)) t(x, y) WHERE x > 30 AND y < 3
+SELECT count(*) FROM (FROM (SELECT age, length_of_stay, patient_id FROM visits) a FULL JOIN (SELECT patient_id, max(age) AS age FROM visits GROUP BY 1) b USING (patient_id, age)) t(x, y) WHERE x > 30 AND y < 3
+SELECT count(*) FROM (SELECT age + 1 AS x, age AS x, x * 2 AS y FROM visits) WHERE y = 100
+WITH k AS (SELECT x, 'F' AS s FROM range(3) a(x), range(2) b(y) WHERE x > y UNION ALL SELECT 1, 'M') SELECT sum(x) FROM visits JOIN k ON sex = s
 SELECT median(age), quantile_disc(hba1c, 0.9), quantile_cont(systolic_bp, 0.33) FROM visits
 SELECT sum(total_cost), avg(total_cost) FILTER (sex = 'F'), sum(age > 50), avg(-age) FROM visits
 SELECT count(CASE WHEN age > 50 THEN 1 END), count(DISTINCT patient_id) FILTER (WHERE hba1c > 7) FROM visits

@@ -20,8 +20,10 @@ REFUSALS = f"""
 {COUNT} range(2), visits a RIGHT JOIN visits b USING (patient_id) | RIGHT JOIN | after the comma
 {COUNT} range(2), visits a FULL JOIN visits b USING (patient_id) | FULL JOIN | after the comma
 {COUNT} visits, generate_series(DATE '2020-01-31', DATE '2021-01-31', INTERVAL 1 MONTH) | 2020-01-31 | day 1 to 28
+{COUNT} visits WHERE age = ANY([1.5]::INTEGER[]) | [] | remove the cast
 {COUNT} visits WHERE printf('{{}}', sex) = 'F' | sex | (printf)
 {COUNT} visits WHERE format('%s', sex) = 'F' | sex | (format)
+{COUNT} visits GROUP BY AGE // 50, ROLLUP (age // 50) | AGE // 50 | exactly as in GROUP BY
 {COUNT} visits GROUP BY sex, ROLLUP (visits.sex) | visits.sex | exactly as in GROUP BY
 SELECT v.sex, grouping(sex), count(*) FROM visits v GROUP BY ROLLUP (v.sex) | (sex) | exactly as in GROUP BY
 SELECT quantile_disc(age, 0.9 ORDER BY age DESC) FROM visits | age DESC | remove ORDER BY

@@ -22,7 +22,7 @@ from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Verifier
 
 
-class _Terms(NamedTuple):
+class _RunLimits(NamedTuple):
     """What an integrated request allows. The document itself is not kept."""
 
     researchers: frozenset[str]
@@ -33,12 +33,12 @@ class _Terms(NamedTuple):
 
 
 @dataclasses.dataclass
-class _Standing:
+class _RequestState:
     """A request on one dataset."""
 
     is_approved: bool = False
     block_position: int = 0
-    terms: _Terms | None = None
+    limits: _RunLimits | None = None
     debit_count: int = 0
     # Recovered debits that precede the integration, which receipts do not carry.
     unchecked_debits: list[ledger.HoldEntry] = dataclasses.field(default_factory=list)
@@ -67,7 +67,9 @@ class LedgerRules:
         self._year = 0
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
         self._snapshots: set[tuple[str, str]] = set()
-        self._standings: dict[tuple[str, str], _Standing] = collections.defaultdict(_Standing)
+        self._request_states: dict[tuple[str, str], _RequestState] = collections.defaultdict(
+            _RequestState
+        )
         self._debit_positions: dict[str, int] = {}
         self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
         self._recovered_positions: list[int] = []
@@ -128,7 +130,7 @@ class LedgerRules:
                 f"Positions {positions[0]} to {positions[-1]} were recovered after a restore, and "
                 "the recovery had not finished."
             )
-        if count := sum(len(standing.unchecked_debits) for standing in self._standings.values()):
+        if count := sum(len(state.unchecked_debits) for state in self._request_states.values()):
             notes.append(
                 f"For {count:,} recovered debits the ledger has this hospital's decision, but the "
                 "integration with the other hospitals' approvals was lost in the restore."
@@ -181,27 +183,27 @@ class LedgerRules:
                 self._get_listed_key(signer.name, decision.dataset) == signer.public_key,
                 f"the decision is not signed with the listed key of {signer.name}",
             )
-        standing = self._standings[decision.request_id, decision.dataset]
+        state = self._request_states[decision.request_id, decision.dataset]
         if decision.kind == "approve":
-            standing.is_approved = True
+            state.is_approved = True
         else:
-            standing.block_position = standing.block_position or record.position
+            state.block_position = state.block_position or record.position
 
     def _check_integration(self, entry: ledger.IntegrationEntry) -> None:
         request = verify_integration(self._verifier, entry)
         request_id, draft = compute_request_id(entry.request.payload), request.draft
         dataset = next((name for name in draft.datasets if get_owner(name) == self._hospital), "")
-        standing = self._standings[request_id, dataset]
-        require_condition(standing.is_approved, f"no earlier entry approves request {request_id}")
-        standing.terms = _Terms(
+        state = self._request_states[request_id, dataset]
+        require_condition(state.is_approved, f"no earlier entry approves request {request_id}")
+        state.limits = _RunLimits(
             frozenset((request.author, *draft.collaborators)),
             draft.statistic.parameters,
             draft.epsilon,
             draft.max_runs,
             request.release.value_count,
         )
-        while standing.unchecked_debits:
-            _check_terms(standing.unchecked_debits.pop(), standing.terms, standing.debit_count)
+        while state.unchecked_debits:
+            _check_limits(state.unchecked_debits.pop(), state.limits, state.debit_count)
         self.counts["integration"] += 1
 
     def _check_debit(
@@ -212,36 +214,36 @@ class LedgerRules:
             earlier_position == record.position,
             f"run {entry.run_id} already has a debit, at position {earlier_position}",
         )
-        standing = self._standings[entry.request_id, entry.dataset]
-        standing.debit_count += 1
+        state = self._request_states[entry.request_id, entry.dataset]
+        state.debit_count += 1
         if record.is_recovered:
             # A revocation made after the restore precedes the debit, and hides the approval.
-            is_decided = standing.is_approved or standing.block_position
+            is_decided = state.is_approved or state.block_position
             require_condition(is_decided, f"no earlier entry approves request {entry.request_id}")
             require_condition(plaintext is None, "a recovered debit has no values")
             self.counts["recovered"] += 1
         else:
-            self._check_permission(entry, standing)
-        if standing.terms is None:
-            standing.unchecked_debits.append(entry)
+            self._check_permission(entry, state)
+        if state.limits is None:
+            state.unchecked_debits.append(entry)
         else:
-            _check_terms(entry, standing.terms, standing.debit_count)
+            _check_limits(entry, state.limits, state.debit_count)
             if plaintext is not None:
                 value_count = len(read_values(plaintext, entry.commitment))
                 require_condition(
-                    value_count == standing.terms.value_count,
-                    f"{value_count} values were released, not {standing.terms.value_count}",
+                    value_count == state.limits.value_count,
+                    f"{value_count} values were released, not {state.limits.value_count}",
                 )
         self._charge_budget(entry, record)
         has_values = plaintext is not None
         self.held_debits[entry.run_id] = _HeldDebit(entry, record.is_recovered, has_values)
 
-    def _check_permission(self, entry: ledger.HoldEntry, standing: _Standing) -> None:
+    def _check_permission(self, entry: ledger.HoldEntry, state: _RequestState) -> None:
         request = f"request {entry.request_id}"
-        require_condition(standing.terms, f"no earlier entry integrates {request}")
+        require_condition(state.limits, f"no earlier entry integrates {request}")
         require_condition(
-            not standing.block_position,
-            f"{request} was rejected or revoked at position {standing.block_position}",
+            not state.block_position,
+            f"{request} was rejected or revoked at position {state.block_position}",
         )
         require_condition(entry.year == self._year, f"{entry.year} was not the open year")
         require_condition(
@@ -313,7 +315,7 @@ class LedgerRules:
         require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")
         debit = self._superseded_debits[run_id] = self.held_debits[run_id].entry
         self._check_settlement(ledger.SettlementEntry([], [run_id]))
-        self._standings[debit.request_id, debit.dataset].debit_count -= 1
+        self._request_states[debit.request_id, debit.dataset].debit_count -= 1
         del self._debit_positions[run_id]
 
     def _check_replacement(self, record: ledger.LedgerRecord) -> None:
@@ -352,12 +354,12 @@ class LedgerRules:
         self._recovered_positions = []
 
 
-def _check_terms(entry: ledger.HoldEntry, terms: _Terms, debit_count: int) -> None:
+def _check_limits(entry: ledger.HoldEntry, limits: _RunLimits, debit_count: int) -> None:
     run = f"run {entry.run_id}"
     require_condition(
-        entry.researcher in terms.researchers,
+        entry.researcher in limits.researchers,
         f"{entry.researcher}, who submitted {run}, is not an author or a collaborator",
     )
-    require_condition(0 < entry.epsilon <= terms.epsilon, f"{run} exceeds the approved epsilon")
-    require_condition(debit_count <= terms.max_runs, f"{run} exceeds the approved max_runs")
-    decode_parameters(terms.parameters, entry.parameters)
+    require_condition(0 < entry.epsilon <= limits.epsilon, f"{run} exceeds the approved epsilon")
+    require_condition(debit_count <= limits.max_runs, f"{run} exceeds the approved max_runs")
+    decode_parameters(limits.parameters, entry.parameters)

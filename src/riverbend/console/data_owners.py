@@ -53,7 +53,7 @@ async def show_inbox(request: web.Request) -> web.Response:
         ),
         _list_own_budgets(page),
     )
-    return page.render(
+    return page.render_template(
         "inbox", summaries=summaries, budgets=budgets, is_full=len(summaries) == MAX_PAGE_SIZE
     )
 
@@ -83,7 +83,7 @@ async def review_selection(request: web.Request) -> web.Response:
         ]
         if charges:
             totals.append((budget, sum(charges, Decimal(0))))
-    return page.render(
+    return page.render_template(
         "review",
         action=action,
         requests=requests,
@@ -110,10 +110,10 @@ async def decide_requests(request: web.Request) -> web.Response:
     if failures:
         # No redirect: the next page may be unavailable too, and would hide what was decided.
         summary = f"{len(decided)} of {len(request_ids)} {outcome}."
-        return page.render("outcome", summary=summary, failures=failures, status=409)
+        return page.render_template("outcome", summary=summary, failures=failures, status=409)
     subject = f"“{decided[0].title}”" if len(decided) == 1 else f"{len(decided)} requests"
     notice = Notice("success", f"You {outcome} {subject}.")
-    return page.redirect("requests" if action == "revoke" else "inbox", notice)
+    return page.build_redirect("requests" if action == "revoke" else "inbox", notice)
 
 
 async def _apply_decisions(
@@ -150,7 +150,7 @@ async def show_budget(request: web.Request) -> web.Response:
     spending = await page.client.get_spending(dataset, page.get_number("year"))
     by_request = sorted(spending.by_request.items(), key=lambda item: -item[1])[:_TOP_REQUEST_COUNT]
     requests = await asyncio.gather(*(page.client.get_request(key) for key, _ in by_request))
-    return page.render(
+    return page.render_template(
         "budget",
         dataset=dataset,
         dataset_names=names,
@@ -174,7 +174,7 @@ async def show_ledger(request: web.Request) -> web.Response:
         limit=_LEDGER_PAGE_SIZE + 1,
     )
     releases = await asyncio.gather(*map(page.client.label_debit, debits[::-1][:_LEDGER_PAGE_SIZE]))
-    return page.render(
+    return page.render_template(
         "ledger",
         dataset=dataset,
         dataset_names=names,
@@ -196,7 +196,7 @@ async def show_release(request: web.Request) -> web.Response:
         return web.Response(body=text.encode(), headers=headers)
     table = await asyncio.to_thread(lambda: release.estimates)
     estimates = table and tabulate_estimates(table.columns, table.rows, table.intervals)
-    return page.render("release", dataset=dataset, release=release, estimates=estimates)
+    return page.render_template("release", dataset=dataset, release=release, estimates=estimates)
 
 
 @routes.get("/export")

@@ -12,7 +12,7 @@ routes = web.RouteTableDef()
 async def show_replicas(request: web.Request) -> web.Response:
     """Show the replicas of the profile's hospital, or else of the hub."""
     page = Page(request)
-    return page.render(
+    return page.render_template(
         "replicas",
         replicas=describe_group(await page.client.get_group_status()),
         is_hospital=bool(page.client.profile.owner_addresses),

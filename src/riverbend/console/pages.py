@@ -118,7 +118,7 @@ class Page:
         number = min(self.get_number("page") or 1, page_count)
         return rows[(number - 1) * PAGE_SIZE : number * PAGE_SIZE], number, page_count
 
-    def render(self, template: str, *, status: int = 200, **values: Any) -> web.Response:
+    def render_template(self, template: str, *, status: int = 200, **values: Any) -> web.Response:
         """Return a page. Every value in it is escaped."""
         notice = self.console.notices.pop(self.request.query.get("notice", ""), None)
         text = self.console.templates.get_template(f"{template}.html").render(
@@ -126,7 +126,7 @@ class Page:
         )
         return web.Response(text=text, status=status, content_type="text/html")
 
-    def redirect(self, path: str, notice: Notice | None = None) -> web.Response:
+    def build_redirect(self, path: str, notice: Notice | None = None) -> web.Response:
         """Send the browser to path, so that reloading repeats no action."""
         location, notices = f"{self.console.root}/{path}", self.console.notices
         if notice:

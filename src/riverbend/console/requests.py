@@ -25,7 +25,7 @@ async def show_requests(request: web.Request) -> web.Response:
     """List the requests that the profile may see, or open the one with a given id."""
     page = Page(request)
     if prefix := page.get_text("id"):
-        return page.redirect(f"requests/{await page.client.resolve_id('request', prefix)}")
+        return page.build_redirect(f"requests/{await page.client.resolve_id('request', prefix)}")
     state: Any = page.get_text("state")
     if state not in (None, *get_args(RequestState)):
         raise InvalidRequestError(f"unknown state {quote_value(state)}")
@@ -35,7 +35,7 @@ async def show_requests(request: web.Request) -> web.Response:
         before=page.get_text("before"),
         limit=PAGE_SIZE + 1,
     )
-    return page.render(
+    return page.render_template(
         "requests", summaries=summaries[:PAGE_SIZE], has_more=len(summaries) > PAGE_SIZE
     )
 
@@ -60,7 +60,7 @@ async def render_request(
     runs = []
     if client.role == "researcher" and request.run_count:
         runs = await client.list_runs(request_id=request.id, limit=_RECENT_RUN_COUNT)
-    return page.render(
+    return page.render_template(
         "request",
         status=status,
         request=request,
@@ -85,7 +85,7 @@ async def render_request(
 async def show_datasets(request: web.Request) -> web.Response:
     """List every dataset with its budget."""
     page = Page(request)
-    return page.render("datasets", datasets=await page.client.list_datasets())
+    return page.render_template("datasets", datasets=await page.client.list_datasets())
 
 
 @routes.get("/datasets/{owner}/{table}")
@@ -96,4 +96,4 @@ async def show_dataset(request: web.Request) -> web.Response:
     datasets = await page.client.list_datasets([name])
     if not datasets:
         raise NotFoundError(f"unknown dataset {quote_value(name)}")
-    return page.render("dataset", dataset=datasets[0])
+    return page.render_template("dataset", dataset=datasets[0])

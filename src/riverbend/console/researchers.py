@@ -71,7 +71,7 @@ def _build_result_view(page: Page, columns: list[str], rows: Rows, intervals: Ro
 async def show_editor(request: web.Request) -> web.Response:
     """Show the editor of a request file."""
     page = Page(request)
-    return page.render("editor", source=_build_template(await page.client.list_datasets()))
+    return page.render_template("editor", source=_build_template(await page.client.list_datasets()))
 
 
 @routes.post("/new")
@@ -93,19 +93,21 @@ async def process_draft(request: web.Request) -> web.Response:
                     text,
                     ["To make it new, give it a higher revision, such as revision = 1"],
                 )
-            return page.redirect(f"requests/{submitted.id}", notice)
+            return page.build_redirect(f"requests/{submitted.id}", notice)
         if form.get("action") == "dry-run":
             dry_run = await client.dry_run(draft)
             table = tabulate_estimates(dry_run.columns, dry_run.rows, dry_run.intervals)
-            return page.render("editor", source=source, dry_run=dry_run, table=table)
+            return page.render_template("editor", source=source, dry_run=dry_run, table=table)
         check = await client.check_request(draft)
         datasets = await client.list_datasets(check.datasets)
-        return page.render("editor", source=source, check=check, datasets=datasets)
+        return page.render_template("editor", source=source, check=check, datasets=datasets)
     except RiverbendError as error:
         is_unknown = isinstance(error, UnavailableError)
         text = "The network did not answer. It is safe to try again."
         failure = (text if is_unknown else "The request is not valid.", str(error))
-        return page.render("editor", status=get_error_status(error), source=source, failure=failure)
+        return page.render_template(
+            "editor", status=get_error_status(error), source=source, failure=failure
+        )
 
 
 @routes.post("/requests/{id}/withdraw")
@@ -113,7 +115,9 @@ async def withdraw_request(request: web.Request) -> web.Response:
     """Withdraw a pending request."""
     page = Page(request)
     withdrawn = await page.client.withdraw_request(request.match_info["id"])
-    return page.redirect(f"requests/{withdrawn.id}", Notice("success", "You withdrew the request."))
+    return page.build_redirect(
+        f"requests/{withdrawn.id}", Notice("success", "You withdrew the request.")
+    )
 
 
 @routes.post("/requests/{id}")
@@ -138,12 +142,12 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     question = (request_id, parameters, None, form.get("epsilon") or None)
     if "repeat" not in form and (run := await page.client.find_earlier_run(*question)):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
-        return page.redirect(f"runs/{run.id}", Notice("warning", text))
+        return page.build_redirect(f"runs/{run.id}", Notice("warning", text))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()
     run = await page.client.submit_run(*question, float(deadline), key)
-    return page.redirect(f"runs/{run.id}")
+    return page.build_redirect(f"runs/{run.id}")
 
 
 @routes.get("/runs")
@@ -153,7 +157,7 @@ async def show_runs(request: web.Request) -> web.Response:
     runs = await page.client.list_runs(
         request_id=page.get_text("request"), before=page.get_text("before"), limit=PAGE_SIZE + 1
     )
-    return page.render("runs", runs=runs[:PAGE_SIZE], has_more=len(runs) > PAGE_SIZE)
+    return page.render_template("runs", runs=runs[:PAGE_SIZE], has_more=len(runs) > PAGE_SIZE)
 
 
 @routes.get("/runs/{id}")
@@ -167,7 +171,7 @@ async def show_run(request: web.Request) -> web.Response:
         result = await page.client.wait_for_result(run.id, provisional=True)
         run = result.run
         view = _build_result_view(page, result.columns, result.rows, result.intervals)
-    return page.render(
+    return page.render_template(
         "run", run=run, request=await page.client.get_request(run.request_id), view=view
     )
 

@@ -122,12 +122,14 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except Exception:
         _logger.exception("a page of the console failed")
         status, message = 500, "The console could not show this page. Its terminal has the cause."
-    return Page(request).render("error", status=status, message=message, method=request.method)
+    return Page(request).render_template(
+        "error", status=status, message=message, method=request.method
+    )
 
 
 async def _show_home(request: web.Request) -> web.Response:
     page = Page(request)
-    return page.redirect(page.console.navigation[0][0])
+    return page.build_redirect(page.console.navigation[0][0])
 
 
 async def _send_static_file(request: web.Request) -> web.Response:

@@ -10,6 +10,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from riverbend.protocol.errors import InvalidRequestError
+from riverbend.protocol.toml_files import read_toml_file
 
 HUB_GROUP = "hub"
 
@@ -110,12 +111,8 @@ ConfigType = TypeVar("ConfigType", NodeConfig, Profile)
 def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> ConfigType:
     """Read a TOML file as config_type, with every path made absolute."""
     file_path = Path(path).expanduser().absolute()
-    try:
-        config = msgspec.toml.decode(file_path.read_text("utf-8-sig"), type=config_type)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        kind = "profile" if config_type is Profile else "node configuration"
-        cause = error.strerror if isinstance(error, OSError) else error
-        raise InvalidRequestError(f"cannot read {path} as a {kind}: {cause}") from None
+    description = "profile" if config_type is Profile else "node configuration"
+    config = read_toml_file(file_path, config_type, description)
     absolute_paths = {
         field: os.path.normpath(file_path.parent / getattr(config, field))
         for field in _PATH_FIELDS

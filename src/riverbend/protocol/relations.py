@@ -251,3 +251,8 @@ def get_columns(relation: Relation) -> tuple[Column, ...]:
         return get_columns(relation.left) + get_columns(relation.right)
     marks = () if relation.mark is None else (relation.mark,)
     return (*get_columns(relation.left), *marks, *(item.output for item in relation.aggregates))
+
+
+def get_output_names(relation: Relation) -> set[str]:
+    """Return the names of the columns of the rows of `relation`."""
+    return {column.name for column in get_columns(relation)}

@@ -36,7 +36,7 @@ from riverbend.protocol.statistic import (
     validate_statistic,
 )
 from riverbend.protocol.text import check_prose, escape_for_terminal, quote_value
-from riverbend.protocol.toml_files import parse_toml
+from riverbend.protocol.toml_files import parse_toml, read_text
 
 MAX_REQUEST_BYTES = 512 * 1024
 MAX_TITLE_LENGTH = 200
@@ -99,7 +99,8 @@ def load_request_draft(source: RequestSource) -> RequestDraft:
             f"a request is the path of a file or a dict, got {quote_value(source)}"
         )
     try:
-        return _parse_draft(_read_toml(Path(source).expanduser()))
+        text = read_text(Path(source).expanduser(), MAX_REQUEST_BYTES)
+        return _parse_draft(parse_request_text(text))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"{escape_for_terminal(str(source))}: {error}") from None
 
@@ -150,24 +151,9 @@ def _check_names(names: Sequence[str], label: str, pattern: re.Pattern[str], exa
     check_distinct(names, label)
 
 
-def _read_toml(path: Path) -> Mapping[str, object]:
-    try:
-        with path.open(encoding="utf-8-sig") as file:
-            text = file.read(MAX_REQUEST_BYTES + 1)
-    except UnicodeDecodeError as error:
-        raise InvalidRequestError(
-            f"the file is not UTF-8 text ({error.reason}); save it with the encoding UTF-8"
-        ) from None
-    except (OSError, ValueError) as error:
-        raise InvalidRequestError(f"cannot read the request file: {error}") from None
-    return parse_request_text(text)
-
-
 def parse_request_text(text: str) -> Mapping[str, object]:
     """Return the content of a request file as the mapping that load_request_draft takes."""
-    if len(text) > MAX_REQUEST_BYTES:
-        raise InvalidRequestError(f"the file is larger than the limit of {MAX_REQUEST_BYTES} bytes")
-    return parse_toml(text)
+    return parse_toml(text, MAX_REQUEST_BYTES)
 
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:

@@ -27,6 +27,7 @@ MAX_INDEX_COUNT = 8
 MAX_VALUE_COUNT = 10_000
 MAX_TEXT_BYTES = 256
 MAX_PRECISION = 18
+# In SQL, a literal or a product with more decimal places is a double.
 MAX_SCALE = 9
 
 _NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]{0,62}")
@@ -128,7 +129,7 @@ class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
 
 def load_schema(path: str | os.PathLike[str]) -> Schema:
     """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
-    schema_file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile)
+    schema_file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
     try:
         schema = Schema(
             table=schema_file.table,

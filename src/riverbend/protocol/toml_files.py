@@ -21,8 +21,10 @@ _KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
 _LONG_DOTTED_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{32}}")
 
 
-def parse_toml(text: str) -> dict[str, Any]:
+def parse_toml(text: str, max_length: int) -> dict[str, Any]:
     """Return the tables of text. Floats are read as Decimal."""
+    if len(text) > max_length:
+        raise InvalidRequestError(f"the file is larger than the limit of {max_length} bytes")
     if match := _LONG_DOTTED_KEY_PATTERN.search(text):
         line_number = text.count("\n", 0, match.start()) + 1
         raise InvalidRequestError(f"line {line_number} has a dotted key of more than 32 parts")
@@ -52,24 +54,27 @@ def _describe_toml_error(message: str, text: str) -> str:
     return description
 
 
-def read_toml_file(path: Path, file_type: type[StructType]) -> StructType:
-    """Read a TOML file of at most MAX_FILE_BYTES as file_type."""
+def read_text(path: Path, max_length: int) -> str:
+    """Return the UTF-8 text of a file, or only max_length + 1 characters if it is longer."""
     try:
-        with path.open("rb") as file:
-            content = file.read(MAX_FILE_BYTES + 1)
-        if len(content) > MAX_FILE_BYTES:
-            raise ValueError(f"the file is larger than {MAX_FILE_BYTES} bytes")
-        return msgspec.convert(parse_toml(content.decode("utf-8-sig")), file_type)
-    except UnicodeDecodeError:
-        raise InvalidRequestError(f"{path} is not UTF-8 text; save it as UTF-8") from None
-    except (
-        OSError,
-        ValueError,
-        ArithmeticError,
-        InvalidRequestError,
-        msgspec.MsgspecError,
-    ) as error:
-        raise InvalidRequestError(f"cannot read {path}: {error}") from None
+        with path.open(encoding="utf-8-sig") as file:
+            return file.read(max_length + 1)
+    except UnicodeDecodeError as error:
+        raise InvalidRequestError(
+            f"the file is not UTF-8 text ({error.reason}); save it with the encoding UTF-8"
+        ) from None
+    except (OSError, ValueError) as error:
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise InvalidRequestError(f"cannot open the file ({cause})") from None
+
+
+def read_toml_file(path: Path, file_type: type[StructType], description: str) -> StructType:
+    """Read a TOML file as file_type. description, such as "profile", names it in errors."""
+    try:
+        tables = parse_toml(read_text(path, MAX_FILE_BYTES), MAX_FILE_BYTES)
+        return msgspec.convert(tables, file_type)
+    except (ValueError, ArithmeticError, InvalidRequestError, msgspec.MsgspecError) as error:
+        raise InvalidRequestError(f"cannot read {path} as a {description}: {error}") from None
 
 
 def find_file(path_or_name: str | os.PathLike[str], shipped_directory: Path) -> Path:

@@ -20,6 +20,7 @@ from riverbend.protocol.expressions import (
     encode_value,
     get_column_names,
 )
+from riverbend.protocol.schema import MAX_SCALE
 from riverbend.query.evaluation import evaluate_constants
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.refusals import RefusalError
@@ -30,8 +31,6 @@ NULL = Constant(None, INTEGER)
 ZERO = Constant(0, INTEGER)
 ONE = Constant(1, INTEGER)
 MAX_INTEGER = 2**63 - 1
-# A literal or a product with more decimal places is a double.
-MAX_SCALE = 9
 NUMERIC_KINDS = ("integer", "decimal", "double")
 
 NEGATED_COMPARISONS: dict[Operator, Operator] = {

@@ -55,8 +55,6 @@ class ConstantRow(NamedTuple):
 def is_list(block: Block, node: exp.Expr) -> bool:
     """Return whether `node` is a list literal or a list parameter."""
     node = unwrap_parentheses(node)
-    if isinstance(node, exp.Cast) and node.to.is_type("array"):
-        return is_list(block, node.this)
     if isinstance(node, exp.Placeholder):
         return block.compilation.declarations.get_parameter(node.name).is_list
     return isinstance(node, exp.Array) or get_function_name(node) == "list_value"
@@ -69,8 +67,6 @@ def bind_list(block: Block, node: exp.Expr) -> list[Expression]:
         return _generate_series(block, node)
     if not is_list(block, node) and not isinstance(node, exp.Tuple):
         raise RefusalError("a list is expected: ('a', 'b'), ['a', 'b'] or a list parameter", node)
-    if isinstance(node, exp.Cast):
-        return bind_list(block, node.this)
     if isinstance(node, exp.Placeholder):
         return [block.compilation.declarations.get_parameter(node.name)]
     return [block.bind(item) for item in node.expressions]

@@ -16,6 +16,7 @@ from riverbend.protocol.expressions import (
     Operator,
     ValueType,
 )
+from riverbend.protocol.schema import MAX_SCALE
 from riverbend.query import builders as build
 from riverbend.query import date_binder, function_binder, predicate_binder, subqueries
 from riverbend.query.parsing import unwrap_parentheses
@@ -139,7 +140,7 @@ def _bind_cast(block: Block, node: exp.Cast) -> Expression:
         scale = node.to.expressions[1].name if node.to.expressions[1:] else "0"
         if not scale.isdecimal() or len(scale) > 2:
             raise RefusalError("write the type as DECIMAL(precision, scale)")
-        target = ValueType("decimal", int(scale)) if int(scale) <= build.MAX_SCALE else DOUBLE
+        target = ValueType("decimal", int(scale)) if int(scale) <= MAX_SCALE else DOUBLE
     if target is None:
         raise RefusalError("cast to INTEGER, BIGINT, DECIMAL, DOUBLE, BOOLEAN, DATE or VARCHAR")
     value = block.bind(node.this)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from sqlglot import exp
 
 from riverbend.protocol.expressions import Expression, get_column_names
-from riverbend.protocol.relations import Definition, Group, Relation, get_columns
+from riverbend.protocol.relations import Definition, Group, Relation, get_output_names
 from riverbend.query.aggregate_calls import bind_call, find_aggregates, get_called_function
 from riverbend.query.aggregates import AggregateLowering
 from riverbend.query.cell_tables import CellTableBuilder, GroupKey
@@ -134,7 +134,7 @@ def replace_rows(
     results: dict[int, Expression],
 ) -> None:
     """Make `relation`, which aggregates the rows of `block`, the block's relation."""
-    block.ungrouped_names = {column.name for column in get_columns(block.relation)}
+    block.ungrouped_names = get_output_names(block.relation)
     block.relation, block.key_outputs = relation, key_outputs
     block.bound_nodes.update(results)
 

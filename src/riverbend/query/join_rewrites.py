@@ -16,9 +16,9 @@ from riverbend.protocol.relations import (
     WindowFunction,
     get_columns,
     get_inputs,
+    get_output_names,
 )
 from riverbend.query import builders as build
-from riverbend.query.optimizer import get_names
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.scopes import Compilation
 
@@ -29,7 +29,7 @@ def rewrite_patient_joins(relation: Relation, compilation: Compilation) -> Relat
     relation = replace_inputs(relation, inputs)
     if not isinstance(relation, Join) or relation.kind in ("inner", "left"):
         return relation
-    left_names = get_column_names(*list_expressions(relation)) - get_names(relation.right)
+    left_names = get_column_names(*list_expressions(relation)) - get_output_names(relation.right)
     if left_names:
         return _sink_join(relation, relation.left, left_names, compilation) or relation
     if relation.kind == "aggregate" and not isinstance(relation.right, Values):
@@ -47,7 +47,7 @@ def _sink_join(
     count_rows = compilation.cardinalities.get_cardinality
     side_count = 2 if isinstance(target, Join) and target.kind == "inner" else 1
     for index, side in enumerate(inputs[:side_count]):
-        if left_names <= get_names(side) and not isinstance(side, Values):
+        if left_names <= get_output_names(side) and not isinstance(side, Values):
             sunk = _sink_join(join, side, left_names, compilation)
             if sunk is None and count_rows(side).row_count < count_rows(target).row_count:
                 sunk = replace(join, left=side)

@@ -18,7 +18,7 @@ from riverbend.protocol.relations import (
     Relation,
     SortKey,
     UnionAll,
-    get_columns,
+    get_output_names,
 )
 from riverbend.query import builders as build
 from riverbend.query.aggregates import AggregateLowering
@@ -214,7 +214,7 @@ def _bind_join_condition(
 
 def _keep_nearest_match(block: Block, join: Join, kind: str) -> None:
     """Replace `join` by an ASOF join, in which each left row takes its nearest match."""
-    right_names = {column.name for column in get_columns(join.right)}
+    right_names = get_output_names(join.right)
     inequalities = [
         part
         for part in build.split_connective("and", join.condition)

@@ -131,10 +131,11 @@ def _check_key_spellings(select: exp.Select, keys: set[exp.Expr]) -> None:
     ):
         if get_function_name(part) in _GROUPING_FUNCTIONS and not keys.issuperset(part.expressions):
             raise RefusalError(advice, part)
-    columns = [key for key in keys if isinstance(key, exp.Column)]
-    for first, second in itertools.combinations(columns, 2):
-        tables = {first.table.lower(), second.table.lower()} - {""}
-        if first.name.lower() == second.name.lower() and len(tables) < 2:
+    qualifiers: dict[str, list[str]] = {}
+    for column in {column for key in keys for column in key.find_all(exp.Column)}:
+        qualifiers.setdefault(column.name.lower(), []).append(column.table.lower())
+    for tables in qualifiers.values():
+        if len(tables) > 1 and len(set(tables) - {""}) < len(tables):
             raise RefusalError(advice, select.args["group"])
 
 

@@ -28,6 +28,7 @@ from riverbend.protocol.relations import (
     Window,
     get_columns,
     get_inputs,
+    get_output_names,
 )
 from riverbend.query import builders as build
 from riverbend.query.inference import is_rejecting_null
@@ -116,16 +117,11 @@ def _select_union_columns(union: UnionAll, names: set[str]) -> UnionAll:
     return UnionAll(union.inputs, tuple(union.columns[index] for index in indexes), sources)
 
 
-def get_names(relation: Relation) -> set[str]:
-    """Return the names of the columns of `relation`."""
-    return {column.name for column in get_columns(relation)}
-
-
 def _split_tests(
     tests: list[Expression], relation: Relation
 ) -> tuple[list[Expression], list[Expression]]:
     """Return the tests that read only columns of `relation`, and the others."""
-    names = get_names(relation)
+    names = get_output_names(relation)
     local = [test for test in tests if get_column_names(test) <= names]
     return local, [test for test in tests if not get_column_names(test) <= names]
 
@@ -242,6 +238,6 @@ def _merge_windows(relation: Relation) -> Relation:
     if not isinstance(relation, Window) or not isinstance(below := relation.input, Window):
         return relation
     is_same = (relation.partition_by, relation.order_by) == (below.partition_by, below.order_by)
-    if is_same and get_column_names(*list_expressions(relation)) <= get_names(below.input):
+    if is_same and get_column_names(*list_expressions(relation)) <= get_output_names(below.input):
         return replace(below, functions=below.functions + relation.functions)
     return relation

@@ -78,6 +78,7 @@ _ADVICE: dict[type | str, str] = {
     **dict.fromkeys(("db", "catalog"), "name the table without a schema or a database"),
     exp.Dot: "write a function call as function(argument), and a column as table.column",
     exp.Glob: "use LIKE or regexp_matches",
+    "nested": "remove the cast; a list takes its type from its items",
     "recursive": "a recursive CTE has no bound on its work; use a window function",
     "exclude": "end the frame at 1 PRECEDING, or subtract the current row",
     "joins": "remove the parentheses around the join, or move it into a CTE",

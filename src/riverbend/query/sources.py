@@ -130,7 +130,7 @@ def list_select_items(block: Block, select: exp.Expr) -> list[SelectItem]:
                 items += _expand_star(block, star, node.text("table").lower())
         elif isinstance(node, exp.Alias):
             items.append(SelectItem(node.alias, node.this))
-            block.aliases.setdefault(node.alias.lower(), node.this)
+            block.aliases[node.alias.lower()] = node.this
         else:
             name = node.name if isinstance(node, exp.Column) else format_node(node)
             items.append(SelectItem(name, node))
@@ -148,15 +148,31 @@ def _expand_star(block: Block, star: exp.Star, qualifier: str) -> list[SelectIte
         if not any(item.name.lower() == name.lower() for item in block.fields):
             raise RefusalError(f"there is no column {name} to exclude or replace")
     items = []
-    for index, item in enumerate(block.fields):
+    for index, item in enumerate(block.fields) if qualifier else _order_star_fields(block.fields):
         name = item.name.lower()
         is_excluded = any(
             node.name.lower() == name and node.text("table").lower() in ("", item.qualifier)
             for node in excluded
         )
-        if not is_excluded and (item.qualifier == qualifier if qualifier else not item.is_hidden):
+        if not is_excluded and qualifier in ("", item.qualifier):
             position = exp.PositionalColumn(this=exp.Literal.number(index + 1))
             items.append(SelectItem(item.name, replaced.get(name, position)))
     if not items:
         raise RefusalError("it matches no column; check the table's name in FROM")
     return items
+
+
+def _order_star_fields(fields: list[Field]) -> list[tuple[int, Field]]:
+    """Return the fields of an unqualified *, with their indexes.
+
+    After a right or full join, a column of USING stands in the position of the hidden left one.
+    """
+    first_indexes: dict[str, int] = {}
+    for index, item in enumerate(fields):
+        first_indexes.setdefault(item.name.lower(), index)
+    fields_by_position = {
+        first_indexes.pop(item.name.lower(), index): (index, item)
+        for index, item in enumerate(fields)
+        if not item.is_hidden
+    }
+    return [fields_by_position[position] for position in sorted(fields_by_position)]

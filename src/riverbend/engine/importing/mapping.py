@@ -43,7 +43,7 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 def load_mapping(path: str | os.PathLike[str]) -> Mapping:
     """Read a mapping file. path may also name a shipped mapping, such as "omop_5_3"."""
-    return read_toml_file(find_file(path, MAPPING_DIRECTORY), Mapping)
+    return read_toml_file(find_file(path, MAPPING_DIRECTORY), Mapping, "mapping")
 
 
 def validate_mapping(mapping: Mapping, schema: Schema) -> None:
