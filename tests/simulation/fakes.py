@@ -75,6 +75,9 @@ class ReplicaAdapter:
     def is_active(self):
         return self._replica.is_active
 
+    def get_status(self):
+        return SimpleNamespace(leader=self._replica.node.core.leader, members=self.members)
+
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)
 

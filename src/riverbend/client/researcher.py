@@ -45,6 +45,8 @@ DEFAULT_DEADLINE_SECONDS = 30
 class ResearcherClient(BaseClient):
     """The calls of the researcher role."""
 
+    _has_submitted_run = False
+
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
         self._require_role("run requests", "researcher")
@@ -208,6 +210,10 @@ class ResearcherClient(BaseClient):
             raise UnavailableError(
                 f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
             ) from None
+        # A client that makes only one run would not recover the cost of a second handshake.
+        if self._has_submitted_run:
+            self._hub.prefer_address(status.preferred_address)
+        self._has_submitted_run = True
         return self._read_run(run_id, status)
 
     async def find_earlier_run(

@@ -82,13 +82,16 @@ class Catalog:
         query = "SELECT endorsement FROM endorsements WHERE request = ? ORDER BY owner"
         return [decode(row[0], Signed) for row in self._state.store.execute(query, (sequence,))]
 
-    def list_integrations(self, owner: str, after_sequence: int) -> list[tuple[int, str]]:
-        """Return the newest (sequence, request id) pairs of an owner after a sequence number."""
-        return self._state.store.execute(
-            "SELECT sequence, request_id FROM integrations WHERE owner = ? AND sequence > ?"
+    def list_integrations(self, owner: str, after_sequence: int) -> list[str]:
+        """Return the ids of an owner's newest integrated requests after a sequence number."""
+        if after_sequence >= self._state.last_integration_sequence:
+            return []
+        rows = self._state.store.execute(
+            "SELECT request_id FROM integrations WHERE owner = ? AND sequence > ?"
             " ORDER BY sequence DESC LIMIT ?",
             (owner, after_sequence, _MAX_INTEGRATION_HINTS),
         ).fetchall()
+        return [request_id for (request_id,) in reversed(rows)]
 
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests

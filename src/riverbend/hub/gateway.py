@@ -1,7 +1,7 @@
-"""A stateless child of a hub replica. It terminates TLS, checks signatures and forwards calls.
+"""A child of a hub replica, without durable state. It terminates TLS and checks signatures.
 
 Handshakes and signature checks are most of the hub's CPU time in a burst. Here they run in
-parallel and never delay consensus.
+parallel and never delay consensus. Calls go on to the replica, unless RequestCache has the reply.
 """
 
 import asyncio
@@ -9,9 +9,10 @@ import functools
 import gc
 import operator
 import socket
+from dataclasses import dataclass
 
-import msgspec
-
+from riverbend.hub import gateway_messages
+from riverbend.hub.request_cache import CacheableCall, RequestCache
 from riverbend.node.children import run_template
 from riverbend.node.service import limit_connection
 from riverbend.protocol import calls, hub_calls
@@ -27,37 +28,81 @@ from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import listen
 
 _ANY_CALL = functools.reduce(operator.or_, calls.Call.__subclasses__())
+# With the replica's own interval, this stays below the shortest hedge delay of any caller.
+_NOTICE_INTERVAL_SECONDS = 0.35
 
 
-class ForwardedCall(msgspec.Struct, array_like=True):
-    """A call with its authenticated caller."""
-
-    caller: Identity
-    body: bytes
+@dataclass(slots=True)
+class _OutstandingCall:
+    connection: Connection
+    call_id: int
+    # Decoded only for a researcher.
+    call: object
+    # From this time on, the caller is told that the replica is making progress.
+    notice_time: float
 
 
 class _Gateway:
     def __init__(self, credentials: Credentials, node: Connection, listener: socket.socket) -> None:
         self._credentials = credentials
         self._node = node
-        # The node's only message asks for a reload of the certificate.
-        node.on_message = lambda *_: credentials.reload()
+        self._loop = asyncio.get_running_loop()
+        self._requests = RequestCache()
+        self._calls: dict[asyncio.Future[bytes], _OutstandingCall] = {}
+        node.on_message = self._handle_node_message
         self._server = asyncio.create_task(listen(listener, credentials, self._accept_connection))
+
+    def _handle_node_message(self, _node: Connection, _call_id: int, body: bytes) -> None:
+        match decode_union(body, gateway_messages.NodeMessage):
+            case gateway_messages.AnnounceProgress():
+                self._send_progress_notices()
+            case gateway_messages.SetRevocations(revocations):
+                self._credentials.revocations = revocations
+            case gateway_messages.ReloadCertificate():
+                self._credentials.reload()
+
+    def _send_progress_notices(self) -> None:
+        now, connections = self._loop.time(), set()
+        for call in self._calls.values():
+            if call.notice_time <= now:
+                call.notice_time = now + _NOTICE_INTERVAL_SECONDS
+                connections.add(call.connection)
+        for connection in connections:
+            connection.send_progress_notice()
 
     def _accept_connection(self, connection: Connection) -> None:
         limit_connection(connection)
-        connection.on_message = self._forward_call
+        connection.on_message = self._handle_call
 
-    def _forward_call(self, connection: Connection, call_id: int, body: bytes) -> None:
+    def _handle_call(self, connection: Connection, call_id: int, body: bytes) -> None:
         caller = connection.peer
-        if caller.role == "researcher":
-            call = decode_union(body, _ANY_CALL)
-            if isinstance(call, hub_calls.SubmitRun):
-                self._check_run(caller, call.run)
-            elif isinstance(call, hub_calls.SubmitRequest):
-                self._check_request(caller, call.request)
-        reply = self._node.call(encode(ForwardedCall(caller, body)))
-        reply.add_done_callback(functools.partial(_relay_reply, connection, call_id))
+        call = decode_union(body, _ANY_CALL) if caller.role == "researcher" else None
+        if isinstance(call, hub_calls.SubmitRun):
+            self._check_run(caller, call.run)
+        elif isinstance(call, hub_calls.SubmitRequest):
+            self._check_request(caller, call.request)
+        elif isinstance(call, CacheableCall):
+            self._credentials.revocations.check_identity(caller)
+            if cached_reply := self._requests.find_reply(caller.name, call):
+                connection.reply(call_id, cached_reply)
+                return
+        is_waiting = isinstance(call, hub_calls.GetRunStatus) and call.wait
+        delay_seconds = hub_calls.MAX_WAIT_SECONDS if is_waiting else _NOTICE_INTERVAL_SECONDS
+        reply = self._node.call(encode(gateway_messages.ForwardedCall(caller, body)))
+        notice_time = self._loop.time() + delay_seconds
+        self._calls[reply] = _OutstandingCall(connection, call_id, call, notice_time)
+        reply.add_done_callback(self._relay_reply)
+
+    def _relay_reply(self, reply: "asyncio.Future[bytes]") -> None:
+        outstanding = self._calls.pop(reply)
+        try:
+            body = reply.result()
+        except RiverbendError as error:
+            outstanding.connection.reply_error(outstanding.call_id, error)
+            return
+        outstanding.connection.reply(outstanding.call_id, body)
+        if isinstance(outstanding.call, CacheableCall):
+            self._requests.store_reply(outstanding.call, body)
 
     def _check_signer(
         self, caller: Identity, kind: DocumentKind, signed: Signed, name: str
@@ -76,13 +121,6 @@ class _Gateway:
         validate_release(document.release)
         if encode(document) != request.payload:
             raise InvalidRequestError("the request is not in canonical encoding")
-
-
-def _relay_reply(connection: Connection, call_id: int, reply: "asyncio.Future[bytes]") -> None:
-    try:
-        connection.reply(call_id, reply.result())
-    except RiverbendError as error:
-        connection.reply_error(call_id, error)
 
 
 def _start_gateway(

@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import math
 import os
 import socket
+from typing import Any
 
+from riverbend.hub import gateway_messages
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.gateway import ForwardedCall
 from riverbend.hub.owner_api import OwnerApi
 from riverbend.hub.runs import Run
 from riverbend.hub.state import HubState
@@ -15,9 +17,10 @@ from riverbend.hub.user_api import UserApi
 from riverbend.node.base import Node, create_gauge
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.node.histogram import DurationHistogram
+from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.transport.monitoring import Metric, Sample
 from riverbend.transport.rpc import Connection
@@ -25,6 +28,7 @@ from riverbend.transport.sockets import bind_socket
 
 _logger = logging.getLogger(__name__)
 _MAX_DEFAULT_GATEWAY_COUNT = 8
+_PROGRESS_INTERVAL_SECONDS = 0.2
 
 
 class HubNode(Node):
@@ -37,6 +41,10 @@ class HubNode(Node):
         self.deadlines = Deadlines(self)
         # Keyed by request id, by run id, and by ("inbox", owner).
         self.waiters = Waiters()
+        # The API address of the leader that this replica knows, or "".
+        self.leader_address = ""
+        self._owners_with_new_runs: dict[str, int] = {}
+        self._progress_time = -math.inf
         self._user_api = UserApi(self)
         self._owner_api = OwnerApi(self)
         self._gateways: set[Connection] = set()
@@ -45,6 +53,7 @@ class HubNode(Node):
         self.state.on_run_change = self._handle_run_change
         self.state.on_request_change = self.waiters.notify_key
         self.replica.on_restored = self._track_deadlines
+        self.replica.on_role_change = self._update_leader_address
 
     async def start_serving(self) -> None:
         """Bind the API address, and share it among the gateways."""
@@ -66,8 +75,35 @@ class HubNode(Node):
 
     def reload_children(self) -> None:
         """Make the gateways read their certificate again."""
+        self._notify_gateways(gateway_messages.ReloadCertificate())
+
+    def handle_applied(self) -> None:
+        """Wake the owners' pulls, once for all the runs of a batch."""
+        previous_revocations = self.credentials.revocations
+        super().handle_applied()
+        if self.credentials.revocations is not previous_revocations:
+            self._notify_gateways(gateway_messages.SetRevocations(self.credentials.revocations))
+        for owner in self._owners_with_new_runs:
+            self.waiters.notify_key(("inbox", owner))
+        self._owners_with_new_runs.clear()
+
+    async def commit_command(self, command: Command) -> Any:
+        """Commit a command. That also shows the gateways that this replica can serve."""
+        result = await super().commit_command(command)
+        now = asyncio.get_running_loop().time()
+        if now - self._progress_time >= _PROGRESS_INTERVAL_SECONDS:
+            self._progress_time = now
+            self._notify_gateways(gateway_messages.AnnounceProgress())
+        return result
+
+    def _notify_gateways(self, message: gateway_messages.NodeMessage) -> None:
         for gateway in self._gateways:
-            gateway.send(b"")
+            gateway.send(encode(message))
+
+    def _update_leader_address(self) -> None:
+        status = self.replica.get_status()
+        addresses = {member.name: str(member.address) for member in status.members}
+        self.leader_address = addresses.get(status.leader or "", "")
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""
@@ -97,8 +133,7 @@ class HubNode(Node):
 
     def _handle_run_change(self, run: Run) -> None:
         if run.state == "running":
-            for owner in run.owner_indexes:
-                self.waiters.notify_key(("inbox", owner))
+            self._owners_with_new_runs |= run.owner_indexes
         elif self.deadlines.get_remaining_seconds(run.id) is not None:
             self._run_durations.record_duration(self._get_age_seconds(run))
         if run.state in FINAL_RUN_STATES:
@@ -109,11 +144,12 @@ class HubNode(Node):
         while True:
             gateway = await self._template.start_child([listener], self._dispatch_call)
             self._gateways.add(gateway)
+            gateway.send(encode(gateway_messages.SetRevocations(self.credentials.revocations)))
             await gateway.wait_until_closed()
             self._gateways.discard(gateway)
             _logger.error("a gateway exited; starting another")
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
     def _dispatch_call(self, gateway: Connection, call_id: int, body: bytes) -> None:
-        forwarded = decode(body, ForwardedCall)
+        forwarded = decode(body, gateway_messages.ForwardedCall)
         self.service.dispatch(forwarded.caller, gateway, call_id, forwarded.body)

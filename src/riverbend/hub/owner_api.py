@@ -19,6 +19,10 @@ _MAX_RECEIPTS_PER_PAGE = 10_000
 # An owner uses this replica if it has pulled from it this recently.
 _ATTACHMENT_SECONDS = 1.0
 _MAX_GATHER_SECONDS = 0.01
+_MAX_VERDICT_DELAY_SECONDS = 0.02
+# Up to this many owners all use the leader, which saves two hops per commit and lets their reports
+# share one. More owners stay spread over the replicas.
+_MAX_OWNERS_AT_LEADER = 50
 
 
 class OwnerApi:
@@ -63,24 +67,28 @@ class OwnerApi:
         started_at = self._pull_times[owner] = loop.time()
         runs = self._list_open_runs(owner, call.run_sequence) if node.replica.is_active else []
         if not runs:
-            # The barrier on an idle pull makes an owner leave a replica that is cut off.
+            # Idle pulls expire at the same instants, so they share a wake-up and a barrier.
+            wait_seconds = call.wait_seconds - started_at % call.wait_seconds
+            # The barrier makes an owner leave a replica that is cut off.
             if not node.replica.is_active or not await node.waiters.wait_for_key(
-                ("inbox", owner), hub_calls.MAX_PULL_WAIT_SECONDS
+                ("inbox", owner), wait_seconds
             ):
                 await node.replica.read_barrier()
             runs = self._list_open_runs(owner, call.run_sequence)
-        integrations = node.catalog.list_integrations(owner, call.integration_sequence)
-        revocations = node.state.store.revocations
+        state = node.state
+        revocations = state.store.revocations
         is_newer = revocations.number > call.revocation_number
+        is_small_network = state.get_owner_count() <= _MAX_OWNERS_AT_LEADER
         return hub_calls.Work(
             runs=runs,
-            integrated_request_ids=[request_id for _, request_id in reversed(integrations)],
-            last_integration_sequence=integrations[0][0]
-            if integrations
-            else call.integration_sequence,
+            integrated_request_ids=node.catalog.list_integrations(owner, call.integration_sequence),
+            last_integration_sequence=max(
+                state.last_integration_sequence, call.integration_sequence
+            ),
             waited_seconds=loop.time() - started_at,
             clock=time.time(),
             revocation_list=revocations.encoded if is_newer else None,
+            preferred_address=node.leader_address if is_small_network else "",
         )
 
     async def _get_integration(
@@ -98,9 +106,18 @@ class OwnerApi:
         try:
             if call.answers:
                 await self._gather_reports(caller.group)
-            return await self._commit_report(caller, call)
+            outcomes = await self._commit_report(caller, call)
         finally:
             self._reporting_owners.discard(caller.group)
+        is_last_message = bool(call.answers) and all(answer.partial for answer in call.answers)
+        if is_last_message and not (
+            call.endorsements or self._node.state.runs.inboxes[caller.group]
+        ):
+            # No run waits for these verdicts. The results go first, and the owner may get the
+            # verdicts in the same write as its next run.
+            key = ("inbox", caller.group)
+            await self._node.waiters.wait_for_key(key, _MAX_VERDICT_DELAY_SECONDS)
+        return outcomes
 
     async def _commit_report(self, caller: Identity, call: hub_calls.Report) -> object:
         closures = []

@@ -44,12 +44,17 @@ class HubState:
         self._sessions: dict[str, int] = dict(
             self.store.execute("SELECT name, session FROM owners")
         )
+        self._load_last_integration_sequence()
         # The session and the ledger position of each owner's latest receipt.
         self._receipt_positions: dict[str, tuple[int, int]] = {}
         for owner in self._sessions:
             query = "SELECT session, position FROM receipts WHERE owner = ? ORDER BY sequence DESC"
             if row := self.store.execute(f"{query} LIMIT 1", (owner,)).fetchone():
                 self._receipt_positions[owner] = row
+
+    def _load_last_integration_sequence(self) -> None:
+        (sequence,) = self.store.execute("SELECT MAX(sequence) FROM integrations").fetchone()
+        self.last_integration_sequence: int = sequence or 0
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
@@ -82,6 +87,10 @@ class HubState:
     def has_owner(self, owner: str) -> bool:
         """Return whether owner has ever opened a session, or is removed."""
         return owner in self._sessions or owner in self._removed_owners
+
+    def get_owner_count(self) -> int:
+        """Return the number of owners that have ever opened a session."""
+        return len(self._sessions)
 
     def list_receipts(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Signed]]:
         """Return up to limit of an owner's receipts, from last_sequence backward."""
@@ -152,6 +161,8 @@ class HubState:
                 )
         for endorsement in report.endorsements:
             self.on_request_change(requests.apply_decision(self.store, owner, endorsement))
+        if report.endorsements:
+            self._load_last_integration_sequence()
         return self.runs.apply_answers(owner, report.answers)
 
     def _set_owner_removed(self, owner: str, is_removed: bool) -> None:

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from riverbend.hub.node import HubNode
 
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
+# With no more open runs than this, researchers are sent to the leader, which saves them three hops.
+_MAX_RUNS_AT_LEADER = 4
 
 
 class UserApi:
@@ -100,7 +102,8 @@ class UserApi:
 
     async def _submit_run(self, caller: Identity, call: hub_calls.SubmitRun) -> hub_calls.RunStatus:
         document = decode(call.run.payload, RunDocument)
-        await self._find_request(caller, document.request_id)
+        if not self._catalog.find_request_state(document.request_id):
+            await self._find_request(caller, document.request_id)
         self._catalog.load_run_limits(document.request_id).check_run(document)
         if self._find_overload(document):
             # A refusal takes a linearizable read: this replica may lack the run, or closures.
@@ -109,15 +112,21 @@ class UserApi:
             if cause and not self._node.state.runs.find_run(document.compute_id()):
                 self.overload_count += 1
                 raise OverloadedError(f"{cause}; submit the run again in 1 s", 1.0)
-        self._admission_counts.update((caller.name, None))
+        counts = self._admission_counts
+        counts[caller.name] += 1
+        counts[None] += 1
         try:
             command = commands.AdmitRun(call.run, get_unix_milliseconds())
             run: Run = await self._node.commit_command(command)
         finally:
-            self._admission_counts.subtract((caller.name, None))
+            counts[caller.name] -= 1
+            counts[None] -= 1
         # The run may have changed since its admission was applied.
         runs = self._node.state.runs
-        return runs.get_status(runs.find_run(run.id) or run)
+        status = runs.get_status(runs.find_run(run.id) or run)
+        if len(runs.running) > _MAX_RUNS_AT_LEADER:
+            return status
+        return msgspec.structs.replace(status, preferred_address=self._node.leader_address)
 
     def _find_overload(self, run: RunDocument) -> str | None:
         config, runs = self._node.config, self._node.state.runs

@@ -117,6 +117,7 @@ class HubSession:
             if self._loop.time() - answered_at > _FRESHNESS_SECONDS:
                 continue
             node.hub_answered_at = answered_at
+            node.hub.prefer_address(work.preferred_address)
             self.holds.unblock_holds()
             if work.revocation_list:
                 await node.commit_revocations(work.revocation_list)

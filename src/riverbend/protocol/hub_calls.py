@@ -17,7 +17,7 @@ from riverbend.protocol.schema import Schema
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
 MAX_WAIT_SECONDS = 1.0
-MAX_PULL_WAIT_SECONDS = 0.3
+DEFAULT_PULL_WAIT_SECONDS = 0.3
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
@@ -72,6 +72,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     answers: list[str]
     # The encoded, signed partials. Empty until the run has closed.
     partials: list[bytes | None]
+    # In the reply to SubmitRun: the replica that would serve further runs fastest, if any.
+    preferred_address: str = ""
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -235,6 +237,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     clock: float
     # Set if the hub has a newer list than the owner.
     revocation_list: bytes | None
+    # The replica that the owner should use, if any.
+    preferred_address: str = ""
 
 
 class PullWork(Call[Work], frozen=True):
@@ -243,6 +247,10 @@ class PullWork(Call[Work], frozen=True):
     run_sequence: Count
     integration_sequence: Count
     revocation_number: Count
+    # Without runs, the reply comes after this long at the latest.
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_WAIT_SECONDS)] = (
+        DEFAULT_PULL_WAIT_SECONDS
+    )
 
 
 class Integration(msgspec.Struct, frozen=True):

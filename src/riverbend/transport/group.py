@@ -1,11 +1,13 @@
 """Calls to a replicated group, with failover.
 
 Any replica answers any call, and every call is idempotent. A call that fails moves on to the next
-address at once. A call that is merely slow stays outstanding while it is repeated at the next
-address, so a paused replica costs one hedge delay and a busy one loses no work.
+address at once. A call to a silent replica stays outstanding while it is repeated at the next
+address, so a paused replica costs one hedge delay. A busy replica sends progress notices, which
+postpone the repetition: it would multiply the load of a group that is already saturated.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Sequence
 
@@ -21,6 +23,8 @@ _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
 # A connection that leaves a call unanswered for this long is replaced.
 _SILENCE_SECONDS = 10.0
+# For this long after an address has failed or been silent, prefer_address ignores it.
+_AVOIDANCE_SECONDS = 10.0
 
 
 class Endpoint:
@@ -31,6 +35,22 @@ class Endpoint:
         self._dial_arguments = (address, credentials, group, proxy)
         self._connection: Connection | None = None
         self._dialing: asyncio.Task[Connection] | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether a call would be sent without a handshake."""
+        return self._connection is not None and not self._connection.is_closed
+
+    def get_progress_notice_time(self) -> float:
+        """Return the event loop's time at the replica's last progress notice."""
+        return self._connection.progress_notice_time if self._connection else -math.inf
+
+    def start_dial(self) -> "asyncio.Task[Connection]":
+        """Open a connection in the background, unless that is in progress."""
+        if not self._dialing or self._dialing.done():
+            self._dialing = asyncio.create_task(self._dial())
+            self._dialing.add_done_callback(discard_outcome)
+        return self._dialing
 
     def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
         """Return the future of the encoded reply. A link failure gives UnavailableError."""
@@ -60,10 +80,7 @@ class Endpoint:
 
     async def _dial_and_call(self, body: bytes) -> bytes:
         if not self._connection or self._connection.is_closed:
-            if not self._dialing or self._dialing.done():
-                self._dialing = asyncio.create_task(self._dial())
-                self._dialing.add_done_callback(discard_outcome)
-            dialing = self._dialing
+            dialing = self.start_dial()
             await asyncio.wait([dialing])
             if dialing.cancelled():
                 raise UnavailableError(f"the connection to {self.address} was closed")
@@ -92,6 +109,24 @@ class GroupClient:
         self.endpoints = [Endpoint(address, credentials, group, proxy) for address in addresses]
         self._group = group
         self._current_index = random.randrange(len(addresses))
+        self._indexes = {address: index for index, address in enumerate(addresses)}
+        # For each endpoint, when it last failed, and when prefer_address last dialed it.
+        self._failure_times = [-math.inf] * len(addresses)
+        self._dial_times = [-math.inf] * len(addresses)
+
+    def prefer_address(self, address: str) -> None:
+        """Move later calls to address once it is connected, if it is a configured, healthy one."""
+        index = self._indexes.get(address, self._current_index)
+        if index == self._current_index:
+            return
+        now = asyncio.get_running_loop().time()
+        if now - self._failure_times[index] < _AVOIDANCE_SECONDS:
+            return
+        if self.endpoints[index].is_connected:
+            self._current_index = index
+        elif now - self._dial_times[index] >= _AVOIDANCE_SECONDS:
+            self._dial_times[index] = now
+            self.endpoints[index].start_dial()
 
     async def call(
         self,
@@ -108,14 +143,10 @@ class GroupClient:
         failure_count = 0
         cause = "no reply"
         try:
-            while (remaining_seconds := expires_at - loop.time()) > 0:
+            while loop.time() < expires_at:
                 if index not in attempts.values():
                     attempts[self.endpoints[index].send_call(body)] = index
-                done, _ = await asyncio.wait(
-                    attempts,
-                    timeout=min(hedge_seconds, remaining_seconds),
-                    return_when=asyncio.FIRST_COMPLETED,
-                )
+                done = await self._wait_for_attempts(attempts, hedge_seconds, expires_at)
                 for attempt in done:
                     attempt_index = attempts.pop(attempt)
                     error = attempt.exception()
@@ -127,6 +158,7 @@ class GroupClient:
                         return call.decode_reply(attempt.result())
                     cause = str(error)
                     failure_count += 1
+                self._failure_times[index] = loop.time()
                 if index == self._current_index:
                     self._current_index = (index + 1) % len(self.endpoints)
                 index = (index + 1) % len(self.endpoints)
@@ -141,6 +173,25 @@ class GroupClient:
             f"{self._group} is unavailable after {timeout_seconds:g} s ({cause}); "
             "the call may still apply, and repeating it is safe"
         )
+
+    async def _wait_for_attempts(
+        self, attempts: "dict[asyncio.Future[bytes], int]", hedge_seconds: float, expires_at: float
+    ) -> "set[asyncio.Future[bytes]]":
+        """Return the finished attempts, or none after hedge_seconds without a progress notice."""
+        loop = asyncio.get_running_loop()
+        silence_start_time = loop.time()
+        while True:
+            timeout_seconds = min(silence_start_time + hedge_seconds, expires_at) - loop.time()
+            done, _ = await asyncio.wait(
+                attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if done or loop.time() >= expires_at:
+                return done
+            endpoints = (self.endpoints[index] for index in attempts.values())
+            notice_time = max(endpoint.get_progress_notice_time() for endpoint in endpoints)
+            if notice_time <= silence_start_time:
+                return done
+            silence_start_time = notice_time
 
     def close(self) -> None:
         """Close every connection."""

@@ -7,6 +7,7 @@ first sends a hello frame with its versions. Frames queued in one loop iteration
 import asyncio
 import enum
 import logging
+import math
 import struct
 from collections.abc import Callable
 from typing import Any, cast
@@ -32,6 +33,8 @@ class FrameKind(enum.IntEnum):
     MESSAGE = 1
     REPLY = 2
     ERROR = 3
+    # The sender is working on the outstanding calls, so another replica would be no faster.
+    PROGRESS = 4
 
 
 class _Hello(msgspec.Struct):
@@ -75,6 +78,8 @@ class Connection(asyncio.Protocol):
         self.applies_backpressure = False
         self.is_closed = False
         self.peer_version = ""
+        # The event loop's time at the peer's last PROGRESS frame.
+        self.progress_notice_time = -math.inf
         self._on_open = on_open
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport
@@ -113,6 +118,10 @@ class Connection(asyncio.Protocol):
         retry_after_seconds = getattr(error, "retry_after_seconds", 0.0)
         body = encode(_WireError(type(error).__name__, str(error), retry_after_seconds))
         self._queue_frame(call_id, FrameKind.ERROR, body)
+
+    def send_progress_notice(self) -> None:
+        """Queue a PROGRESS frame."""
+        self._queue_frame(0, FrameKind.PROGRESS, b"")
 
     def flush(self) -> None:
         """Write the queued frames now, ahead of a blocking operation."""
@@ -238,6 +247,8 @@ class Connection(asyncio.Protocol):
                 self.on_message(self, call_id, body)
             elif kind == FrameKind.ERROR and not call_id:
                 self.close(_decode_error(body))
+            elif kind == FrameKind.PROGRESS:
+                self.progress_notice_time = self._loop.time()
             elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
                 raise InvalidRequestError(f"unexpected frame of kind {kind}")
             elif future := self._calls.get(call_id):

@@ -1,0 +1,95 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.protocol.calls import Vouch
+from riverbend.protocol.encoding import encode
+from riverbend.transport import sockets
+from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Credentials
+
+HEDGE_SECONDS = 0.5
+
+
+class Replica:
+    """Records its calls, and answers them while is_answering is set."""
+
+    def __init__(self, address):
+        self.address = address
+        self.calls = []
+        self.is_answering = True
+
+    def accept_connection(self, connection):
+        connection.on_message = self._handle_call
+
+    def _handle_call(self, connection, call_id, _body):
+        self.calls.append((connection, call_id))
+        if self.is_answering:
+            connection.reply(call_id, encode(None))
+
+
+@pytest.fixture
+def start_group(tmp_path):
+    """Yield a client, the replica that it is connected to, and the other replica."""
+    authority = CertificateAuthority.create(tmp_path / "ca")
+    server, user = (
+        Credentials(authority.issue_identity(*subject, tmp_path))
+        for subject in (("hub-1", "hub", "hub"), ("rika", "researcher", ""))
+    )
+
+    @contextlib.asynccontextmanager
+    async def start():
+        replicas = [Replica(address) for address in choose_addresses(2)]
+        async with contextlib.AsyncExitStack() as stack:
+            for replica in replicas:
+                listener = sockets.bind_socket(replica.address)
+                listening = await sockets.listen(listener, server, replica.accept_connection)
+                stack.callback(listening.close)
+            client = GroupClient([replica.address for replica in replicas], user, "hub")
+            stack.callback(client.close)
+            await client.call(Vouch(), 30, 30)
+            current, other = sorted(replicas, key=lambda replica: not replica.calls)
+            current.calls.clear()
+            yield client, current, other
+
+    return start
+
+
+def test_progress_notices_postpone_the_hedge_until_they_stop(start_group):
+    async def check():
+        async with start_group() as (client, current, other):
+            current.is_answering = False
+            call = asyncio.create_task(client.call(Vouch(), 30, HEDGE_SECONDS))
+            while not current.calls:
+                await asyncio.sleep(0.001)
+            for _ in range(60):
+                current.calls[0][0].send_progress_notice()
+                await asyncio.sleep(HEDGE_SECONDS / 20)
+            assert not other.calls
+            await call
+            assert len(other.calls) == 1
+
+    asyncio.run(check())
+
+
+def test_a_preferred_address_is_used_once_connected_and_not_after_it_was_silent(start_group):
+    async def check():
+        async with start_group() as (client, current, other):
+            client.prefer_address("not-configured:1")
+            client.prefer_address(other.address)
+            await client.call(Vouch(), 30, 30)
+            assert len(current.calls) == 1
+            async with asyncio.timeout(30):
+                while not other.calls:
+                    client.prefer_address(other.address)
+                    await client.call(Vouch(), 30, 30)
+            other.is_answering = False
+            await client.call(Vouch(), 30, HEDGE_SECONDS)
+            client.prefer_address(other.address)
+            await client.call(Vouch(), 30, 30)
+            assert len(other.calls) == 2
+
+    asyncio.run(check())
