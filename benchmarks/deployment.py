@@ -140,7 +140,7 @@ def run_cluster(
         else:
             cluster = LocalCluster.provision(directory, settings)
         if is_temporary:
-            stack.callback(cluster.down, force=True)
+            stack.callback(cluster.stop_cluster, force=True)
         if fsync_delay_seconds:
             if any(map(cluster.get_pid, cluster.get_node_names())):
                 raise InvalidRequestError(f"stop the cluster in {directory} to delay its fsyncs")

@@ -60,7 +60,7 @@ def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
         stack.callback(Watchdog(directory, is_temporary=True).cancel)
         stack.callback(shutil.rmtree, directory)
         cluster = LocalCluster.provision(directory, options.build_settings(arguments))
-        stack.callback(cluster.down, force=True)
+        stack.callback(cluster.stop_cluster, force=True)
         for name in cluster.get_node_names(HUB_GROUP):
             cluster.start(name)
         cluster.wait_until_ready(cluster.get_node_names(HUB_GROUP))

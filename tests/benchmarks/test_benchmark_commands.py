@@ -45,7 +45,7 @@ def directory(tmp_path_factory):
         assert "10 complete" in run_benchmark(f"steps load {directory} {TRAFFIC}")
         yield directory
     finally:
-        cluster.down(force=True)
+        cluster.stop_cluster(force=True)
 
 
 def test_steps_check_a_hospital_on_its_own(directory):

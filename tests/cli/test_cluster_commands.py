@@ -34,7 +34,7 @@ def directory(tmp_path):
     watchdog = Watchdog(directory, is_temporary=False)
     yield directory
     if LocalCluster.exists(directory):
-        LocalCluster(directory).down(force=True)
+        LocalCluster(directory).stop_cluster(force=True)
     watchdog.cancel()
 
 

@@ -113,7 +113,7 @@ def test_restore_refuses_a_running_node_and_a_wrong_or_damaged_backup(cli, clust
     assert "unexpected member" in cli.read_error(3, *restore, tmp_path / "escaping.tar")
 
     assert "previous state is in" in cli.run(*restore, backup_path).stdout
-    cluster.up()
+    cluster.start_cluster()
     assert cluster.get_status(["hospital-01-1"])[0].role in ("leader", "follower")
 
 
@@ -132,10 +132,10 @@ def test_rebooted_group_recovers_from_one_backup_without_vouching(cli, cluster, 
         data_owner.set_policy("hospital-02/visits", budget=3)
     with cluster.connect("rika") as rika:
         wait_until(lambda: rika.list_datasets(["hospital-02/visits"])[0].budget.limit == 3)
-    cluster.down()
+    cluster.stop_cluster()
     for node in cluster.get_status(cluster.get_node_names("hospital-02")):
         shutil.rmtree(Path(node.data_directory, "consensus"))
     cli.run("node", "restore", config_path, backup_path)
-    cluster.up()
+    cluster.start_cluster()
     with cluster.connect("hospital-02-owner-1") as data_owner:
         wait_until(lambda: data_owner.get_budget("hospital-02/visits").limit == 3)

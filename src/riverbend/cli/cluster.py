@@ -91,7 +91,7 @@ def start_cluster(
             print_note(f"{directory} exists and keeps its settings. Ignored: {ignored_options}.")
         # After a failure the nodes stay up, since a group may be waiting for `node vouch`.
         with show_progress("Starting nodes") as on_progress:
-            cluster.up(on_progress)
+            cluster.start_cluster(on_progress)
     else:
         if from_files:
             fields.setdefault("hospital_count", len(fields["data_files"]))
@@ -127,9 +127,9 @@ def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
             cluster.delete()
             raise
         try:
-            cluster.up(on_progress)
+            cluster.start_cluster(on_progress)
         except BaseException:
-            cluster.down(force=True)
+            cluster.stop_cluster(force=True)
             raise
     return cluster
 
@@ -174,5 +174,5 @@ def stop_node(directory: Path, name: str) -> None:
 def stop_cluster(directory: Path) -> None:
     """Stop every process, and keep the data."""
     with show_progress("Stopping the nodes"):
-        LocalCluster(directory).down()
+        LocalCluster(directory).stop_cluster()
     print_text(f"Every node is down. The data remains in {directory}.")

@@ -30,7 +30,7 @@ def run_demo() -> None:
     )
     with create_temporary_cluster(settings) as cluster:
         with show_progress("Creating keys and configurations") as on_progress:
-            cluster.up(on_progress)
+            cluster.start_cluster(on_progress)
         with cluster.connect("rika") as rika:
             request = _submit_request(rika)
             _approve_request(cluster, request)

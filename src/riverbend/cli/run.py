@@ -199,7 +199,7 @@ def wait_for_result(
 def _print_outcome(result: Result, output_format: OutputFormat) -> None:
     print_result(result, output_format)
     if result.state == "failed":
-        raise RiverbendError(f"no hospital contributed to run {result.run.id}; nothing was spent")
+        raise RiverbendError(f"no hospital contributed to run {result.run.id}")
 
 
 def _describe_run(run: Run) -> dict[str, object]:

@@ -194,7 +194,7 @@ class LocalCluster:
             time.sleep(_POLL_SECONDS)
         raise UnavailableError(f"{group} has no leader after {STALL_TIMEOUT_SECONDS:g} s")
 
-    def up(self, on_progress: ProgressCallback = _ignore_progress) -> None:
+    def start_cluster(self, on_progress: ProgressCallback = _ignore_progress) -> None:
         """Create what is missing, start every node that is down, and wait until all can serve."""
         if not self._manifest.snapshot_ids:
             self.load_data(on_progress=on_progress)
@@ -252,7 +252,7 @@ class LocalCluster:
         """End the named nodes, by SIGKILL if force is set. Their witnesses remain."""
         stop_processes(map(self._get_process, names), force)
 
-    def down(self, force: bool = False) -> None:
+    def stop_cluster(self, force: bool = False) -> None:
         """End every node and keep the data. As in a reboot, the witnesses are deleted."""
         names = self.get_node_names()
         self.stop(*names, force=force)
@@ -268,15 +268,15 @@ class LocalCluster:
         """Keep the cluster up for a block. It also goes down if this process is killed."""
         watchdog = Watchdog(self.directory, is_temporary=False)
         try:
-            self.up(on_progress)
+            self.start_cluster(on_progress)
             yield self
         finally:
-            self.down(force=True)
+            self.stop_cluster(force=True)
             watchdog.cancel()
 
     def delete(self) -> None:
         """End every node, and delete all that is in the directory."""
-        self.down(force=True)
+        self.stop_cluster(force=True)
         for name in ("data", "nodes", "profiles", "keys", "authority"):
             shutil.rmtree(self.directory / name, ignore_errors=True)
         (self.directory / ".gitignore").unlink(missing_ok=True)
@@ -397,6 +397,6 @@ def create_temporary_cluster(settings: ClusterSettings) -> Iterator[LocalCluster
     finally:
         # If this is interrupted in turn, the watchdog completes it.
         if cluster:
-            cluster.down(force=True)
+            cluster.stop_cluster(force=True)
         shutil.rmtree(directory)
         watchdog.cancel()

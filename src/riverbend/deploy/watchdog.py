@@ -34,7 +34,7 @@ def _guard_cluster(action: str, directory: Path) -> None:
     from riverbend.deploy.cluster import LocalCluster
 
     if LocalCluster.exists(directory):
-        LocalCluster(directory).down(force=True)
+        LocalCluster(directory).stop_cluster(force=True)
     if action == "delete":
         shutil.rmtree(directory, ignore_errors=True)
 
