@@ -103,6 +103,8 @@ class RaftCore:
         # The standing and the time of each peer's last message.
         self.contacts: dict[str, tuple[Standing, float]] = {}
         self.outbox: list[tuple[str, messages.Message]] = []
+        # The requests of a leader's own replica, and the responses to them.
+        self.local_messages: deque[messages.Message] = deque()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
         self.snapshot_source: str | None = None
         # The log equals the current leader's through this index.
@@ -131,7 +133,10 @@ class RaftCore:
         message.term = self.term
         message.nonce = self.nonce
         message.standing = self.standing
-        self.outbox.append((receiver, message))
+        if receiver == self.name:
+            self.local_messages.append(message)
+        else:
+            self.outbox.append((receiver, message))
 
     # Persistence
 
@@ -389,10 +394,7 @@ class RaftCore:
             self._follow_leader(sender)
             self._handle_append(sender, message)
         elif isinstance(message, messages.Heartbeat):
-            self._follow_leader(sender)
-            if self.log.has_position(message.commit_position):
-                self._advance_commit(message.commit_position.index, message.commit_position.index)
-            self.send(sender, messages.HeartbeatResponse(message.read_round))
+            self._handle_heartbeat(sender, message)
         elif isinstance(message, messages.Activate) and message.receiver_nonce == self.nonce:
             self._follow_leader(sender)
             self.activate()
@@ -401,6 +403,15 @@ class RaftCore:
             self._start_election({})
         elif isinstance(message, messages.Diverged):
             raise DivergedError
+
+    def _handle_heartbeat(self, leader: str, message: messages.Heartbeat) -> None:
+        # The leader may not yet know of a restarted replica's nonce.
+        if message.expects_response or leader != self.leader:
+            self.send(leader, messages.HeartbeatResponse(message.read_round))
+        self._follow_leader(leader)
+        position = message.commit_position
+        if position.index > self.commit_index and self.log.has_position(position):
+            self._advance_commit(position.index, position.index)
 
     def _follow_leader(self, leader: str) -> None:
         if leader == self.leader:

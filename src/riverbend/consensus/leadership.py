@@ -11,6 +11,7 @@ from riverbend.consensus.timing import (
     CONTACT_TIMEOUT_SECONDS,
     DEFERRED_APPEND_SECONDS,
     HEARTBEAT_SECONDS,
+    RESPONSE_INTERVAL_SECONDS,
 )
 from riverbend.protocol.config import Member
 
@@ -38,8 +39,8 @@ class Progress:
     sent_commit_index: int = 0
     # The last index whose commit one of the follower's own requests waits for.
     awaited_index: int = 0
-    # When withheld entries must be sent. None if there are none.
-    deferral_deadline: float | None = None
+    # Whether the follower is active and no majority needs it, so that appends to it can wait.
+    is_spare: bool = False
     # Whether the last append was cut short by MAX_APPEND_BYTES.
     has_backlog: bool = False
     # The remaining fields describe the incarnation with this nonce.
@@ -66,8 +67,11 @@ class Leadership:
         self._core = core
         self._unanimous_nonces = unanimous_nonces
         self._start_time = core.clock.now
-        # The followers that get entries at once even if core.announces_commits is False.
-        self._quorum_names: list[str] = []
+        # Followers learn of commits through this index, and of any that their requests wait for.
+        self._announced_index = 0
+        # When spare followers get the uncommitted entries too. None if there are none.
+        self._stall_deadline: float | None = None
+        self._has_unsent_entries = False
         self._read_round = 0
         self._has_new_reads = False
         # The round, requester and request id of each unconfirmed read.
@@ -163,7 +167,7 @@ class Leadership:
         progress.contact_time = self._core.clock.now
         if message.nonce != progress.nonce:
             progress.nonce = message.nonce
-            progress.is_active = False
+            progress.is_active = progress.is_spare = False
             progress.match_index = progress.read_round = progress.rejoin_index = 0
         if message.standing is Standing.ACTIVE:
             progress.is_active = True
@@ -179,6 +183,8 @@ class Leadership:
         while progress.in_flight and progress.in_flight[0][0] <= progress.match_index:
             progress.in_flight_byte_count -= progress.in_flight.popleft()[1]
         self._send_activation(name, progress)
+        if progress.is_spare:
+            self._choose_spare_followers()
 
     def _handle_rejection(
         self, name: str, progress: Progress, message: messages.AppendRejected
@@ -211,9 +217,10 @@ class Leadership:
     def flush(self) -> None:
         """Act on all the events since the last call, so that they share messages."""
         core = self._core
-        if core.synced_index >= self.first_index:
+        if core.standing is not Standing.ACTIVE and core.synced_index >= self.first_index:
             core.activate()
-        self._advance_commit_index()
+        if core.commit_index < core.log.last_index:
+            self._advance_commit_index()
         if self._membership_requests:
             self._advance_membership()
         is_heartbeat_due = core.clock.now >= self.heartbeat_time
@@ -221,25 +228,22 @@ class Leadership:
             self._send_heartbeats()
         if is_heartbeat_due:
             self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
+        if is_heartbeat_due or core.announces_commits:
+            self._announced_index = core.commit_index
         if self._reads:
             self._release_reads()
-        if not core.announces_commits:
-            self._update_deferrals(is_heartbeat_due)
-        for name, progress in self.followers.items():
-            if self.is_reachable(progress):
-                self._replicate(name, progress, is_heartbeat_due)
+        self._replicate_to_followers(is_heartbeat_due)
         if self._transfer_deadline is not None:
             self._advance_transfer(self._transfer_deadline)
 
     def _advance_commit_index(self) -> None:
         core = self._core
-        if core.commit_index == core.log.last_index:
-            return
         match_indexes = [progress.match_index for progress in self._get_active_voters().values()]
         index = self._find_majority_value(core.synced_index, match_indexes)
         # Counting replicas commits only an entry of the current term (Raft, figure 8).
         if index > core.commit_index and index >= self.first_index:
             core.commit_index = index
+            self._stall_deadline = None
             for name, progress in self.followers.items():
                 self._send_activation(name, progress)
 
@@ -248,44 +252,66 @@ class Leadership:
         self._read_round += 1
         self._has_new_reads = False
         commit_position = core.log.get_position(core.commit_index)
-        for name in self.followers:
-            core.send(name, messages.Heartbeat(self._read_round, commit_position))
-
-    def _update_deferrals(self, is_heartbeat_due: bool) -> None:
-        """Withhold new entries from the active followers that are not needed for a majority.
-
-        If a needed follower stalls, another overtakes it after one deferral and takes its place.
-        """
-        core = self._core
-        ranking = sorted(
-            self.get_successors(),
-            key=lambda name: (-self.followers[name].match_index, name not in self._quorum_names),
-        )
-        self._quorum_names = ranking[: get_majority(len(core.member_names)) - 1]
-        may_defer = not is_heartbeat_due and self._transfer_deadline is None
-        spare_names = ranking[len(self._quorum_names) :] if may_defer else []
+        contact_limit = core.clock.now - RESPONSE_INTERVAL_SECONDS
         for name, progress in self.followers.items():
-            deadline = progress.deferral_deadline or core.clock.now + DEFERRED_APPEND_SECONDS
-            is_deferred = (
-                name in spare_names
-                and deadline > core.clock.now
-                and progress.next_index <= core.log.last_index
-                and progress.awaited_index < progress.next_index
-                and not progress.has_backlog
-            )
-            progress.deferral_deadline = deadline if is_deferred else None
+            is_current = progress.is_active and progress.contact_time > contact_limit
+            expects_response = bool(self._reads) or not is_current
+            core.send(name, messages.Heartbeat(self._read_round, commit_position, expects_response))
+
+    def _choose_spare_followers(self) -> None:
+        """Mark the active followers that are not needed for a majority.
+
+        If a needed follower stalls, a spare one overtakes it after one deferral and replaces it.
+        """
+        followers = [self.followers[name] for name in self.get_successors()]
+        followers.sort(key=lambda progress: (-progress.match_index, progress.is_spare))
+        for progress in self.followers.values():
+            progress.is_spare = False
+        for progress in followers[get_majority(len(self._core.member_names)) - 1 :]:
+            progress.is_spare = True
+
+    def _may_defer_appends(self) -> bool:
+        """Return whether entries commit without the spare followers, and update the deadline."""
+        core = self._core
+        if core.announces_commits or self._transfer_deadline is not None:
+            return False
+        if core.commit_index == core.log.last_index:
+            return True
+        if self._stall_deadline is None:
+            self._stall_deadline = core.clock.now + DEFERRED_APPEND_SECONDS
+            if not any(progress.is_spare for progress in self.followers.values()):
+                self._choose_spare_followers()
+        return core.clock.now < self._stall_deadline
+
+    def _replicate_to_followers(self, is_heartbeat_due: bool) -> None:
+        """Spare followers get their entries with the next heartbeat, all in one append."""
+        last_index = self._core.log.last_index
+        may_defer = self._may_defer_appends()
+        self._has_unsent_entries = False
+        for name, progress in self.followers.items():
+            is_awaited = progress.awaited_index > progress.sent_commit_index
+            if is_heartbeat_due or is_awaited or progress.has_backlog:
+                is_due = True
+            elif progress.is_spare and may_defer:
+                is_due = False
+            else:
+                is_due = progress.next_index <= last_index or self._is_commit_notice_due(progress)
+            if is_due and self.is_reachable(progress):
+                self._replicate(name, progress, is_heartbeat_due)
+                self._has_unsent_entries |= self._can_send_entries(progress)
 
     def get_due_time(self) -> float:
         """Return the time of the next heartbeat or deferred append."""
-        deadlines = (progress.deferral_deadline for progress in self.followers.values())
-        return min([self.heartbeat_time, *filter(None, deadlines)])
+        deadline = self._stall_deadline
+        if deadline is not None and self._core.clock.now < deadline < self.heartbeat_time:
+            return deadline
+        return self.heartbeat_time
 
     def _can_send_entries(self, progress: Progress) -> bool:
         log = self._core.log
         return (
             log.base.index < progress.next_index <= log.last_index
             and progress.in_flight_byte_count < MAX_IN_FLIGHT_BYTES
-            and progress.deferral_deadline is None
         )
 
     def _replicate(self, name: str, progress: Progress, is_heartbeat_due: bool) -> None:
@@ -305,6 +331,10 @@ class Leadership:
         elif self._is_commit_notice_due(progress):
             self._send_append(name, progress, [], expects_response=False)
 
+    def _get_announced_index(self, progress: Progress) -> int:
+        """Return the commit index for a follower. Applying many entries at once costs it less."""
+        return min(self._core.commit_index, max(self._announced_index, progress.awaited_index))
+
     def _is_commit_notice_due(self, progress: Progress) -> bool:
         core = self._core
         if progress.sent_commit_index >= min(core.commit_index, progress.next_index - 1):
@@ -318,8 +348,7 @@ class Leadership:
 
     def has_unsent_entries(self) -> bool:
         """Return whether another flush would send entries. Each sends one append per follower."""
-        followers = self.followers.values()
-        return any(self._can_send_entries(item) and self.is_reachable(item) for item in followers)
+        return self._has_unsent_entries
 
     def _take_entries(self, progress: Progress) -> list[Entry]:
         log = self._core.log
@@ -340,11 +369,10 @@ class Leadership:
     ) -> None:
         core = self._core
         previous = core.log.get_position(progress.next_index - len(entries) - 1)
-        progress.sent_commit_index = min(core.commit_index, progress.next_index - 1)
-        core.send(
-            name,
-            messages.Append(progress.epoch, previous, entries, core.commit_index, expects_response),
-        )
+        commit_index = self._get_announced_index(progress)
+        progress.sent_commit_index = min(commit_index, progress.next_index - 1)
+        append = messages.Append(progress.epoch, previous, entries, commit_index, expects_response)
+        core.send(name, append)
 
     def has_committed(self) -> bool:
         """Return whether the commit index covers all that earlier leaders committed."""

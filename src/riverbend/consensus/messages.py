@@ -62,6 +62,8 @@ class Heartbeat(Message, tag=6):
 
     read_round: int
     commit_position: Position
+    # False if the leader has just heard from the receiver, and has no read to confirm.
+    expects_response: bool = True
 
 
 class HeartbeatResponse(Message, tag=7):

@@ -19,6 +19,8 @@ from riverbend.protocol.errors import ConflictError, InvalidRequestError, Unavai
 
 MAX_COMMAND_BYTES = 32 * 2**20
 _MAX_CACHED_BYTES = 96 * 2**20
+# Below this size, the cache is trimmed only once per tick.
+_EVICTION_BYTES = 2**18
 # Timers may fire slightly early, and must not spin when they do.
 _MIN_TICK_SECONDS = 0.002
 _RESPONSE_TYPES = (messages.ProposeResponse, messages.ReadResponse, messages.MembershipResponse)
@@ -105,6 +107,10 @@ class ConsensusNode:
         problem = describe_problem(self.core) or "the group did not commit before the timeout"
         return f"{self.core.name} is unavailable: {problem}"
 
+    def has_requests(self) -> bool:
+        """Return whether a request is pending, which applying an entry may have unblocked."""
+        return self._requests.has_requests()
+
     def abort_requests(self) -> None:
         """Fail all pending requests, because the replica is stopping."""
         self._requests.expire_requests(math.inf, lambda: f"{self.core.name} is stopping")
@@ -135,20 +141,29 @@ class ConsensusNode:
         self.clock.observe_delay(self.clock.monotonic_time - self.tick_time)
         self.tick_time = math.inf
         self.core.tick()
-        self._requests.expire_requests(self.clock.monotonic_time, self._describe_failure)
+        if self._requests.has_requests():
+            self._requests.expire_requests(self.clock.monotonic_time, self._describe_failure)
+        self._evict_entries()
+
+    def _evict_entries(self) -> None:
+        """Drop the cached entries that are applied, and that no follower needs."""
+        if self.core.log.cached_byte_count:
+            self.core.log.evict_entries(self.get_needed_index(self.applied_index))
 
     def flush(self) -> Effects:
         """Collect the effects of all events since the last call, and update tick_time."""
         core = self.core
-        has_more = self._requests.flush(self._applied_term)
+        requests = self._requests
+        has_more = requests.has_requests() and requests.flush(self._applied_term)
         if core.leadership:
             self._deliver_local_messages()
             core.leadership.flush()
             self._deliver_local_messages()
             has_more = has_more or core.leadership.has_unsent_entries()
-        self._requests.complete_queries(self.applied_index)
-        core.log.evict_entries(self.get_needed_index(self.applied_index))
-        core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
+        requests.complete_queries(self.applied_index)
+        if core.log.cached_byte_count > _EVICTION_BYTES:
+            self._evict_entries()
+            core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
         tick_delay = max(core.get_tick_delay(), _MIN_TICK_SECONDS)
         self.tick_time = min(self.tick_time, self.clock.monotonic_time + tick_delay)
         effects = Effects(core.outbox, core.take_write_batch(), core.snapshot_source, has_more)
@@ -158,10 +173,8 @@ class ConsensusNode:
 
     def _deliver_local_messages(self) -> None:
         core = self.core
-        while local := [message for name, message in core.outbox if name == core.name]:
-            core.outbox = [item for item in core.outbox if item[0] != core.name]
-            for message in local:
-                self.handle_message(core.name, message)
+        while core.local_messages:
+            self.handle_message(core.name, core.local_messages.popleft())
 
     def apply_next_entry(self) -> int:
         """Apply one entry, while applied_index is below core.commit_index. Return its size."""

@@ -6,9 +6,7 @@ one for everything else, so that a heartbeat never queues behind megabytes of en
 
 import asyncio
 import contextlib
-import itertools
 import logging
-from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -28,9 +26,9 @@ _Purpose = Literal["control", "bulk"]
 _PURPOSES: tuple[_Purpose, ...] = ("control", "bulk")
 _MIN_REDIAL_SECONDS = 0.05
 _MAX_REDIAL_SECONDS = 1.0
-_PING_INTERVAL_SECONDS = 2.0
-# An unused connection is pinged once in this many intervals, so that firewalls keep it.
-_KEEPALIVE_INTERVAL_COUNT = 10
+_PING_INTERVAL_SECONDS = 1.0
+# An unused connection is pinged at this interval, so that firewalls keep it.
+_KEEPALIVE_SECONDS = 20.0
 _CALL_TIMEOUT_SECONDS = 5
 # Extends the timeout of a call that is queued behind data.
 _MIN_BYTES_PER_SECOND = 2**20
@@ -55,6 +53,7 @@ class SnapshotRequest(msgspec.Struct, array_like=True, tag=102):
     is_damage_report: bool = False
 
 
+_BULK_TYPES = (messages.Append, messages.Propose)
 _Inbound = messages.AnyMessage | _Greeting | _Ping | SnapshotRequest
 
 
@@ -71,15 +70,46 @@ class PeerHandlers:
 
 
 @dataclass(slots=True)
+class _Channel:
+    """An outgoing connection, and the evidence that it delivers."""
+
+    connection: Connection
+    # The bytes sent since the last check, and whether the peer has responded in that time.
+    sent_byte_count: int = 0
+    is_confirmed: bool = False
+    ping: "asyncio.Future[bytes] | None" = None
+    ping_deadline: float = 0.0
+    keepalive_time: float = 0.0
+
+    def check_connection(self, now: float) -> None:
+        """Close the connection if it has stalled. After a partition TCP retries too slowly."""
+        if self.ping and not self.ping.done():
+            if now > self.ping_deadline:
+                self.connection.close(UnavailableError("a ping was not answered"))
+            return
+        if self.is_confirmed:
+            self.keepalive_time = now + _KEEPALIVE_SECONDS
+        elif self.sent_byte_count or now >= self.keepalive_time:
+            self.ping = self.connection.call(encode(_Ping()))
+            self.ping.add_done_callback(self._finish_ping)
+            queue_seconds = self.sent_byte_count / _MIN_BYTES_PER_SECOND
+            self.ping_deadline = now + _CALL_TIMEOUT_SECONDS + queue_seconds
+            self.keepalive_time = now + _KEEPALIVE_SECONDS
+        self.sent_byte_count, self.is_confirmed = 0, False
+
+    def _finish_ping(self, ping: "asyncio.Future[bytes]") -> None:
+        if isinstance(error := ping.exception(), RiverbendError):
+            self.connection.close(error)
+
+
+@dataclass(slots=True)
 class _Link:
     """The outgoing connections to one peer."""
 
     member: Member
     task: "asyncio.Task[None] | None" = None
     # Empty unless both are open.
-    connections: dict[_Purpose, Connection] = field(default_factory=dict)
-    # The bytes sent on each connection since its last ping.
-    sent_byte_counts: Counter[_Purpose] = field(default_factory=Counter)
+    channels: dict[_Purpose, _Channel] = field(default_factory=dict)
     wake_event: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def sleep(self, duration_seconds: float) -> None:
@@ -99,6 +129,13 @@ async def wait_for_reply(reply: "asyncio.Future[bytes]", timeout_seconds: int) -
     raise UnavailableError(f"no reply within {timeout_seconds} seconds")
 
 
+def _is_receipt(message: messages.Message) -> bool:
+    """Return whether message shows that its sender has just received a control message."""
+    if type(message) is messages.Heartbeat:
+        return not message.expects_response
+    return type(message) is messages.HeartbeatResponse
+
+
 class PeerNetwork:
     """Listens on the own peer_address, and keeps connections to the peers."""
 
@@ -112,6 +149,7 @@ class PeerNetwork:
         self._accepted: set[Connection] = set()
         self._greetings: dict[Connection, _Greeting] = {}
         self._server: asyncio.Server | None = None
+        self._check_time = 0.0
 
     async def start(self) -> None:
         """Start to accept connections."""
@@ -147,23 +185,35 @@ class PeerNetwork:
 
     def send_messages(self, outgoing: list[tuple[str, messages.Message]]) -> None:
         """Write messages now. Those for a peer that is not connected are dropped."""
-        used_connections = set()
+        used_connections = []
         for name, message in outgoing:
             link = self._links.get(name)
-            if link and link.connections:
+            if link and link.channels:
+                channel = link.channels["bulk"]
                 # A ProposeResponse shares the write of its append, unless it would have to queue.
-                is_bulk = isinstance(message, messages.Append | messages.Propose) or (
-                    isinstance(message, messages.ProposeResponse)
-                    and not link.connections["bulk"].get_write_buffer_size()
+                is_bulk = type(message) in _BULK_TYPES or (
+                    type(message) is messages.ProposeResponse
+                    and not channel.connection.get_write_buffer_size()
                 )
-                purpose: _Purpose = "bulk" if is_bulk else "control"
-                connection = link.connections[purpose]
+                if not is_bulk:
+                    channel = link.channels["control"]
                 body = encode(message)
-                link.sent_byte_counts[purpose] += len(body)
-                connection.send(body)
-                used_connections.add(connection)
+                channel.sent_byte_count += len(body)
+                channel.connection.buffer_message(body)
+                used_connections.append(channel.connection)
         for connection in used_connections:
             connection.flush()
+
+    def check_links(self, now: float) -> None:
+        """Ping the connections that may have stalled. now excludes the pauses of this process.
+
+        The replica calls this whenever it runs, so that the checks cause no wake-up of their own.
+        """
+        if now >= self._check_time:
+            self._check_time = now + _PING_INTERVAL_SECONDS
+            for link in self._links.values():
+                for channel in link.channels.values():
+                    channel.check_connection(now)
 
     async def dial_peer(self, name: str) -> Connection:
         """Open a new connection to a known peer, or raise UnavailableError."""
@@ -188,17 +238,17 @@ class PeerNetwork:
                     connection.on_close = lambda _: link.wake_event.set()
                     greeting = encode(_Greeting(self._own_member, purpose))
                     await wait_for_reply(connection.call(greeting), _CALL_TIMEOUT_SECONDS)
-                link.connections = connections
+                link.channels = {purpose: _Channel(item) for purpose, item in connections.items()}
                 redial_seconds, logged_reason = _MIN_REDIAL_SECONDS, ""
                 self._handlers.on_connected()
-                await self._monitor_link(link)
+                await self._wait_for_closure(link)
             except RiverbendError as error:
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     fields = {"peer": link.member.name, "reason": logged_reason}
                     _logger.info("a peer is not connected", extra=fields)
             finally:
-                link.connections = {}
+                link.channels = {}
                 for connection in connections.values():
                     connection.close()
             if connections:
@@ -206,16 +256,14 @@ class PeerNetwork:
             await link.sleep(redial_seconds)
             redial_seconds = min(2 * redial_seconds, _MAX_REDIAL_SECONDS)
 
-    async def _monitor_link(self, link: _Link) -> None:
-        """Raise when a connection closes or stalls. After a partition TCP retries too slowly."""
-        for interval_count in itertools.count(1):
-            is_keepalive_due = interval_count % _KEEPALIVE_INTERVAL_COUNT == 0
-            for purpose, connection in link.connections.items():
-                byte_count = link.sent_byte_counts.pop(purpose, 0)
-                if byte_count or is_keepalive_due or connection.is_closed:
-                    timeout_seconds = _CALL_TIMEOUT_SECONDS + byte_count // _MIN_BYTES_PER_SECOND
-                    await wait_for_reply(connection.call(encode(_Ping())), timeout_seconds)
-            await link.sleep(_PING_INTERVAL_SECONDS)
+    async def _wait_for_closure(self, link: _Link) -> None:
+        """Raise the error with which one of the connections closes."""
+        while True:
+            for channel in link.channels.values():
+                if channel.connection.is_closed:
+                    raise channel.connection.close_error
+            link.wake_event.clear()
+            await link.wake_event.wait()
 
     def _accept(self, connection: Connection) -> None:
         peer, own = connection.peer, self._credentials.identity
@@ -231,6 +279,8 @@ class PeerNetwork:
         self._credentials.revocations.check_identity(connection.peer)
         message = decode_union(body, _Inbound)
         if isinstance(message, messages.Message):
+            if _is_receipt(message) and (link := self._links.get(name)) and link.channels:
+                link.channels["control"].is_confirmed = True
             self._handlers.on_message(name, message)
         elif isinstance(message, SnapshotRequest):
             self._handlers.on_snapshot_request(connection, call_id, message)
@@ -249,7 +299,7 @@ class PeerNetwork:
         self._greetings[connection] = greeting
         self._update_links()
         link = self._links[name]
-        if link.connections:
+        if link.channels:
             self._handlers.on_connected()
         else:
             link.wake_event.set()

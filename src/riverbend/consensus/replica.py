@@ -302,35 +302,41 @@ class Replica:
             self._loop.call_soon(self._flush)
 
     def _flush(self) -> None:
-        self._is_flush_scheduled = False
+        # Events during the effects, such as an inline sync, need no further flush.
+        self._is_flush_scheduled = True
         if not self._is_running:
             return
+        node = self._node
         try:
-            self._advance_clock()
-            if self._execute_effects():
-                # The acknowledgement must not wait for the entries that are applied next.
-                self._execute_effects()
+            has_more = self._execute_effects()
             has_backlog = self._snapshots.has_backlog()
             if has_backlog:
                 self._snapshots.apply_entries()
-                self._schedule_flush()
+                has_more = has_more or self._snapshots.has_backlog() or node.has_requests()
+            self._network.check_links(node.clock.now)
             self._start_checkpoint_if_due()
         except Exception as error:
             self._exit_process(error)
+        self._is_flush_scheduled = False
         self._report_role()
         if has_backlog:
             self._notify(self.on_applied)
+        if has_more:
+            self._schedule_flush()
 
     def _execute_effects(self) -> bool:
-        """Return whether a batch was synced during the call."""
+        """Return whether another flush is needed."""
         node = self._node
+        self._advance_clock()
         effects = node.flush()
         self._update_links()
-        self._network.send_messages(effects.outgoing)
+        if effects.outgoing:
+            self._network.send_messages(effects.outgoing)
         if effects.snapshot_source and (not self._fetch_task or self._fetch_task.done()):
             self._fetch_task = self._start_task(self._fetch_snapshot(effects.snapshot_source))
-        if effects.has_more:
-            self._schedule_flush()
+        if effects.write_batch and self._log_writer.submit_batch(effects.write_batch):
+            # The acknowledgement must not wait for the entries that are applied next.
+            return self._execute_effects()
         if self._timer is None or node.tick_time != self._timer_time:
             if self._timer:
                 self._timer.cancel()
@@ -338,8 +344,7 @@ class Replica:
             # The event loop rounds timers to milliseconds, and may fire them that much early.
             delay_seconds = node.tick_time - time.monotonic() + 0.001
             self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
-        batch = effects.write_batch
-        return batch is not None and self._log_writer.submit_batch(batch)
+        return effects.has_more
 
     def _update_links(self) -> None:
         core = self._node.core

@@ -80,6 +80,10 @@ class RequestTracker:
         """Queue the addition of new_member or, if that is None, the removal of name."""
         self._queries[self._create_id()] = _Query([(deadline, complete)], (name, new_member))
 
+    def has_requests(self) -> bool:
+        """Return whether any request is pending."""
+        return bool(self._proposals or self._queries)
+
     def flush(self, applied_term: int) -> bool:
         """Send what is due. Return whether another call would send more."""
         core = self._core
@@ -91,7 +95,8 @@ class RequestTracker:
                 query.retry_time = 0.0
         if core.leader is None:
             return False
-        self._send_queries(core.leader)
+        if self._queries:
+            self._send_queries(core.leader)
         # Once an entry of this term is applied, no proposal of an earlier term can still apply.
         if not self._unsent_ids or applied_term != core.term:
             return False

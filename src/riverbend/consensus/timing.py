@@ -14,7 +14,9 @@ CONTACT_TIMEOUT_SECONDS = 1.2
 CAMPAIGN_RETRY_SECONDS = 0.05
 # The gap between successive members' campaigns after the leader's connection has closed.
 CAMPAIGN_STAGGER_SECONDS = 0.02
-# How long a leader may withhold entries from a follower that no majority needs.
+# A heartbeat asks for a response after this much silence, so an idle follower answers every other.
+RESPONSE_INTERVAL_SECONDS = 0.3
+# If no entry commits for this long, a leader also appends to the followers that no majority needs.
 DEFERRED_APPEND_SECONDS = 0.03
 
 _MAX_STEP_SECONDS = MAX_TICK_SECONDS + 0.01

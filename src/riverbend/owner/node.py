@@ -97,6 +97,7 @@ class OwnerNode(Node):
         if self.state.ledger.position != self._seen_position:
             self._seen_position = self.state.ledger.position
             self.on_ledger_change()
+            self.peers.resume_polling()
             self._prepare_statistics(self._prepared_position)
             if self._list_missing_snapshots():
                 self.waiters.notify_key("datasets")
@@ -159,12 +160,19 @@ class OwnerNode(Node):
             self._led_since = asyncio.get_running_loop().time()
             self._leader_tasks = [
                 self.start_task(serve_as_leader(self)),
-                self.start_task(self.peers.watch_peers(self.dispatcher.dispatch_tasks)),
+                self.start_task(
+                    self.peers.watch_peers(self.dispatcher.dispatch_tasks, self._is_idle)
+                ),
             ]
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
                 task.cancel()
             self._leader_tasks = []
+
+    def _is_idle(self) -> bool:
+        """Tell whether no task depends on a peer, and no peer's status is about to change."""
+        snapshot_ids = {entry.snapshot_id for entry in self.state.governance.datasets.values()}
+        return self.dispatcher.is_idle() and self.peers.are_ready(snapshot_ids)
 
     def _prepare_recent_statistics(self) -> None:
         self._prepare_statistics(0)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
+from riverbend.node.waiters import Waiters
 from riverbend.owner import tasks
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.errors import RiverbendError
@@ -14,6 +15,7 @@ from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import Credentials
 
 _STATUS_INTERVAL_SECONDS = 0.3
+_IDLE_INTERVAL_SECONDS = 5.0
 _STATUS_TIMEOUT_SECONDS = 1.0
 
 
@@ -33,6 +35,7 @@ class Peers:
         self._credentials = credentials
         self._replica = replica
         self._peers: dict[str, Peer] = {}
+        self._waiters = Waiters()
 
     def list_peers(self) -> list[Peer]:
         """Return the current members other than this replica."""
@@ -57,12 +60,25 @@ class Peers:
         """Ask every peer for its status."""
         await asyncio.gather(*map(self._refresh_status, self.list_peers()))
 
-    async def watch_peers(self, on_refresh: Callable[[], None]) -> None:
-        """Keep the statuses current, until cancelled."""
+    def are_ready(self, snapshot_ids: set[str]) -> bool:
+        """Tell whether every peer has reported that it can compute on snapshot_ids."""
+        statuses = [peer.status for peer in self._peers.values()]
+        return all(s and s.worker_count and snapshot_ids <= s.snapshot_ids for s in statuses)
+
+    def resume_polling(self) -> None:
+        """End the idle interval of watch_peers."""
+        self._waiters.notify_key("activity")
+
+    async def watch_peers(
+        self, on_refresh: Callable[[], None], is_idle: Callable[[], bool]
+    ) -> None:
+        """Keep the statuses current, until cancelled. While is_idle holds, poll rarely."""
         try:
             while True:
                 await self.refresh_statuses()
                 on_refresh()
+                if is_idle():
+                    await self._waiters.wait_for_key("activity", _IDLE_INTERVAL_SECONDS)
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
         finally:
             for peer in self._peers.values():

@@ -127,6 +127,11 @@ class HubSession:
                 self._scheduler.add_run(open_run.run, answered_at + open_run.remaining_seconds)
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
+            if work.runs:
+                node.peers.resume_polling()
+                # The runs' tasks start in one loop iteration and are written in the next.
+                await asyncio.sleep(0)
+                await asyncio.sleep(0)
             # While every worker is busy, runs may as well collect at the hub.
             if node.dispatcher.is_saturated():
                 age_seconds = self._scheduler.get_oldest_age_seconds()

@@ -90,17 +90,21 @@ class Connection(asyncio.Protocol):
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
-        self._close_error: RiverbendError = UnavailableError("the connection was closed")
+        self.close_error: RiverbendError = UnavailableError("the connection was closed")
 
     def send(self, body: bytes) -> None:
         """Queue an encoded message that expects no reply. A closed connection drops it."""
         self._queue_frame(0, FrameKind.MESSAGE, body)
 
+    def buffer_message(self, body: bytes) -> None:
+        """Like send, but schedule no write: the caller must call flush."""
+        self._output += (_HEADER.pack(len(body), 0, FrameKind.MESSAGE), body)
+
     def call(self, body: bytes) -> "asyncio.Future[bytes]":
         """Queue an encoded message, and return the future of the encoded reply."""
         future: asyncio.Future[bytes] = self._loop.create_future()
         if self.is_closed:
-            future.set_exception(self._close_error)
+            future.set_exception(self.close_error)
         else:
             if not self._calls:
                 self._last_progress_time = self._loop.time()
@@ -152,11 +156,11 @@ class Connection(asyncio.Protocol):
     def _finish(self, error: RiverbendError | None) -> None:
         self.is_closed = True
         self._closed.set()
-        self._close_error = error or self._close_error
+        self.close_error = error or self.close_error
         calls, self._calls = self._calls, {}
         for future in calls.values():
             if not future.done():
-                future.set_exception(self._close_error)
+                future.set_exception(self.close_error)
                 # A caller that has stopped waiting must not cause a "never retrieved" log line.
                 future.exception()
         if self.on_close:

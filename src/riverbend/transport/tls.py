@@ -5,7 +5,6 @@ connection. pyOpenSSL uses the current one that cryptography bundles. See journa
 """
 
 import asyncio
-import contextlib
 from typing import Any, cast
 
 from cryptography import x509
@@ -109,12 +108,14 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
 
     def _send_ciphertext(self, plaintext_length: int) -> None:
         capacity = plaintext_length + plaintext_length // 64 + _CIPHERTEXT_OVERHEAD_BYTES
-        with contextlib.suppress(SSL.WantReadError):
-            while not self._socket.is_closing():
+        while not self._socket.is_closing():
+            try:
                 ciphertext = self._tls.bio_read(capacity)
-                self._socket.write(ciphertext)
-                if len(ciphertext) < capacity:
-                    return
+            except SSL.WantReadError:
+                return
+            self._socket.write(ciphertext)
+            if len(ciphertext) < capacity:
+                return
 
     def connection_lost(self, exc: Exception | None) -> None:
         error = self._error or exc
