@@ -4,7 +4,6 @@ import asyncio
 import gc
 import importlib
 import multiprocessing
-import os
 import resource
 import time
 from collections.abc import Sequence
@@ -100,9 +99,6 @@ async def _serve_burst(
 
 
 def _serve_bursts(pipe: Connection, profile_directory: Path, shares_connections: bool) -> None:
-    # Linux's autogroup scheduling divides the CPUs among sessions, and each node has its own. In
-    # one session, all the researchers together would get the share of one node.
-    os.setsid()
     for module in _PRELOADED_MODULES:
         importlib.import_module(module)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

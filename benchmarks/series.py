@@ -10,7 +10,12 @@ import msgspec
 from benchmarks.deployment import approve_examples, find_snapshots, get_row_counts
 from benchmarks.faults import FaultPlan
 from benchmarks.load import LoadGenerator
-from benchmarks.machine import describe_hardware, describe_memory
+from benchmarks.machine import (
+    describe_hardware,
+    describe_memory,
+    sample_processes,
+    subtract_samples,
+)
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
@@ -19,6 +24,20 @@ from riverbend.deploy.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
 _PLANNING_SECONDS_PER_REQUEST = 0.1
+_PLANNING_SAMPLE_SECONDS = 0.5
+_MAX_IDLE_WORKER_CORES = 0.3
+
+
+def _wait_until_planned(cluster: LocalCluster) -> None:
+    """Wait until this machine's workers are idle, which takes longer with many nodes per core."""
+    before = sample_processes(cluster)
+    while before:
+        time.sleep(_PLANNING_SAMPLE_SECONDS)
+        after = sample_processes(cluster)
+        cpu_seconds = sum(subtract_samples(after, before).get("workers", []))
+        if cpu_seconds <= _MAX_IDLE_WORKER_CORES * _PLANNING_SAMPLE_SECONDS:
+            return
+        before = after
 
 
 def run_bursts(
@@ -37,6 +56,7 @@ def run_bursts(
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
         statistics = asyncio.run(approve_examples(cluster, arguments.statistics))
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
+        _wait_until_planned(cluster)
         start_times = arguments.start_at or [None] * arguments.bursts
         for index, start_time in enumerate(start_times, first_index):
             runs = plan_burst(traffic, statistics, active_row_counts, index)
