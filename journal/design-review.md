@@ -7,6 +7,38 @@ whole, and the central files of `consensus`, `query`, `owner`, `hub` and `client
 the executors, the joins and the snapshot writer. All source went through a clone detector, vulture, and scripts that
 list equal names and parameters that no caller sets.
 
+A second review, also by a model, read all Python under `src` in full, and repeated the clone detector and
+vulture. It did not read the C kernels, the tests or the benchmarks.
+
+## Wrong results
+
+The second review compared 267 statements, written around suspicious code, with plain DuckDB on 5,000
+synthetic rows. The tests already covered 97% of the lines of `query`, `aggregator` and `audit`, so
+coverage did not point to any of these.
+
+| Statement | Riverbend | DuckDB | Now |
+|---|--:|--:|---|
+| `GROUP BY a.patient_id, b.patient_id` after a `LEFT JOIN`: the inferred row bound ignored that the second key can be NULL | 656 | 1,200 | Fixed |
+| `*` after a `RIGHT` or `FULL JOIN … USING`, with columns renamed by position | 0 | 942 | Fixed |
+| `age()` across the end of a month | 350 | 360 | Fixed |
+| `ILIKE … ESCAPE 'X'` | 0 | 220 | Fixed |
+| Patients whose equal decimals have variance 0 | 0 | 2 | Fixed |
+| `quantile_disc(x, 0.9 ORDER BY x DESC)` ignored the order | 82 | 11 | Refused |
+| A comma before a `RIGHT`, `FULL` or `NATURAL` join had the wrong precedence | 3,695 | 5,000 | Refused |
+| A series of months that starts after day 28 | 11 | 16 | Refused |
+
+The first row escaped the dialect's tests because they remove the row bound before comparing. Smaller
+errors were in `GROUPING()` with a key spelled in two ways, in `printf` and `format`, and in repeated
+aliases. `log2`, `log10` and `%` of a noised value ignored its noise, so their intervals were missing or
+wrong. `run submit` said that a failed run had spent nothing, although a lost hospital stays charged.
+
+Three differences from DuckDB stay, and `docs/sql.md` lists them: NULL inside a row value or list, the type
+of a median of decimals, and the rounding in a variance of doubles.
+
+The kernels and the reference executor agreed on 486 of 488 plans from the same statements, with row bounds
+of 2 and 1,000. The kernels pass the other two to DuckDB by design. So the errors above arose before or after
+execution, or in code that both executors share, where comparing the two cannot find them.
+
 ## A failure that revealed one patient
 
 **Problem.** Import admits 100,000 rows of one patient, and the compiler admits a join of visits with
@@ -46,7 +78,8 @@ guarantee. A dry run does not count the patients that are left out.
 
 | Logic | Copies | Now |
 |---|--:|---|
-| Parsing a user's TOML | 2 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys |
+| Parsing a user's TOML | 3 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys. The first review missed the copy for profiles and node configurations |
+| A relation's column names; the largest decimal scale | 2 or more each | `get_output_names`; `MAX_SCALE` |
 | Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
 | The paths within a data directory | 10 | Properties of `NodeConfig` |
 | A node's role from its group | 4 | `get_node_role` |
@@ -54,7 +87,8 @@ guarantee. A dry run does not count the patients that are left out.
 
 The clone detector reported 77 pairs. The first 60 were mostly import lists, struct fields and command
 signatures; equal names found the real copies. One dead method and three parameters that nothing set were
-removed.
+removed. The second review found 60 pairs, and no copied logic in the first 40. Vulture found no dead function.
+Reading found dead branches: casts to lists, which the parser refuses earlier.
 
 ## Kept on purpose
 
@@ -62,7 +96,8 @@ removed.
   kernels. Each is a check only because it is separate.
 - The aggregator has its own operators, because each value carries up to 999 replicates.
 - The terminal table is not Rich's, which cuts ids at the terminal's width.
-- `LocalCluster.up` and `down` are not verbs. They carry the names of the commands that they implement.
+- The audit export replaces its file without `protocol/files.py`, because it needs a private temporary file.
+- The command line, the notebook display and the console each word their own messages.
 - `owner/release.py` is the release rule, in 145 lines. Its bookkeeping is in `debits.py`.
 
 ## Stored formats
