@@ -95,6 +95,16 @@ def test_kept_tables_do_not_depend_on_earlier_parameters(synthetic_snapshot):
             np.testing.assert_array_equal(prepared.execute(parameters), expected, path.stem)
 
 
+def test_each_run_of_a_batch_has_the_values_that_it_has_alone(synthetic_snapshot, monkeypatch):
+    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 200_000)
+    for path in REQUEST_PATHS:
+        prepared = executor.prepare_statistic(load_case(path)[0], synthetic_snapshot)
+        batch = [load_case(path, seed)[1] for seed in (0, 1, 2, 1)]
+        expected = [prepared.execute(parameters) for parameters in batch]
+        parts = [prepared.execute_batch(batch, index, 2) for index in range(2)]
+        np.testing.assert_array_equal(np.sum(parts, 0), expected, path.stem)
+
+
 def test_every_documented_construct(tmp_path):
     snapshot, compared_count = write_rows(generate_rows(1, patient_count=60), tmp_path), 0
     for sql in list_valid_queries():

@@ -116,7 +116,7 @@ class CallGenerator:
         ]
         signed_run = self._credentials["researcher"].sign("run", encode(run))
         peer_calls = [
-            tasks.ComputePartial(self._request_id, DATASET, self._snapshot_id, signed_run),
+            tasks.ComputePartials(self._request_id, DATASET, self._snapshot_id, [signed_run]),
             tasks.GetPeerStatus(),
             tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
         ]

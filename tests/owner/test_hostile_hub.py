@@ -212,8 +212,8 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             owner_calls.Decide(own_decision),
             owner_calls.SetPolicy(bytes(16), dataset, {"budget": 10**12}),
             owner_calls.ListDebits(dataset, None, None, None, 10),
-            tasks.ComputePartial(
-                scenario.request_ids["12"], dataset, "0" * 64, scenario.released_run
+            tasks.ComputePartials(
+                scenario.request_ids["12"], dataset, "0" * 64, [scenario.released_run]
             ),
         ]:
             with pytest.raises(riverbend.PermissionDeniedError):

@@ -154,34 +154,41 @@ class FakeWorkerPool:
                 verify_integration(FakeVerifier(), task.entry)
                 future.set_result(encode(None))
             else:
-                future.set_result(encode(self._compute_partial(task, seconds)))
+                future.set_result(encode(self._compute_partials(task, seconds)))
         except RiverbendError as error:
             future.set_exception(error)
 
-    def _compute_partial(self, task, seconds):
+    def _compute_partials(self, task, seconds):
         try:
             request = self._read_request(task.request_id, task.dataset)
         except RiverbendError as error:
             raise UnavailableError(str(error)) from None
-        run = decode(task.run.payload, RunDocument)
-        RunLimits(decode(request, RequestDocument)).check_run(run)
-        checker = self._deployment.checker
-        checker.observe_execution(request, run, task.dataset)
+        runs = [decode(signed.payload, RunDocument) for signed in task.runs]
+        for run in runs:
+            RunLimits(decode(request, RequestDocument)).check_run(run)
+        for run in runs:
+            self._deployment.checker.observe_execution(request, run, task.dataset)
+        if len(runs) > 1:
+            self._process.simulation.path_counts["batch of runs"] += 1
         if task.part_count > 1:
-            return tasks.Computed(None, bytes(8), seconds, 0.0)
+            return tasks.Computed([], bytes(8 * len(runs)), seconds, 0.0)
+        return tasks.Computed(list(map(self._create_candidate, task.runs, runs)), b"", 0, 0)
+
+    def _create_candidate(self, signed_run, run):
+        checker = self._deployment.checker
         credentials = self._process.node.credentials
         owner = credentials.identity.group
         plaintext = b"value-%08d" % next(self._deployment.value_sequence)
         commitment = hashlib.sha256(plaintext).digest()
         checker.observe_candidate(owner, commitment, plaintext)
         document = PartialDocument(
-            run_digest=hashlib.sha256(task.run.payload).digest(),
+            run_digest=hashlib.sha256(signed_run.payload).digest(),
             owner=owner,
             commitment=commitment,
             envelope=plaintext,
         )
         signed = encode(credentials.sign("partial", encode(document)))
-        return tasks.Computed(Candidate(run.researcher, plaintext, commitment, signed), b"", 0, 0)
+        return Candidate(run.researcher, plaintext, commitment, signed)
 
 
 class FakeChildTemplate:

@@ -23,6 +23,7 @@ RARE_PATHS = (
     "answer researcher_cap",
     "answer revoked",
     "basic hold",
+    "batch of runs",
     "budget set before recovery",
     "call or reply duplicated",
     "call or reply lost",

@@ -1,9 +1,11 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
 import bisect
+import collections
 import contextlib
 import gc
-from collections.abc import Iterator
+import heapq
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -78,7 +80,7 @@ class PreparedStatistic:
         with limit_allocations():
             for _ in range(_MAX_ATTEMPT_COUNT):
                 with contextlib.suppress(MemoryError):
-                    values = self._compute_values(parameters, part_index, part_count)
+                    (values,) = self._compute_values([parameters], part_index, part_count)
                     limit_static_cache(self, self._static_cache)
                     return values
                 # Operators refer to each other, so reference counts alone do not free their tables.
@@ -88,24 +90,60 @@ class PreparedStatistic:
                 self._block_row_counts = [max(count // 32, 1) for count in self._block_row_counts]
         raise UnsupportedError("the kernels need more than MAX_EXECUTION_BYTES")
 
+    def execute_batch(
+        self, batch: Sequence[Parameters], part_index: int = 0, part_count: int = 1
+    ) -> list[NDArray[np.int64]]:
+        """Like execute for each of batch, but read each block from memory once.
+
+        Several runs raise UnsupportedError instead of waiting for one that needs DuckDB.
+        """
+        if len(batch) == 1:
+            return [self.execute(batch[0], part_index, part_count)]
+        try:
+            with limit_allocations():
+                return self._compute_values(batch, part_index, part_count)
+        except _FALLBACK_ERRORS:
+            raise UnsupportedError("the runs have to be executed separately") from None
+        finally:
+            limit_static_cache(self, self._static_cache)
+
     def _compute_values(
-        self, parameters: Parameters, part_index: int, part_count: int
-    ) -> NDArray[np.int64]:
-        values = []
+        self, batch: Sequence[Parameters], part_index: int, part_count: int
+    ) -> list[NDArray[np.int64]]:
+        values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
         ranges = self._storage.split_patients(
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
         )
-        for index, aggregation in enumerate(self._bind_aggregations(parameters)):
-            row_count = self._block_row_counts[index]
-            max_stored_rows = self._plan.aggregations[index].max_stored_rows
-            for segment, first, end in ranges:
-                if max_stored_rows < self._storage.max_patient_row_count:
-                    end = min(end, _count_small_patients(segment, max_stored_rows))
-                row_count = _add_patients(aggregation, segment, first, end, row_count)
-            self._block_row_counts[index] = row_count
-            values += aggregation.collect_values()
-        return np.concatenate(values)
+        for index, aggregations in enumerate(
+            zip(*map(self._bind_aggregations, batch), strict=True)
+        ):
+            scans = [self._scan_ranges(item, index, ranges) for item in aggregations]
+            # Merging advances the scan that is furthest behind, so it finds its rows in the cache.
+            collections.deque(heapq.merge(*scans), maxlen=0)
+            for run_values, aggregation in zip(values, aggregations, strict=True):
+                run_values += aggregation.collect_values()
+        return list(map(np.concatenate, values))
+
+    def _scan_ranges(
+        self, aggregation: Aggregation, index: int, ranges: list[tuple[SegmentVectors, int, int]]
+    ) -> Iterator[tuple[int, int]]:
+        """Add all ranges to the aggregation at index. Yield each block's position before it."""
+        row_count = self._block_row_counts[index]
+        max_stored_rows = self._plan.aggregations[index].max_stored_rows
+        for range_index, (segment, first, end) in enumerate(ranges):
+            if max_stored_rows < self._storage.max_patient_row_count:
+                end = min(end, _count_small_patients(segment, max_stored_rows))
+            # The next segment starts with small patients, so it takes the first block's size.
+            block_row_count, is_first = row_count, True
+            while first < end:
+                yield range_index, first
+                first, block_row_count = _add_block(
+                    aggregation, segment, first, end, block_row_count
+                )
+                if is_first:
+                    row_count, is_first = block_row_count, False
+        self._block_row_counts[index] = row_count
 
     def _bind_aggregations(self, parameters: Parameters) -> Iterator[Aggregation]:
         for aggregation, key_indexes in zip(
@@ -129,15 +167,15 @@ def _count_small_patients(segment: SegmentVectors, max_row_count: int) -> int:
     )
 
 
-def _add_patients(
+def _add_block(
     aggregation: Aggregation, segment: SegmentVectors, first: int, end: int, row_count: int
-) -> int:
-    """Add a range of patients in blocks whose size adapts, starting from about row_count rows.
+) -> tuple[int, int]:
+    """Add a block of about row_count rows from the start of a range of patients.
 
-    Return the size that suited the first block, since each segment starts with small patients.
+    Return the next patient, and the row count that would have suited the block.
     """
-    offsets, suitable_counts = segment.integers["offsets"], []
-    while first < end:
+    offsets = segment.integers["offsets"]
+    while True:
         remaining = offsets[end] - offsets[first]
         block_count = max(round(remaining / row_count), 1)
         # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
@@ -152,13 +190,8 @@ def _add_patients(
                 raise UnsupportedError("one patient has too many pairs of rows") from None
             row_count = max(length // 4, 1)
             continue
-        byte_count = max(kernels.reset_peak_bytes(), 1)
-        row_count = max(
-            min(length * TARGET_BLOCK_BYTES // byte_count, 8 * max(row_count, length)), 1
-        )
-        suitable_counts.append(row_count)
-        first = last
-    return suitable_counts[0] if suitable_counts else row_count
+        suitable_count = length * TARGET_BLOCK_BYTES // max(kernels.reset_peak_bytes(), 1)
+        return last, max(min(suitable_count, 8 * max(row_count, length)), 1)
 
 
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:

@@ -56,7 +56,7 @@ class OwnerApi:
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
-        register(tasks.ComputePartial, ["owner"], self._compute_partial)
+        register(tasks.ComputePartials, ["owner"], self._compute_partial)
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
@@ -214,7 +214,7 @@ class OwnerApi:
             commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
         )
 
-    async def _compute_partial(self, _caller: Identity, call: tasks.ComputePartial) -> msgspec.Raw:
+    async def _compute_partial(self, _caller: Identity, call: tasks.ComputePartials) -> msgspec.Raw:
         node = self._node
         if not node.snapshots.has_snapshot(call.snapshot_id):
             raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")

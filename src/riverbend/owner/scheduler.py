@@ -104,7 +104,7 @@ class Scheduler:
             obstacle = node.state.release.find_obstacle(terms)
         if obstacle:
             return None if obstacle == release.NOT_READY else obstacle
-        task = tasks.ComputePartial(terms.request_id, terms.dataset, dataset.snapshot_id, signed)
+        task = tasks.ComputePartials(terms.request_id, terms.dataset, dataset.snapshot_id, [signed])
         candidate = await node.dispatcher.compute_partial(task, terms.researcher)
         hold = commands.Hold(
             get_unix_milliseconds(), terms, run.parameters, dataset.snapshot_id, candidate

@@ -3,6 +3,8 @@
 Exact values travel only in these calls.
 """
 
+from typing import Annotated
+
 import msgspec
 
 from riverbend.owner.commands import Candidate
@@ -15,6 +17,7 @@ from riverbend.protocol.schema import Schema
 
 # (request id, snapshot id)
 StatisticKey = tuple[str, str]
+MAX_BATCH_COUNT = 32
 
 
 class ExecutionError(RiverbendError):
@@ -37,26 +40,26 @@ class PrepareStatistic(Call[None], frozen=True):
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):
-    """A finished candidate, or the exact int64 values of one part."""
+    """Each run's candidate or, for one part, the exact int64 values of each run in turn."""
 
-    candidate: Candidate | None
+    candidates: list[Candidate]
     exact_values: bytes
-    # The time of the scan alone, and of everything else.
+    # The time of the scans alone, and of everything else, for all runs together.
     scan_seconds: float
     other_seconds: float
 
 
-class ComputePartial(Call[Computed], frozen=True):
-    """Check a signed run, and compute it.
+class ComputePartials(Call[Computed], frozen=True):
+    """Check a batch of signed runs of one request, and compute them. If one fails, the call does.
 
-    With one part, the reply is the candidate. With more, each part's reply is its exact values,
-    and a last call with exact_parts adds them and makes the candidate.
+    With one part, the reply has the candidates. With more, each part's reply has its exact values,
+    and a last call with exact_parts adds them and makes the candidates.
     """
 
     request_id: Name
     dataset: Name
     snapshot_id: SnapshotId
-    run: Signed
+    runs: Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=MAX_BATCH_COUNT)]
     part_index: Count = 0
     part_count: Count = 1
     exact_parts: list[bytes] = []

@@ -14,9 +14,12 @@ import time
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic, release_scratch_memory
+from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.snapshot import Snapshot, open_snapshot
+from riverbend.engine.vectors import UnsupportedError
 from riverbend.node.children import run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
@@ -25,7 +28,7 @@ from riverbend.owner.priority import lower_priority
 from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
-from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.protocol.errors import (
     PermissionDeniedError,
@@ -38,7 +41,7 @@ from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
 _TASK = (
-    tasks.ComputePartial
+    tasks.ComputePartials
     | tasks.PrepareStatistic
     | tasks.VerifyIntegration
     | tasks.ReloadCertificate
@@ -54,6 +57,27 @@ _MIN_RESERVE, _MAX_RESERVE = 512, 32_768
 class _Statistic:
     limits: RunLimits
     prepared: PreparedStatistic
+
+
+@dataclass(slots=True)
+class _CheckedRun:
+    payload: bytes
+    document: RunDocument
+    signer_serial_number: str
+    parameters: Parameters
+
+
+def _compute_exact_values(
+    prepared: PreparedStatistic, task: tasks.ComputePartials, runs: list[_CheckedRun]
+) -> list[NDArray[np.int64]]:
+    if task.exact_parts:
+        parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
+        return list(np.sum(parts, 0).reshape(len(runs), -1))
+    batch = [run.parameters for run in runs]
+    try:
+        return prepared.execute_batch(batch, task.part_index, task.part_count)
+    except UnsupportedError:
+        raise tasks.ExecutionError("the runs could not be executed as a batch") from None
 
 
 class _Worker:
@@ -77,7 +101,7 @@ class _Worker:
         task = decode_union(body, _TASK)
         # Replies to short tasks share a write, and so a wake-up, but none waits for a long task.
         now = time.monotonic()
-        seconds = task.estimated_seconds if isinstance(task, tasks.ComputePartial) else math.inf
+        seconds = task.estimated_seconds if isinstance(task, tasks.ComputePartials) else math.inf
         if now + seconds - self._last_flush_time > _MAX_REPLY_DELAY_SECONDS:
             node.flush()
             self._last_flush_time = now
@@ -105,8 +129,8 @@ class _Worker:
 
     def _run_task(self, task: object) -> object:
         match task:
-            case tasks.ComputePartial():
-                return self._compute_partial(task)
+            case tasks.ComputePartials():
+                return self._compute_partials(task)
             case tasks.PrepareStatistic():
                 self._prepare_statistic(task)
             case tasks.VerifyIntegration():
@@ -131,35 +155,41 @@ class _Worker:
         except RiverbendError as error:
             self._statistics[task.key] = error.with_traceback(None)
 
-    def _compute_partial(self, task: tasks.ComputePartial) -> tasks.Computed:
+    def _compute_partials(self, task: tasks.ComputePartials) -> tasks.Computed:
         started_at = time.thread_time()
         statistic = self._statistics.get((task.request_id, task.snapshot_id))
         if statistic is None:
             raise tasks.ExecutionError("the statistic could not be prepared")
         if isinstance(statistic, RiverbendError):
             raise statistic.with_traceback(None)
-        signer = self._credentials.verifier.verify("run", task.run)
-        self._credentials.revocations.check_identity(signer)
-        run = decode(task.run.payload, RunDocument)
-        if (signer.name, task.request_id) != (run.researcher, run.request_id):
-            raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
-        parameters = statistic.limits.check_run(run)
+        runs = [self._check_run(signed, task.request_id, statistic.limits) for signed in task.runs]
         scan_started_at = time.thread_time()
-        if task.exact_parts:
-            exact_values = np.sum([np.frombuffer(part, np.int64) for part in task.exact_parts], 0)
-        else:
-            exact_values = statistic.prepared.execute(parameters, task.part_index, task.part_count)
+        exact_values = _compute_exact_values(statistic.prepared, task, runs)
         scan_seconds = time.thread_time() - scan_started_at
         if task.part_count > 1:
-            return tasks.Computed(None, exact_values.tobytes(), scan_seconds, 0.0)
-        values = add_noise(statistic.limits.request.release, exact_values, run.epsilon)
+            return tasks.Computed([], np.concatenate(exact_values).tobytes(), scan_seconds, 0.0)
+        release = statistic.limits.request.release
+        candidates = [
+            self._create_candidate(run, add_noise(release, values, run.document.epsilon))
+            for run, values in zip(runs, exact_values, strict=True)
+        ]
+        other_seconds = time.thread_time() - started_at - scan_seconds
+        return tasks.Computed(candidates, b"", scan_seconds, other_seconds)
+
+    def _check_run(self, signed: Signed, request_id: str, limits: RunLimits) -> _CheckedRun:
+        signer = self._credentials.verifier.verify("run", signed)
+        self._credentials.revocations.check_identity(signer)
+        run = decode(signed.payload, RunDocument)
+        if (signer.name, request_id) != (run.researcher, run.request_id):
+            raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
+        return _CheckedRun(signed.payload, run, signer.serial_number, limits.check_run(run))
+
+    def _create_candidate(self, run: _CheckedRun, noised_values: list[int]) -> Candidate:
         document, plaintext = seal_values(
-            values, task.run.payload, run.partial_key, self._config.group
+            noised_values, run.payload, run.document.partial_key, self._config.group
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
-        candidate = Candidate(signer.serial_number, plaintext, document.commitment, partial)
-        other_seconds = time.thread_time() - started_at - scan_seconds
-        return tasks.Computed(candidate, b"", scan_seconds, other_seconds)
+        return Candidate(run.signer_serial_number, plaintext, document.commitment, partial)
 
 
 def _start_worker(

@@ -106,7 +106,7 @@ class WorkerPool:
             if future.done():
                 continue
             seconds = _PLANNING_SECONDS
-            if isinstance(task, tasks.ComputePartial):
+            if isinstance(task, tasks.ComputePartials):
                 seconds = task.estimated_seconds
                 try:
                     self._ensure_prepared(worker, task.request_id, task.dataset, task.snapshot_id)
