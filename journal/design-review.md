@@ -7,8 +7,8 @@ whole, and the central files of `consensus`, `query`, `owner`, `hub` and `client
 the executors, the joins and the snapshot writer. All source went through a clone detector, vulture, and scripts that
 list equal names and parameters that no caller sets.
 
-A second review, also by a model, read all Python under `src` in full, and repeated the clone detector and
-vulture. It did not read the C kernels, the tests or the benchmarks.
+A second review, also by a model, read the Python under `src`, the C kernels and the console's templates,
+and repeated the clone detector and vulture. It did not read the tests or the benchmarks.
 
 ## Wrong results
 
@@ -36,8 +36,7 @@ Three differences from DuckDB stay, and `docs/sql.md` lists them: NULL inside a 
 of a median of decimals, and the rounding in a variance of doubles.
 
 The kernels and the reference executor agreed on 486 of 488 plans from the same statements, with row bounds
-of 2 and 1,000. The kernels pass the other two to DuckDB by design. So the errors above arose before or after
-execution, or in code that both executors share, where comparing the two cannot find them.
+of 2 and 1,000. The kernels pass the other two to DuckDB by design.
 
 ## A failure that revealed one patient
 
@@ -79,7 +78,7 @@ guarantee. A dry run does not count the patients that are left out.
 | Logic | Copies | Now |
 |---|--:|---|
 | Parsing a user's TOML | 3 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys. The first review missed the copy for profiles and node configurations |
-| A relation's column names; the largest decimal scale | 2 or more each | `get_output_names`; `MAX_SCALE` |
+| A relation's column names; the largest decimal scale; the code that a data owner approves in the console | 2 or more each | `get_output_names`; `MAX_SCALE`; one template macro |
 | Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
 | The paths within a data directory | 10 | Properties of `NodeConfig` |
 | A node's role from its group | 4 | `get_node_role` |
