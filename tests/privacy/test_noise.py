@@ -1,9 +1,11 @@
 """The noise and its scale. False-alarm rates are 3e-6 for duplicates, and else 1e-8 or less."""
 
 import inspect
+import itertools
 import math
 import multiprocessing
 import random
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 
@@ -12,6 +14,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from riverbend.privacy import noise
 from riverbend.privacy.noise import add_noise
 from riverbend.privacy.sensitivity import compute_noise_scales, compute_sensitivity
 from riverbend.protocol.epsilon import parse_epsilon
@@ -20,7 +23,7 @@ from riverbend.protocol.release import MAX_PATIENT_COUNT, MAX_SENSITIVITY, Compo
 from tests.privacy.releases import COUNT, build_release
 
 FALSE_ALARM_RATE = 1e-9
-# Scale 2e11 at the least epsilon, so it uses the reserve. Two samples are equal once in 1e12.
+# Scale 2e11 at the least epsilon, so it uses the reserve. Two magnitudes are equal once in 4e11.
 WIDE_RELEASE = build_release([Component("count", "wide", max_contributions=200)])
 
 
@@ -141,7 +144,8 @@ def test_output_is_integers_within_64_bits():
 
 
 def draw_wide_samples(sample_count):
-    return [add_noise(WIDE_RELEASE, [0], 1)[0] for _ in range(sample_count)]
+    """Return magnitudes, so that a sample that is reused with the other sign is also equal."""
+    return [abs(add_noise(WIDE_RELEASE, [0], 1)[0]) for _ in range(sample_count)]
 
 
 def test_no_sample_is_used_twice_across_threads():
@@ -150,12 +154,47 @@ def test_no_sample_is_used_twice_across_threads():
     assert len(set(samples)) == 2_000
 
 
+def test_each_drawn_sample_perturbs_exactly_one_value(monkeypatch):
+    """Number the samples, so that reuse shows whatever the cell, component, scale or thread."""
+    numbers = itertools.count(1)
+
+    def build_measurement(scale):
+        assert scale == 2**54
+        return lambda zeros: [(-1) ** n * (n * 2**34 + 1) for n in [next(numbers) for _ in zeros]]
+
+    monkeypatch.setattr(noise, "_build_measurement", build_measurement)
+    monkeypatch.setattr(noise, "_reserve", noise._reserve[:0])
+    components = [Component("count", "a", 2**19), Component("count", "b", 2**20)]
+
+    def recover_numbers(cell_count):
+        # At epsilon 1 or 1/2, each scale is 2**20 times a factor, and so is each sample's number.
+        release, recovered = build_release(components, cell_count=cell_count), []
+        for units, factor in [(10**9, 1), (10**9 // 2, 2)] * (5_000 // cell_count):
+            noise.refill_reserve(100)
+            values = np.abs(add_noise(release, [0] * 2 * cell_count, units))
+            recovered += (values // np.repeat([factor, 2 * factor], cell_count)).tolist()
+        return recovered
+
+    interval_seconds = sys.getswitchinterval()
+    sys.setswitchinterval(1e-6)
+    try:
+        with ThreadPoolExecutor(4) as pool:
+            used = list(itertools.chain(*pool.map(recover_numbers, [1, 1, 7, 500])))
+    finally:
+        sys.setswitchinterval(interval_seconds)
+    unused = [abs(sample) // 2**34 for sample in noise._reserve]
+    assert sorted(used + unused) == list(range(1, next(numbers)))
+
+
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_forked_children_share_no_samples_with_their_parent():
     samples = []
-    # Two forks one sample apart, so that at least one inherits a buffer that is not empty.
     for _ in range(2):
+        while noise.refill_reserve(100):
+            pass
+        reserve_count = len(noise._reserve)
         samples += draw_wide_samples(1)
+        assert len(noise._reserve) == reserve_count - 1
         with multiprocessing.get_context("fork").Pool(1) as pool:
             samples += pool.apply(draw_wide_samples, [40])
     samples += draw_wide_samples(40)

@@ -26,6 +26,8 @@ from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers
 # per patient. For the others, deriving it from the row numbers is as fast.
 _MAX_PATIENT_BITMAP_COUNT = 32
 _MIN_ENTRIES_PER_PATIENT = 1 / 32
+# Linux caches a file in huge pages, which scans read faster, only where one write covers a page.
+_HUGE_PAGE_BYTES = 2 << 20
 
 
 @dataclass(frozen=True)
@@ -43,14 +45,23 @@ class _ArrayWriter:
 
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
+        self._pending = bytearray()
         self.digest = hashlib.sha256()
         self.arrays: dict[str, StoredArray] = {}
         self.size = 0
 
     def write_bytes(self, content: bytes | memoryview) -> None:
-        self._file.write(content)
+        """Append content. The caller ends with write_remainder."""
+        self._pending += content
+        if byte_count := len(self._pending) // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES:
+            self._file.write(memoryview(self._pending)[:byte_count])
+            self._pending = self._pending[byte_count:]
         self.digest.update(content)
         self.size += len(content)
+
+    def write_remainder(self) -> None:
+        """Write the bytes that do not fill a huge page."""
+        self._file.write(self._pending)
 
     def write_array(self, name: str, values: Array) -> None:
         """Write values, as a bitmap if they are Boolean."""
@@ -102,6 +113,7 @@ def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> Wri
         for projection in layout.projections:
             _write_projection(writer, layout, projection, codes, patients)
         writer.write_bytes(bytes(FILE_PADDING))
+        writer.write_remainder()
         file.flush()
         os.fsync(file.fileno())
     sha256 = writer.digest.hexdigest()

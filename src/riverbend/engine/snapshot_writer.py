@@ -19,7 +19,7 @@ from riverbend.engine.snapshot_format import FORMAT_VERSION, MANIFEST_NAME, Mani
 from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.engine.snapshot_segment import WrittenSegment, write_segment
 from riverbend.engine.snapshot_spill import BUCKET_COUNT, RowSpill
-from riverbend.protocol.files import sync_path
+from riverbend.protocol.files import replace_file, sync_path
 from riverbend.protocol.schema import Schema
 
 SEGMENT_ROW_COUNT = 8_000_000
@@ -108,11 +108,7 @@ def publish_snapshot(
         segments=tuple(written.segment for written in segments),
     )
     content = msgspec.json.encode(manifest, order="deterministic")
-    with (staging_directory / MANIFEST_NAME).open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    sync_path(staging_directory)
+    replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())
     try:
         staging_directory.rename(directory)

@@ -50,7 +50,10 @@ _MAX_REPLY_DELAY_SECONDS = 0.01
 # After this long without a task, a worker draws noise for this many runs of each statistic.
 _IDLE_SECONDS = 1.0
 _RESERVED_RUN_COUNT = 4
-_MIN_RESERVE, _MAX_RESERVE = 512, 32_768
+_MIN_RESERVE, _MAX_RESERVE = 2048, 32_768
+# A timer that is this late shows that other processes need the CPU, so drawing noise pauses.
+_MAX_TIMER_DELAY_SECONDS = 0.01
+_REFILL_PAUSE_SECONDS = 0.5
 
 
 @dataclass(slots=True)
@@ -88,7 +91,7 @@ class _Worker:
         self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
         self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
         self._last_task_time = self._last_flush_time = 0.0
-        self._is_refill_scheduled = False
+        self._is_idle_work_scheduled = False
         self._reserve_count = _MIN_RESERVE
         node.on_message = self._handle_task
 
@@ -114,18 +117,32 @@ class _Worker:
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
         self._last_task_time = time.monotonic()
-        if not self._is_refill_scheduled:
-            self._refill_noise()
+        if not self._is_idle_work_scheduled:
+            self._is_idle_work_scheduled = True
+            self._release_memory()
 
-    def _refill_noise(self) -> None:
-        """Draw noise while idle, one short batch per loop iteration, and then free memory."""
-        delay_seconds = self._last_task_time + _IDLE_SECONDS - time.monotonic()
-        self._is_refill_scheduled = delay_seconds > 0 or refill_reserve(self._reserve_count)
-        if self._is_refill_scheduled:
-            asyncio.get_running_loop().call_later(max(delay_seconds, 0), self._refill_noise)
+    def _release_memory(self) -> None:
+        """Wait until the worker is idle, free memory, and then refill the noise reserve."""
+        now = time.monotonic()
+        if (delay_seconds := self._last_task_time + _IDLE_SECONDS - now) > 0:
+            asyncio.get_running_loop().call_later(delay_seconds, self._release_memory)
+            return
+        self._planner.stop_process()
+        release_scratch_memory()
+        # delay_seconds is negative by as much as this call was late.
+        self._refill_noise(time.monotonic() + delay_seconds)
+
+    def _refill_noise(self, due_time: float) -> None:
+        """Draw one short batch per loop iteration, while no process waits for this core."""
+        loop, now = asyncio.get_running_loop(), time.monotonic()
+        if now < self._last_task_time + _IDLE_SECONDS:
+            self._release_memory()
+        elif now > due_time + _MAX_TIMER_DELAY_SECONDS:
+            loop.call_later(_REFILL_PAUSE_SECONDS, self._refill_noise, now + _REFILL_PAUSE_SECONDS)
+        elif refill_reserve(self._reserve_count):
+            loop.call_soon(self._refill_noise, now)
         else:
-            release_scratch_memory()
-            self._planner.stop_process()
+            self._is_idle_work_scheduled = False
 
     def _run_task(self, task: object) -> object:
         match task:

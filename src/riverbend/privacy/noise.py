@@ -10,9 +10,9 @@ that a run asks for, exactly and in integers (Canonne, Kamath and Steinke 2020, 
 s is rounded down, so the scale is never below the requested one. Each sample is used once.
 """
 
+import array
 import functools
 import os
-from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
@@ -37,9 +37,9 @@ _MAX_REDUCED_SCALE = 2.0**38
 _BATCH_SIZE = 64
 _INT64_MIN, _INT64_MAX = -(2**63), 2**63 - 1
 
-# popleft gives each sample to one thread only, and a forked child must not reuse its parent's.
-_reserve: deque[int] = deque()
-os.register_at_fork(after_in_child=_reserve.clear)
+# pop gives each sample to one thread only, and a forked child must not reuse its parent's.
+_reserve = array.array("q")
+os.register_at_fork(after_in_child=lambda: _reserve.__delitem__(slice(None)))
 
 
 @functools.lru_cache(maxsize=64)
@@ -49,7 +49,7 @@ def _build_measurement(scale: float) -> Any:
 
 def _draw_samples(sample_count: int) -> None:
     samples = _build_measurement(float(_RESERVE_SCALE))(np.zeros(sample_count, np.int64))
-    _reserve.extend(filter(None, samples))
+    _reserve.fromlist(list(filter(None, samples)))
 
 
 def refill_reserve(target_count: int) -> bool:
@@ -70,7 +70,7 @@ def _perturb_values(values: NDArray[np.int64], scale: float) -> list[int]:
     for value in values.tolist():
         while True:
             try:
-                sample = _reserve.popleft()
+                sample = _reserve.pop()
             except IndexError:
                 _draw_samples(max(_BATCH_SIZE, len(values) - len(noised_values)))
                 continue
