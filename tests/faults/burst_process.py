@@ -20,7 +20,7 @@ import msgspec
 import uvloop
 
 from tests.faults.history import HistoryWriter
-from tests.faults.ledgers import record_ledger
+from tests.faults.ledgers import record_export, record_ledger
 from tests.faults.recorder import Profiles, Recorder
 from tests.faults.workload import RunPlan, retry_call
 
@@ -50,6 +50,10 @@ class ReadResults(_Job):
 class RecordLedger(_Job):
     dataset: str
     run_ids: set[str]
+
+
+class RecordExport(_Job):
+    dataset: str
 
 
 class BurstProcess:
@@ -95,6 +99,8 @@ class _JobRunner:
     def __init__(self, profiles, writer):
         self._create_recorder = lambda: contextlib.aclosing(Recorder(profiles, writer))
         self._admitted_runs = []
+        # A verification blocks the event loop, so another export's calls would time out.
+        self._export_lock = asyncio.Lock()
 
     async def run_job(self, job_id, job):
         match job:
@@ -105,6 +111,9 @@ class _JobRunner:
             case RecordLedger():
                 async with self._create_recorder() as recorder:
                     await record_ledger(recorder, job.dataset, job.run_ids)
+            case RecordExport():
+                async with self._export_lock, self._create_recorder() as recorder:
+                    await record_export(recorder, job.dataset)
         print(job_id, flush=True)
 
     async def _execute_run(self, start_time, run):
@@ -154,7 +163,9 @@ async def _serve_jobs(history_path):
     await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
     profiles = msgspec.json.decode(await reader.readline(), type=Profiles)
     runner = _JobRunner(profiles, HistoryWriter(history_path, is_new=False))
-    decoder = msgspec.json.Decoder(tuple[int, ExecuteRuns | ReadResults | RecordLedger])
+    decoder = msgspec.json.Decoder(
+        tuple[int, ExecuteRuns | ReadResults | RecordLedger | RecordExport]
+    )
     gc.freeze()
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(runner.run_job(*decoder.decode(line))) async for line in reader]

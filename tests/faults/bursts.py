@@ -16,7 +16,13 @@ from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, 
 from riverbend.protocol.epsilon import to_decimal
 from riverbend.protocol.request_file import load_request_draft
 from tests.faults import history
-from tests.faults.burst_process import BurstProcess, ExecuteRuns, ReadResults, RecordLedger
+from tests.faults.burst_process import (
+    BurstProcess,
+    ExecuteRuns,
+    ReadResults,
+    RecordExport,
+    RecordLedger,
+)
 from tests.faults.workload import MAX_RUNS, Workload, build_run_plan, retry_call
 
 # Shorter than most faults, so that owners are excluded and their holds voided.
@@ -171,12 +177,11 @@ class BurstWorkload(Workload):
     async def _record_ledgers(self):
         background_ids = {run.id for run in self.runs}
         by_size = sorted(self.datasets, key=self.row_counts.get, reverse=True)
-        await asyncio.gather(
-            *(
-                process.run_job(RecordLedger(dataset, self._run_ids[dataset] | background_ids))
-                for dataset, process in zip(by_size, itertools.cycle(self._processes))
-            )
-        )
+        for jobs in (
+            [RecordLedger(name, self._run_ids[name] | background_ids) for name in by_size],
+            [RecordExport(name) for name in by_size],
+        ):
+            await asyncio.gather(*map(BurstProcess.run_job, itertools.cycle(self._processes), jobs))
 
     async def cancel_tasks(self):
         await super().cancel_tasks()

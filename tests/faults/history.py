@@ -207,6 +207,14 @@ class ValueCheck(Record, kw_only=True):
     problems: list[str]
 
 
+class ExportCheck(Record, kw_only=True):
+    """The offline verification of a hospital's final audit export. error is empty if it passed."""
+
+    dataset: str
+    release_count: int = 0
+    error: str = ""
+
+
 class ExactCounts(Record, kw_only=True):
     """A dataset's true answers, indexed by minimum_age."""
 
@@ -279,6 +287,8 @@ class Ledger(Record, kw_only=True):
     chain: list[tuple[str, str]]
     # The last position and hash that each replica reported afterwards, by address.
     heads: dict[str, tuple[int, str]]
+    # get_spending's totals of the open year, by researcher and by request id.
+    spending: dict[str, int] | None = None
 
 
 Event = (
@@ -296,6 +306,7 @@ Event = (
     | Fault
     | Burst
     | ValueCheck
+    | ExportCheck
     | ExactCounts
     | Ledger
 )

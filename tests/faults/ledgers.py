@@ -2,11 +2,16 @@
 
 import asyncio
 import hashlib
+import tempfile
 
 from riverbend import UnavailableError
+from riverbend.audit.export import stream_ledger
+from riverbend.audit.lines import VerificationError
+from riverbend.audit.verify import verify_export
 from riverbend.protocol import ledger, owner_calls
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import decode
+from riverbend.protocol.epsilon import parse_epsilon
 from tests.faults import history
 
 _POLL_SECONDS = 0.2
@@ -66,6 +71,9 @@ async def _read_ledger(client, dataset):
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)
     ]
+    spending = await client.get_spending(dataset)
+    totals = (spending.by_researcher | spending.by_request).items()
+    result.spending = {key: parse_epsilon(total) for key, total in totals if total}
     return result
 
 
@@ -97,3 +105,19 @@ async def record_ledger(recorder, dataset, run_ids):
     finally:
         if result:
             recorder.writer.append(result)
+
+
+async def record_export(recorder, dataset):
+    """Export the ledger of dataset's hospital, and record whether `audit verify` accepts it."""
+    client = recorder.get_client(recorder.get_data_owner(dataset))
+    event = history.ExportCheck(dataset=dataset)
+    with tempfile.NamedTemporaryFile("w") as file:
+        async for text in stream_ledger(client):
+            file.write(text)
+        file.flush()
+        try:
+            report = verify_export(file.name, client.profile.ca_certificate)
+            event.release_count = report.release_count
+        except VerificationError as error:
+            event.error = str(error)
+    recorder.writer.append(event)

@@ -115,6 +115,7 @@ def build_history():
         final_budget=build_budget_read(21, EPSILON, 0),
         listing=model.Listing(subject="request", view={"request": "pending"}, **build_interval(3)),
         value_check=model.ValueCheck(partial_count=1, problems=[]),
+        export=model.ExportCheck(dataset=FIRST, release_count=1),
         counts=model.ExactCounts(dataset=FIRST, counts=[100]),
         ledger=build_ledger(FIRST, False, model.DebitView("run", "settled", [101])),
         late_ledger=build_ledger(SECOND, True, model.DebitView("run", "voided", None)),
@@ -373,6 +374,9 @@ BAD_HISTORIES = [
             )
         ),
     ),
+    ("spending_matches_the_ledger", set_field("ledger.spending", {})),
+    ("spending_matches_the_ledger", set_field("late_ledger.spending", {"request": EPSILON})),
+    ("audit_exports_verify", set_field("export.error", "the entry was changed")),
     ("escrow_stays_within_allowance", set_field("late_ledger.entries.0.escrow_allowance", 0)),
     ("budget_reads_are_linearizable", add_copy("early_budget", **build_interval(7.2))),
     ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),

@@ -68,6 +68,21 @@ def check_policies(index):
             yield Violation("budget_changes_take_effect", change.dataset, change)
 
 
+def check_audit_views(index):
+    for log in index.ledgers.values():
+        totals = collections.Counter()
+        for run_id, hold in log.holds.items():
+            if log.get_state(run_id) != "voided":
+                totals.update(dict.fromkeys((hold.researcher, hold.request_id), hold.cost))
+        spending = log.ledger.spending
+        if spending is not None and spending != totals:
+            difference = spending.items() ^ totals.items()
+            yield Violation("spending_matches_the_ledger", log.dataset, difference)
+    for event in index.list_events(history.ExportCheck):
+        if event.error:
+            yield Violation("audit_exports_verify", event.dataset, event.error)
+
+
 def _list_known_positions(index, log):
     """Return (time, position) for each entry that is known to have been committed by time."""
     known = []

@@ -5,9 +5,11 @@ import collections
 import math
 import statistics
 
+from riverbend.protocol.config import HUB_GROUP
 from tests.faults import history
 
 _REPAIRS = ("start", "resume", "heal", "set_disk_faults")
+_HUB_RECOVERY_SECONDS = 5.0
 
 
 def _list_runs(index, burst):
@@ -19,6 +21,25 @@ def _list_waits(index, burst):
         run.results[0].completed_at - run.submitted_at if run.results else math.inf
         for run in _list_runs(index, burst)
     )
+
+
+def _list_deadline_overruns(index):
+    """Return how late each escrow run ended that met its deadline while the hub had no fault."""
+    hub_times = sorted(
+        fault.injected_at
+        for fault in index.list_events(history.Fault)
+        if fault.targets and fault.targets[0].startswith(HUB_GROUP)
+    )
+    overruns = []
+    for run in index.runs.values():
+        if not run.result or "deadline" not in run.result.excluded.values():
+            continue
+        ended_at = run.results[0].completed_at
+        first = bisect.bisect(hub_times, run.submitted_at - _HUB_RECOVERY_SECONDS)
+        holds = [index.ledgers[name].holds.get(run.id) for name in index.ledgers]
+        if first == bisect.bisect(hub_times, ended_at) and all(h.is_escrow for h in holds if h):
+            overruns.append(ended_at - run.first_seen_at - run.submission.deadline_seconds)
+    return overruns
 
 
 def count_bursts(index):
@@ -49,11 +70,13 @@ def describe_bursts(index):
     for burst in index.list_events(history.Burst):
         if waits := _list_waits(index, burst):
             last_time = max(run.submitted_at for run in _list_runs(index, burst))
-            series["its last submission"].append(last_time - burst.started_at)
-            series["its p50 wait"].append(waits[len(waits) // 2])
-            series["its p99 wait"].append(waits[math.ceil(0.99 * len(waits)) - 1])
+            series["a burst's last submission"].append(last_time - burst.started_at)
+            series["a burst's p50 wait"].append(waits[len(waits) // 2])
+            series["a burst's p99 wait"].append(waits[math.ceil(0.99 * len(waits)) - 1])
+    if series and (overruns := _list_deadline_overruns(index)):
+        series[f"past the deadline, {len(overruns)} escrow runs without a hub fault"] = overruns
     return [
-        f"per burst, {name}: minimum {min(values):.1f} s, "
+        f"{name}: minimum {min(values):.1f} s, "
         f"median {statistics.median(values):.1f} s, maximum {max(values):.1f} s"
         for name, values in series.items()
     ]

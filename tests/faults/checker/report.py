@@ -28,6 +28,7 @@ _CHECKS = (
     budgets.check_ledger_integrity,
     budgets.check_limits,
     budgets.check_policies,
+    budgets.check_audit_views,
     budgets.check_budget_reads,
 )
 _EXAMPLES_PER_RULE = 3
@@ -62,6 +63,9 @@ class Report:
                 counts[f"Fault {event.action}"] += 1
             elif isinstance(event, history.ValueCheck):
                 counts["Partial compared with its exact values"] += event.partial_count
+            elif isinstance(event, history.ExportCheck):
+                counts["Audit export"] += 1
+                counts["Audit export's release"] += event.release_count
             elif isinstance(event, history.HubVerdict):
                 counts[f"HubVerdict {event.outcome}"] += 1
         for request in self.index.requests.values():
