@@ -17,6 +17,7 @@ from tests.faults.bursts import (
     ACTIVE_SECONDS,
     SHORT_DEADLINE_SECONDS,
     BurstWorkload,
+    has_short_deadline,
 )
 from tests.faults.scenario import run_scenario
 from tests.faults.soak import GroupFaults
@@ -28,6 +29,7 @@ _BURSTS_PER_OUTAGE = 7
 _BURSTS_PER_POWER_LOSS = 15
 # An outage ends around the burst's deadline, so that late claims race with the runs' closure.
 _OUTAGE_SECONDS = (Traffic().deadline_seconds - 4, Traffic().deadline_seconds + 6)
+_SHORT_OUTAGE_SECONDS = (SHORT_DEADLINE_SECONDS - 1, SHORT_DEADLINE_SECONDS + 3)
 # A replica that loses a larger dataset would fetch a copy that the disk may not have room for.
 _MAX_LOST_DATASET_ROWS = 7_000_000
 _NODES_PER_PROXY = 12
@@ -63,12 +65,14 @@ class BurstFaults:
             return
         start_time = self._workload.start_burst(index)
         hospitals, weights = list(self._row_counts), list(self._row_counts.values())
-        if index % _BURSTS_PER_OUTAGE == 1:
+        count = max(1, len(hospitals) // _HOSPITALS_PER_FAULT // 2)
+        outage_ranges = [_OUTAGE_SECONDS] * (index % _BURSTS_PER_OUTAGE == 1)
+        outage_ranges += [_SHORT_OUTAGE_SECONDS] * (count + 1) * has_short_deadline(index)
+        for outage_range in outage_ranges:
             (hospital,) = self._random.choices(hospitals, weights)
-            arguments = (self._draw_time(start_time), self._random.uniform(*_OUTAGE_SECONDS))
+            arguments = (self._draw_time(start_time), self._random.uniform(*outage_range))
             self._start_fault(hospital, GroupFaults.run_outage, *arguments)
         # Half are drawn by size, since the largest hospitals have the most runs in flight.
-        count = max(1, len(hospitals) // _HOSPITALS_PER_FAULT // 2)
         groups = self._random.choices(hospitals, weights, k=count)
         groups += self._random.sample(hospitals, count)
         groups += [HUB_GROUP] * (self._random.random() < _HUB_FAULT_SHARE)

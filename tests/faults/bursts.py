@@ -49,6 +49,10 @@ class BurstOptions(msgspec.Struct, frozen=True, kw_only=True):
     process_count: int
 
 
+def has_short_deadline(burst_index):
+    return burst_index % _BURSTS_PER_SHORT_DEADLINE == 3
+
+
 class BurstWorkload(Workload):
     """Call prepare_bursts, and then start_burst for each index of schedule_bursts."""
 
@@ -107,7 +111,7 @@ class BurstWorkload(Workload):
     def start_burst(self, index):
         """Return the monotonic time at which the burst starts."""
         traffic = self._traffic
-        if index % _BURSTS_PER_SHORT_DEADLINE == _BURSTS_PER_SHORT_DEADLINE - 1:
+        if has_short_deadline(index):
             traffic = msgspec.structs.replace(traffic, deadline_seconds=SHORT_DEADLINE_SECONDS)
         planned_runs = plan_burst(traffic, self._statistics, self.row_counts, index)
         start_time = time.monotonic() + _PREPARATION_SECONDS

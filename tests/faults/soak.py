@@ -45,7 +45,7 @@ class GroupFaults:
     async def run_outage(self, start_time, duration_seconds):
         """Pause the whole group, cut its power, or cut it off from all other groups."""
         faults, names = self._faults, self._names
-        kind = self._random.choice(["pause", "power", "cut", "cut_replies"])
+        kind = self._random.choice(["pause", "power", "cut", "cut_calls", "cut_replies"])
         others = [name for name in faults.configs if name not in names]
         await asyncio.sleep(max(0, start_time - time.monotonic()))
         faults.record_fault("outage", [self._group])
@@ -58,7 +58,8 @@ class GroupFaults:
             await asyncio.sleep(duration_seconds)
             faults.start(*names)
         else:
-            links = faults.cut_links(others, names, is_one_way=kind == "cut_replies")
+            sides = (names, others) if kind == "cut_calls" else (others, names)
+            links = faults.cut_links(*sides, is_one_way=kind != "cut")
             await asyncio.sleep(duration_seconds)
             faults.heal_links(links)
 
