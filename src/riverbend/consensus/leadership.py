@@ -252,10 +252,13 @@ class Leadership:
         self._read_round += 1
         self._has_new_reads = False
         commit_position = core.log.get_position(core.commit_index)
+        # Followers are asked in the same round, so that their responses share a wake-up.
         contact_limit = core.clock.now - RESPONSE_INTERVAL_SECONDS
-        for name, progress in self.followers.items():
-            is_current = progress.is_active and progress.contact_time > contact_limit
-            expects_response = bool(self._reads) or not is_current
+        expects_response = bool(self._reads) or not all(
+            progress.is_active and progress.contact_time > contact_limit
+            for progress in self.followers.values()
+        )
+        for name in self.followers:
             core.send(name, messages.Heartbeat(self._read_round, commit_position, expects_response))
 
     def _choose_spare_followers(self) -> None:

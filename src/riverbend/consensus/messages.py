@@ -62,7 +62,7 @@ class Heartbeat(Message, tag=6):
 
     read_round: int
     commit_position: Position
-    # False if the leader has just heard from the receiver, and has no read to confirm.
+    # False if the leader has just heard from every follower, and has no read to confirm.
     expects_response: bool = True
 
 

@@ -45,7 +45,7 @@ class OwnerNode(Node):
         self.peers = Peers(config, self.credentials, self.replica)
         self.workers = WorkerPool(
             config_path,
-            config.worker_count or os.cpu_count() or 1,
+            config.worker_count or len(os.sched_getaffinity(0)),
             lambda *key: self.state.governance.read_integrated_request(*key),
         )
         self.dispatcher = Dispatcher(self.workers, self.peers, self.snapshots)

@@ -26,6 +26,10 @@ _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.2
 _CALL_TIMEOUT_SECONDS = 10.0
 _PULL_TIMEOUT_SECONDS = 4.0
+# How long a pull waits at the hub for a run, and how much longer before another replica is asked.
+_PULL_WAIT_SECONDS, _IDLE_PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.3, 0.6, 0.4
+# An owner is idle when it has had no run for this long.
+_IDLE_SECONDS = 5.0
 # No hold is made unless the hub has answered this recently.
 _FRESHNESS_SECONDS = 1.0
 _MAX_PULL_DELAY_SECONDS = 0.1
@@ -103,12 +107,20 @@ class HubSession:
     async def _pull_work(self) -> None:
         node = self.node
         run_sequence = integration_sequence = 0
+        active_at = self._loop.time()
         while True:
             revocation_number = node.state.store.revocations.number
-            pull = hub_calls.PullWork(run_sequence, integration_sequence, revocation_number)
             sent_at = self._loop.time()
+            if self._scheduler.get_oldest_age_seconds():
+                active_at = sent_at
+            is_idle = sent_at - active_at > _IDLE_SECONDS
+            wait_seconds = _IDLE_PULL_WAIT_SECONDS if is_idle else _PULL_WAIT_SECONDS
+            pull = hub_calls.PullWork(
+                run_sequence, integration_sequence, revocation_number, wait_seconds
+            )
             try:
-                work = await node.hub.call(pull, _PULL_TIMEOUT_SECONDS, 0.7)
+                hedge_seconds = wait_seconds + _PULL_HEDGE_SECONDS
+                work = await node.hub.call(pull, _PULL_TIMEOUT_SECONDS, hedge_seconds)
             except UnavailableError:
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
@@ -128,6 +140,7 @@ class HubSession:
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
             if work.runs:
+                active_at = answered_at
                 node.peers.resume_polling()
                 # The runs' tasks start in one loop iteration and are written in the next.
                 await asyncio.sleep(0)
@@ -139,12 +152,14 @@ class HubSession:
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)
+        if hub_year <= open_year:
+            return
         year = open_year + 1 if open_year else hub_year
         clock_years = [get_utc_year(clock) for clock in self.node.peers.list_clocks()]
         # After a year or more without service, the years open one by one.
         is_agreed = (lambda other: other >= year) if open_year else year.__eq__
         has_majority = sum(map(is_agreed, clock_years)) > len(self.node.replica.members) // 2
-        if has_majority and is_agreed(hub_year) and not self._is_opening_year:
+        if has_majority and not self._is_opening_year:
             self._is_opening_year = True
             self.start_task(self._open_year(year))
 
