@@ -158,21 +158,14 @@ class OwnerNode(Node):
     def _handle_role_change(self) -> None:
         if self.replica.is_leader and not self._leader_tasks:
             self._led_since = asyncio.get_running_loop().time()
-            self._leader_tasks = [
-                self.start_task(serve_as_leader(self)),
-                self.start_task(
-                    self.peers.watch_peers(self.dispatcher.dispatch_tasks, self._is_idle)
-                ),
-            ]
+            watch = self.peers.watch_peers(
+                self.dispatcher.dispatch_tasks, self.dispatcher.is_idle, self._list_snapshot_ids
+            )
+            self._leader_tasks = [self.start_task(serve_as_leader(self)), self.start_task(watch)]
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
                 task.cancel()
             self._leader_tasks = []
-
-    def _is_idle(self) -> bool:
-        """Tell whether no task depends on a peer, and no peer's status is about to change."""
-        snapshot_ids = {entry.snapshot_id for entry in self.state.governance.datasets.values()}
-        return self.dispatcher.is_idle() and self.peers.are_ready(snapshot_ids)
 
     def _prepare_recent_statistics(self) -> None:
         self._prepare_statistics(0)
@@ -186,9 +179,11 @@ class OwnerNode(Node):
             if entry and self.snapshots.has_snapshot(entry.snapshot_id):
                 self.workers.prepare_statistic(request_id, dataset, entry.snapshot_id)
 
+    def _list_snapshot_ids(self) -> set[str]:
+        return {entry.snapshot_id for entry in self.state.governance.datasets.values()}
+
     def _list_missing_snapshots(self) -> list[str]:
-        snapshot_ids = [entry.snapshot_id for entry in self.state.governance.datasets.values()]
-        return [name for name in snapshot_ids if not self.snapshots.has_snapshot(name)]
+        return [name for name in self._list_snapshot_ids() if not self.snapshots.has_snapshot(name)]
 
     async def _maintain_snapshots(self) -> None:
         """Verify or fetch each published snapshot, and delete the replaced ones."""

@@ -15,7 +15,8 @@ from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import Credentials
 
 _STATUS_INTERVAL_SECONDS = 0.3
-_IDLE_INTERVAL_SECONDS = 5.0
+# A peer that is ready is asked this rarely, unless it has left a task unanswered for the second.
+_MAX_STATUS_AGE_SECONDS, _MAX_SILENCE_SECONDS = 5.0, 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
 
 
@@ -25,6 +26,11 @@ class Peer:
 
     endpoint: Endpoint
     status: tasks.PeerStatus | None = None
+
+    def is_ready(self, snapshot_ids: set[str]) -> bool:
+        """Tell whether the peer has reported that it can compute on snapshot_ids."""
+        status = self.status
+        return bool(status and status.worker_count and snapshot_ids <= status.snapshot_ids)
 
 
 class Peers:
@@ -60,25 +66,36 @@ class Peers:
         """Ask every peer for its status."""
         await asyncio.gather(*map(self._refresh_status, self.list_peers()))
 
-    def are_ready(self, snapshot_ids: set[str]) -> bool:
-        """Tell whether every peer has reported that it can compute on snapshot_ids."""
-        statuses = [peer.status for peer in self._peers.values()]
-        return all(s and s.worker_count and snapshot_ids <= s.snapshot_ids for s in statuses)
-
     def resume_polling(self) -> None:
         """End the idle interval of watch_peers."""
         self._waiters.notify_key("activity")
 
     async def watch_peers(
-        self, on_refresh: Callable[[], None], is_idle: Callable[[], bool]
+        self,
+        on_refresh: Callable[[], None],
+        is_idle: Callable[[], bool],
+        list_snapshot_ids: Callable[[], set[str]],
     ) -> None:
-        """Keep the statuses current, until cancelled. While is_idle holds, poll rarely."""
+        """Keep the statuses current, until cancelled. is_idle tells whether no task is running."""
+        loop = asyncio.get_running_loop()
+        expiry_time = 0.0
         try:
             while True:
-                await self.refresh_statuses()
-                on_refresh()
-                if is_idle():
-                    await self._waiters.wait_for_key("activity", _IDLE_INTERVAL_SECONDS)
+                peers, snapshot_ids = self.list_peers(), list_snapshot_ids()
+                if is_expired := loop.time() >= expiry_time:
+                    expiry_time = loop.time() + _MAX_STATUS_AGE_SECONDS
+                if due_peers := [
+                    peer
+                    for peer in peers
+                    if is_expired
+                    or not peer.is_ready(snapshot_ids)
+                    or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
+                ]:
+                    await asyncio.gather(*map(self._refresh_status, due_peers))
+                    on_refresh()
+                snapshot_ids = list_snapshot_ids()
+                if is_idle() and all(peer.is_ready(snapshot_ids) for peer in peers):
+                    await self._waiters.wait_for_key("activity", expiry_time - loop.time())
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
         finally:
             for peer in self._peers.values():

@@ -142,9 +142,9 @@ class HubSession:
             if work.runs:
                 active_at = answered_at
                 node.peers.resume_polling()
-                # The runs' tasks start in one loop iteration and are written in the next.
-                await asyncio.sleep(0)
-                await asyncio.sleep(0)
+                # The next pull must not delay these runs, which reach a worker in three iterations.
+                for _ in range(3):
+                    await asyncio.sleep(0)
             # While every worker is busy, runs may as well collect at the hub.
             if node.dispatcher.is_saturated():
                 age_seconds = self._scheduler.get_oldest_age_seconds()

@@ -45,6 +45,10 @@ class Endpoint:
         """Return the event loop's time at the replica's last progress notice."""
         return self._connection.progress_notice_time if self._connection else -math.inf
 
+    def get_silence_seconds(self) -> float:
+        """Return how long calls have been outstanding without any byte from the replica."""
+        return self._connection.get_silence_seconds() if self._connection else 0.0
+
     def start_dial(self) -> "asyncio.Task[Connection]":
         """Open a connection in the background, unless that is in progress."""
         if not self._dialing or self._dialing.done():

@@ -11,10 +11,10 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from OpenSSL import SSL
 
+from riverbend.transport.tls_records import RecordLayer
+
 # SSL_MODE_NO_AUTO_CHAIN: the CA certificate is not sent, since every peer has it.
 _MODE_NO_AUTO_CHAIN = 0x8
-_MAX_RECORD_BYTES = 2**14
-_CIPHERTEXT_OVERHEAD_BYTES = 2**14
 
 
 def create_context(
@@ -57,6 +57,7 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._tls.set_accept_state()
         else:
             self._tls.set_connect_state()
+        self._records = RecordLayer(self._tls)
         self._inner = inner
         self._socket: asyncio.Transport
         self._is_established = False
@@ -77,14 +78,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
-        chunks = []
+        chunks: list[bytes] = []
         try:
             if data:
-                self._tls.bio_write(data)
+                self._records.add_ciphertext(data)
             if not self._is_established:
                 self._continue_handshake()
-            while True:
-                chunks.append(self._tls.recv(_MAX_RECORD_BYTES))
+            self._records.decrypt_records(chunks)
         except SSL.WantReadError:
             pass
         except SSL.Error as error:
@@ -93,29 +93,22 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._inner.data_received(b"".join(chunks))
         if self._error:
             # The alert tells the peer why.
-            self._send_ciphertext(0)
+            self._send_ciphertext()
             self._socket.close()
 
     def _continue_handshake(self) -> None:
         try:
             self._tls.do_handshake()
         finally:
-            self._send_ciphertext(0)
+            self._send_ciphertext()
         self._is_established = True
         self._inner.connection_made(self)
         if not self.handshake.done():
             self.handshake.set_result(None)
 
-    def _send_ciphertext(self, plaintext_length: int) -> None:
-        capacity = plaintext_length + plaintext_length // 64 + _CIPHERTEXT_OVERHEAD_BYTES
-        while not self._socket.is_closing():
-            try:
-                ciphertext = self._tls.bio_read(capacity)
-            except SSL.WantReadError:
-                return
-            self._socket.write(ciphertext)
-            if len(ciphertext) < capacity:
-                return
+    def _send_ciphertext(self) -> None:
+        if not self._socket.is_closing():
+            self._socket.write(self._records.take_ciphertext())
 
     def connection_lost(self, exc: Exception | None) -> None:
         error = self._error or exc
@@ -135,8 +128,8 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._inner.resume_writing()
 
     def write(self, data: Any) -> None:
-        self._tls.sendall(data)
-        self._send_ciphertext(len(data))
+        self._records.encrypt_data(data)
+        self._send_ciphertext()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """Add "peer_certificate", the verified certificate of the peer."""

@@ -1,0 +1,100 @@
+import asyncio
+import concurrent.futures
+import os
+
+import pytest
+
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.transport.identity import Credentials
+from riverbend.transport.tls import TlsStream
+
+
+class MemorySocket(asyncio.Transport):
+    def __init__(self):
+        self.output = bytearray()
+        self.is_closed = False
+
+    def write(self, data):
+        self.output += data
+
+    def take_output(self):
+        data, self.output = bytes(self.output), bytearray()
+        return data
+
+    def is_closing(self):
+        return self.is_closed
+
+    def close(self):
+        self.is_closed = True
+
+
+class Receiver(asyncio.Protocol):
+    def __init__(self):
+        self.data = bytearray()
+
+    def data_received(self, data):
+        self.data += data
+
+
+class StreamPair:
+    """A client and a server after their handshake."""
+
+    def __init__(self, credentials):
+        self.receiver = Receiver()
+        self.client_socket, self.server_socket = MemorySocket(), MemorySocket()
+        self.client = TlsStream(credentials.tls_context, Receiver(), False, 60)
+        self.server = TlsStream(credentials.tls_context, self.receiver, True, 60)
+        self.client.connection_made(self.client_socket)
+        self.server.connection_made(self.server_socket)
+        while not self.server.handshake.done():
+            self.server.data_received(self.client_socket.take_output())
+            self.client.data_received(self.server_socket.take_output())
+
+    def encrypt_data(self, data):
+        self.client.write(data)
+        return self.client_socket.take_output()
+
+
+@pytest.fixture
+def credentials(tmp_path):
+    authority = CertificateAuthority.create(tmp_path / "ca")
+    return Credentials(authority.issue_identity("hub-1", "hub", "hub", tmp_path))
+
+
+async def check_transfer(credentials, byte_counts, chunk_size):
+    pair = StreamPair(credentials)
+    for byte_count in byte_counts:
+        data = os.urandom(byte_count)
+        ciphertext = pair.encrypt_data(data)
+        for offset in range(0, len(ciphertext), chunk_size):
+            pair.server.data_received(ciphertext[offset : offset + chunk_size])
+        assert pair.receiver.data == data
+        pair.receiver.data.clear()
+
+
+@pytest.mark.parametrize("chunk_size", [7, 2**14 + 22, 2**22])
+def test_data_of_any_size_survives_any_split(credentials, chunk_size):
+    # The ciphertext of 2**16 - 88 bytes exactly fills the buffer.
+    byte_counts = [1, 2**14 - 1, 2**14, 2**14 + 1, 2**16 - 88, 2**16, 2**18 + 3]
+    asyncio.run(check_transfer(credentials, byte_counts, chunk_size))
+
+
+def test_concurrent_threads_do_not_share_a_buffer(credentials):
+    def transfer_data(_):
+        asyncio.run(check_transfer(credentials, [50_000] * 300, 2**22))
+
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        assert len(list(executor.map(transfer_data, range(4)))) == 4
+
+
+def test_a_modified_record_closes_the_stream_after_the_earlier_records(credentials):
+    async def transfer_data():
+        pair = StreamPair(credentials)
+        first, second, third = map(pair.encrypt_data, (b"first", b"second", b"third"))
+        pair.server.data_received(first + second[:-1] + bytes([second[-1] ^ 1]) + third)
+        assert pair.receiver.data == b"first"
+        assert pair.server_socket.is_closed
+        # The failure leaves no error behind for the thread's other connections.
+        await check_transfer(credentials, [100], 7)
+
+    asyncio.run(transfer_data())
