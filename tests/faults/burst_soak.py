@@ -55,7 +55,7 @@ class BurstFaults:
 
     async def run_burst(self, index):
         """Start a burst and its faults. Only a power loss of the whole network is awaited."""
-        if index % _BURSTS_PER_POWER_LOSS == _BURSTS_PER_POWER_LOSS // 2:
+        if index % _BURSTS_PER_POWER_LOSS == 4:
             await self.wait_for_repairs()
             fault_time = self._draw_time(self._workload.start_burst(index))
             await asyncio.sleep(fault_time - time.monotonic())
