@@ -55,10 +55,18 @@ def _list_used_elements(name: str, position: int, arguments: tuple[Any, ...]) ->
     step = LINE_BYTES * 8 // vector.bit_width
     if name == "slice_vector":
         _, start, length, _ = arguments
-        is_view = vector.bit_width > 1 and start >= 0 and start + length <= vector.length
+        is_view = start >= 0 and start + length <= vector.length
+        if vector.bit_width == 1:
+            is_view &= start % 64 == 0 and (length % 64 == 0 or start + length == vector.length)
         return np.arange(max(start, 0), 0 if is_view else min(start + length, vector.length), step)
     if name in ("compress_vector", "match_range") and isinstance(arguments[-1], kernels.Vector):
         return np.flatnonzero(to_numpy(arguments[-1]))
+    if name == "copy_ranges" and position == 0:
+        lows, highs = (to_numpy(item).astype(np.int64) for item in arguments[1:])
+        lengths = np.maximum(highs - lows, 0)
+        return np.repeat(lows - np.cumsum(lengths) + lengths, lengths) + np.arange(lengths.sum())
+    if name == "search_ranges" and position == 0:
+        return to_numpy(arguments[2]).astype(np.int64)
     if name in ("gather_values", "rank_bits") and position < len(arguments) - 1:
         indexes = to_numpy(arguments[-1]).astype(np.int64)
         return indexes // 64 if position == 1 else indexes

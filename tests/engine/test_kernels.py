@@ -51,9 +51,10 @@ def test_bitmap_functions():
         compressed = kernels.compress_vector(*vectors[:2])
         assert_equal(compressed, bits[mask])
         assert_equal(kernels.expand_vector(compressed, vectors[1], 0), bits & mask)
-        assert_equal(kernels.find_bits(vectors[1]), np.flatnonzero(mask))
+        assert_equal(kernels.find_boundaries(vectors[1]), [*np.flatnonzero(mask), length])
         indexes = generator.permutation(np.flatnonzero(mask)).astype(np.uint32)
         assert_equal(kernels.set_bits(from_numpy(indexes + 9), 9, length), mask)
+        assert_equal(kernels.gather_values(vectors[0], from_numpy(indexes)), bits[indexes])
         ranks = from_numpy((np.cumsum(starts) - starts)[::64].astype(np.uint32))
         runs = np.cumsum(starts) - 1
         assert_equal(kernels.rank_bits(vectors[2], ranks, from_numpy(indexes)), runs[indexes])
@@ -70,6 +71,50 @@ def test_slices_are_filled_outside_the_vector(width):
         padded = np.concatenate([np.ones(130, values.dtype), values, np.ones(5000, values.dtype)])
         expected = padded[130 + start :][:size]
         assert_equal(kernels.slice_vector(from_numpy(values), start, size, 1), expected)
+        for start, end in ((0, 64), (64, 192), (64, length), (64, 100), (1, length + 1), (-1, 70)):
+            if start <= end:
+                result = kernels.slice_vector(from_numpy(values), start, end - start, 1)
+                assert_equal(result, padded[130 + start : 130 + end])
+
+
+@pytest.mark.parametrize("width", [1, *UNSIGNED_TYPES])
+def test_ranges_are_clamped_and_concatenated(width):
+    for generator, length, mask, _ in list_cases(4100):
+        values = mask if width == 1 else draw_values(generator, length, width)
+        lows = draw_values(generator, 90, 32, length + 9)
+        highs = np.maximum(lows + draw_values(generator, 90, 32, generator.choice([9, 300])), 2) - 2
+        assert_equal(
+            kernels.copy_ranges(*map(from_numpy, (values, lows, highs))),
+            np.concatenate([values[low:high] for low, high in zip(lows, highs, strict=True)]),
+        )
+
+
+@pytest.mark.parametrize("width", [1, *UNSIGNED_TYPES])
+def test_changes_are_marked(width):
+    for _, _, mask, starts in list_cases(4100):
+        values = mask if width == 1 else mask.astype(UNSIGNED_TYPES[width]) << (width - 1)
+        assert_equal(
+            kernels.mark_changes(from_numpy(values), from_numpy(starts)),
+            starts | np.diff(mask, prepend=False),
+        )
+
+
+@pytest.mark.parametrize("plane_count", [1, 2, 3, 5, 8])
+def test_functions_of_planes(plane_count):
+    for generator, length, mask, _ in list_cases(66_000):
+        codes = draw_values(generator, length, 8, 2**plane_count)
+        planes = [from_numpy(codes >> bit & 1 == 1) for bit in range(plane_count)]
+        for argument, selected in ((from_numpy(mask), mask), (0, mask | True)):
+            assert_equal(kernels.merge_planes(argument, *planes), codes[selected])
+            totals = np.ones(2**plane_count, np.uint64)
+            kernels.count_planes(totals, argument, *planes)
+            expected = np.bincount(codes[selected], minlength=len(totals)) + 1
+            np.testing.assert_array_equal(totals, expected)
+            if plane_count == 3:
+                table = int(generator.integers(256))
+                assert_equal(
+                    kernels.match_planes(table, argument, *planes), selected & (table >> codes & 1)
+                )
 
 
 @each_width
@@ -183,25 +228,26 @@ def test_functions_of_runs(width):
 
 @pytest.mark.parametrize("limit", [1, 3, 63, 64, 200])
 def test_the_bound_keeps_a_cyclic_window(limit):
-    for generator, length, _, starts in list_cases(66_000):
+    for generator, length, mask, starts in list_cases(66_000):
         offsets, runs = np.flatnonzero(starts), np.cumsum(starts) - 1
-        lengths, seeds = np.diff(offsets, append=length), draw_values(generator, len(offsets), 16)
-        ranks = np.arange(length) - offsets[runs] - (seeds * lengths >> 16)[runs]
-        for selected in (lengths > limit, lengths > 0):
-            vectors = (
-                from_numpy(item[selected])
-                for item in (offsets.astype(np.uint32), lengths.astype(np.uint32), seeds)
-            )
+        limits, seeds = np.append(offsets, length)[1:], draw_values(generator, len(offsets), 16)
+        before = np.append(0, np.cumsum(mask))
+        counts = before[limits] - before[offsets]
+        ranks = before[:-1] - before[offsets][runs] - (seeds * counts >> 16)[runs]
+        expected = mask & (ranks % np.maximum(counts, 1)[runs] < limit)
+        for selected in (counts > limit, counts >= 0):
+            ends = (from_numpy(item[selected].astype(np.uint32) + 5) for item in (offsets, limits))
             assert_equal(
-                kernels.mark_excess(*vectors, limit, length), ranks % lengths[runs] >= limit
+                kernels.bound_runs(from_numpy(mask), *ends, 5, from_numpy(seeds[selected]), limit),
+                expected,
             )
 
 
-@pytest.mark.parametrize("cell_count", [1, 3, 24, 200, 252, 1000, 5000])
+@pytest.mark.parametrize("cell_count", [1, 3, 6, 24, 200, 252, 1000, 5000])
 def test_cell_totals(cell_count):
     for generator, length, mask, _ in list_cases(66_000):
         cells = draw_values(generator, length, 8 if cell_count < 256 else 16, cell_count)
-        bit_count = int(generator.choice([3, 8, 11, 19, 40]))
+        bit_count = int(generator.choice([3, 8, 11, 19, 26, 40]))
         wide = draw_values(
             generator,
             length,
@@ -243,22 +289,27 @@ def test_invalid_arguments_are_refused():
 SIGNATURES = {
     "accumulate_cells": "tvvn",
     "blend_values": "wbvv",
+    "bound_runs": "b44n2n",
     "broadcast_runs": "vb",
     "clamp_values": "wvnnn",
     "combine_bits": "nbb",
     "combine_values": "wvnvnnn",
     "compress_vector": "vb",
     "compute_doubles": "n888",
+    "copy_ranges": "v44",
     "count_bits": "b",
+    "count_planes": "tbbb",
     "divide_values": "wvn",
     "expand_vector": "vbn",
     "fill_vector": "nwn",
-    "find_bits": "b",
+    "find_boundaries": "b",
     "gather_values": "vv",
+    "mark_changes": "vb",
     "mark_distinct": "4bn",
-    "mark_excess": "442nn",
+    "match_planes": "nbbbb",
     "match_range": "wvvnnb",
     "match_set": "vb",
+    "merge_planes": "bbb",
     "multiply_values": "wvv",
     "rank_bits": "b44",
     "scan_bits": "bbn",

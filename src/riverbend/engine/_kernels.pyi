@@ -40,8 +40,8 @@ def count_bits(bits: Vector, /) -> int: ...
 def combine_bits(truth_table: int, a: Vector, b: Vector, /) -> Vector:
     """Return bit a + 2 * b of truth_table."""
 
-def find_bits(bits: Vector, /) -> Vector:
-    """Return the indexes of the set bits."""
+def find_boundaries(bits: Vector, /) -> Vector:
+    """Return the indexes of the set bits, and then the length of bits."""
 
 def set_bits(indexes: Vector, origin: int, length: int, /) -> Vector:
     """Return a bitmap with the bits indexes - origin set."""
@@ -82,6 +82,20 @@ def match_range(
 def match_set(codes: Vector, members: Vector, /) -> Vector:
     """Return the bit of members for each code, modulo 2**16."""
 
+def match_planes(
+    truth_table: int, mask: Vector | int, a: Vector, b: Vector, c: Vector, /
+) -> Vector:
+    """Return bit a + 2 * b + 4 * c of truth_table where mask, if a vector, is set."""
+
+def merge_planes(mask: Vector | int, /, *planes: Vector) -> Vector:
+    """Return the bytes whose bits are 1 to 8 planes, for the rows in mask if it is a vector."""
+
+def count_planes(totals: NDArray[Any], mask: Vector | int, /, *planes: Vector) -> None:
+    """Add 1 to totals[code] for each code in merge_planes(mask, *planes)."""
+
+def copy_ranges(vector: Vector, lows: Vector, highs: Vector, /) -> Vector:
+    """Return the concatenation of each vector[low:high]."""
+
 def compress_vector(vector: Vector, mask: Vector, /) -> Vector:
     """Return the elements where mask is set."""
 
@@ -116,10 +130,14 @@ def search_ranges(keys: Vector, targets: Vector, lows: Vector, highs: Vector, /)
 def mark_distinct(keys: Vector, starts: Vector, key_count: int, /) -> Vector:
     """Return the first occurrence of each key within each run."""
 
-def mark_excess(
-    offsets: Vector, lengths: Vector, seeds: Vector, limit: int, length: int, /
-) -> Vector:
-    """Return the elements outside each run's cyclic window of limit elements.
+def mark_changes(values: Vector, starts: Vector, /) -> Vector:
+    """Return starts, and each element that differs from the one before, or from 0 if first."""
 
-    The runs are ascending. A window starts at element seed * length >> 16 of its run.
+def bound_runs(
+    mask: Vector, offsets: Vector, limits: Vector, origin: int, seeds: Vector, limit: int, /
+) -> Vector:
+    """Return mask with only a cyclic window of limit set bits left in each run.
+
+    A run is the bits from offset - origin up to its limit - origin. If it has n set bits, the
+    window starts at the one numbered seed * n >> 16.
     """

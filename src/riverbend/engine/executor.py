@@ -133,7 +133,7 @@ class PreparedStatistic:
         max_stored_rows = self._plan.aggregations[index].max_stored_rows
         for range_index, (segment, first, end) in enumerate(ranges):
             if max_stored_rows < self._storage.max_patient_row_count:
-                end = min(end, _count_small_patients(segment, max_stored_rows))
+                end = min(end, segment.count_small_patients(max_stored_rows))
             # The next segment starts with small patients, so it takes the first block's size.
             block_row_count, is_first = row_count, True
             while first < end:
@@ -159,14 +159,6 @@ def _create_sample_parameters(plan: Plan) -> Parameters:
     return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
 
 
-def _count_small_patients(segment: SegmentVectors, max_row_count: int) -> int:
-    """Return how many patients have at most max_row_count rows. They precede all the others."""
-    offsets = segment.integers["offsets"]
-    return bisect.bisect_right(
-        range(segment.patient_count), max_row_count, key=lambda i: offsets[i + 1] - offsets[i]
-    )
-
-
 def _add_block(
     aggregation: Aggregation, segment: SegmentVectors, first: int, end: int, row_count: int
 ) -> tuple[int, int]:
@@ -180,6 +172,8 @@ def _add_block(
         block_count = max(round(remaining / row_count), 1)
         # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
         row_limit = offsets[first] + remaining // block_count
+        if block_count > 1:
+            row_limit = segment.align_row(row_limit, offsets[first])
         last = bisect.bisect_right(offsets, row_limit, first + 2, end + 1) - 1
         length = offsets[last] - offsets[first]
         kernels.reset_peak_bytes()

@@ -1,5 +1,6 @@
 """Operations composed from the kernels, on bitmaps and on runs (see _kernels.pyi)."""
 
+from array import array as IntegerArray  # noqa: N812
 from collections.abc import Sequence
 from typing import Any
 
@@ -78,6 +79,11 @@ def create_ones(length: int) -> Vector:
     return kernels.fill_vector(length, 1, 1)
 
 
+def create_indexes(indexes: Sequence[int]) -> Vector:
+    """Return indexes as a vector of 32 bits."""
+    return kernels.copy_vector(memoryview(IntegerArray("I", indexes)), len(indexes), 32)
+
+
 def create_sequence(first: int, length: int) -> Vector:
     """Return first, first + 1, and so on."""
     return add_vectors(kernels.fill_vector(length, 32, first), 0, step=1)
@@ -103,15 +109,8 @@ def match_less(a: Vector, b: Vector) -> Vector:
     return kernels.match_range(32, b, a, 1, 2**31 - 1, 0)
 
 
-def gather_vector(table: Vector, indexes: Vector) -> Vector:
-    """Return table[indexes]. Unlike the kernel, it accepts a bitmap."""
-    if table.bit_width == 1:
-        return match_equal(kernels.gather_values(widen_vector(table), indexes), 1)
-    return kernels.gather_values(table, indexes)
-
-
 def scatter_vector(vector: Vector, permutation: Vector) -> Vector:
-    """Invert gather_vector(..., permutation)."""
+    """Invert gather_values(..., permutation)."""
     if vector.bit_width == 1:
         return match_equal(kernels.scatter_values(widen_vector(vector), permutation), 1)
     return kernels.scatter_values(vector, permutation)
@@ -131,9 +130,10 @@ def find_ends(starts: Vector) -> Vector:
     return kernels.slice_vector(starts, 1, starts.length, 1)
 
 
-def find_run_limits(offsets: Vector, length: int) -> Vector:
-    """Return the index past each run, from the index of each run's first element."""
-    return kernels.slice_vector(offsets, 1, offsets.length, length)
+def find_bits(bits: Vector) -> Vector:
+    """Return the indexes of the set bits."""
+    boundaries = kernels.find_boundaries(bits)
+    return kernels.slice_vector(boundaries, 0, boundaries.length - 1, 0)
 
 
 def compute_offsets(lengths: Vector) -> Vector:
@@ -141,14 +141,6 @@ def compute_offsets(lengths: Vector) -> Vector:
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
     only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
     return kernels.scan_runs(SCAN_SUM, shifted, only_first)
-
-
-def mark_changes(values: Vector, starts: Vector) -> Vector:
-    """Return starts, and each element that differs from the one before."""
-    previous = kernels.slice_vector(values, -1, values.length, 0)
-    if values.bit_width == 1:
-        return kernels.combine_bits(OR, starts, kernels.combine_bits(0b0110, values, previous))
-    return kernels.combine_bits(OR_NOT, starts, match_equal(values, previous))
 
 
 def is_ascending(values: Vector, starts: Vector) -> bool:

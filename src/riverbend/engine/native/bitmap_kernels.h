@@ -212,7 +212,7 @@ KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, s
     const u8 *table = (const u8 *)set;
     FOR_EACH_WORD(word) {
         const u16 *values = codes + word * 64;
-        prefetch_16(codes, word + PREFETCH_DISTANCE);
+        prefetch_16(codes, word * 64 + PREFETCH_DISTANCE * 32, 64);
 #ifdef AVX512
         if (last < 4096) {
             __m512i first = _mm512_min_epu16(LOAD(values), _mm512_set1_epi16(last));
@@ -241,6 +241,23 @@ KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, s
     }
 }
 
+KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *indexes,
+                        size_t length) {
+    FOR_EACH_WORD(word) {
+        u32 positions[64];
+        u8 bytes[64];
+        for (int index = 0; index < 64; index++)
+            positions[index] = MIN(indexes[word * 64 + index], last);
+#pragma GCC unroll 16
+        for (int index = 0; index < 64; index++)
+            ((volatile u8 *)bytes)[index] =
+                ((const u8 *)table)[((volatile u32 *)positions)[index] / 8];
+        for (int index = 0; index < 64; index++)
+            bytes[index] = -(bytes[index] >> positions[index] % 8 & 1);
+        output[word] = pack_flags(bytes);
+    }
+}
+
 KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last) {
     u32 run = 0;
@@ -259,86 +276,8 @@ KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_
     }
 }
 
-KERNEL void set_bit_range(u64 *output, size_t first, size_t end) {
-    for (; first < end; first = (first | 63) + 1)
-        output[first / 64] |= ~0ull >> (64 - MIN(end - first, 64)) << first % 64;
-}
-
-/* A short run's bits are built in registers. What crosses into the next word, and every long run,
- * goes to spill, so that neither array is read back in the common case. */
-KERNEL void mark_excess(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
-                        const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit) {
-    u64 current = 0, window = ~0ull >> (64 - MIN(limit, 64));
-    size_t previous_word = 0;
-    for (size_t first = 0; first < run_count; first += 64) {
-        u64 low_bits[64], high_bits[64], is_unusual = run_count - first < 64;
-        for (size_t index = 0; index < 64; index++) {
-            u32 offset = offsets[first + index], length = lengths[first + index];
-            is_unusual |= (length >= 64) | (length <= limit) | (offset > bit_count);
-        }
-        for (size_t index = 0; index < 64; index++) {
-            u32 short_length = lengths[first + index] & 63;
-            u64 length = short_length, shift = offsets[first + index] & 63;
-            u64 start = seeds[first + index] * short_length >> 16;
-            u64 excess = ~(window << start | window >> (length - start) | ~0ull << length);
-            low_bits[index] = excess << shift;
-            high_bits[index] = excess >> 1 >> (63 - shift);
-        }
-#define APPEND_RUN(index)                                                                          \
-    do {                                                                                           \
-        size_t word = offsets[first + index] / 64;                                                 \
-        output[word] = current = (current & -(u64)(word == previous_word)) | low_bits[index];      \
-        spill[word + 1] = high_bits[index];                                                        \
-        previous_word = word;                                                                      \
-    } while (0)
-        for (size_t index = 0; !is_unusual && index < 64; index++) APPEND_RUN(index);
-        for (size_t index = 0; is_unusual && index < MIN(run_count - first, 64); index++) {
-            size_t offset = offsets[first + index], length = lengths[first + index];
-            if (offset + length > bit_count || length <= limit) continue;
-            if (length < 64) {
-                APPEND_RUN(index);
-            } else {
-                size_t start = seeds[first + index] * length >> 16, end = start + limit;
-                set_bit_range(spill, offset + (end > length ? end - length : 0), offset + start);
-                set_bit_range(spill, offset + end, offset + length);
-            }
-        }
-    }
-    for (size_t word = 0; word < WORD_COUNT((size_t)bit_count); word++) output[word] |= spill[word];
-}
-
-/* Splits the rows by each bit of their cells into one bitmap per cell. A cell's total is then the
- * number of bits that it shares with each bit plane of the values. */
-KERNEL void accumulate_planes(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes,
-                              const Plane *value_planes, int value_bit_count) {
-    Plane masks[MAX_PASS_COUNT];
-    int cell_bit_count = cell_count > 1 ? 64 - __builtin_clzll(cell_count - 1) : 0;
-    memset(masks[0], 255, sizeof(Plane));
-    for (int bit = 0; bit < cell_bit_count; bit++)
-        for (size_t cell = 0; cell < (size_t)1 << bit && cell + (1 << bit) < cell_count; cell++)
-            for (int word = 0; word < PLANE_WORD_COUNT; word++) {
-                u64 rows = masks[cell][word];
-                masks[cell + (1 << bit)][word] = rows & cell_planes[bit][word];
-                masks[cell][word] = rows & ~cell_planes[bit][word];
-            }
-    for (size_t cell = 0; cell < cell_count; cell++)
-        for (int bit = 0; bit < value_bit_count; bit++) {
-#ifdef AVX512
-            __m512i counts = _mm512_setzero_si512();
-            for (int word = 0; word < PLANE_WORD_COUNT; word += 8)
-                counts = _mm512_add_epi64(
-                    counts, _mm512_popcnt_epi64(_mm512_and_si512(LOAD(masks[cell] + word),
-                                                                 LOAD(value_planes[bit] + word))));
-            STORE(totals[cell],
-                  _mm512_add_epi64(LOAD(totals[cell]), _mm512_slli_epi64(counts, bit)));
-#else
-            u64 count = 0;
-            for (int word = 0; word < PLANE_WORD_COUNT; word++)
-                count += POPCOUNT(masks[cell][word] & value_planes[bit][word]);
-            totals[cell][0] += count << bit;
-#endif
-        }
-}
+#include "plane_kernels.h"
+#include "range_kernels.h"
 
 /* Consecutive rows often share a cell, so they add to four tables that lie stride apart. */
 KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
@@ -368,7 +307,13 @@ const Kernels KERNELS = {
     .split_bytes = split_bytes,
     .match_set = match_set,
     .mark_distinct = mark_distinct,
-    .mark_excess = mark_excess,
+    .gather_bits = gather_bits,
+    .sum_range_lengths = sum_range_lengths,
+    .copy_byte_ranges = copy_byte_ranges,
+    .copy_bit_ranges = copy_bit_ranges,
+    .bound_runs = bound_runs,
+    .match_planes = match_planes,
+    .merge_planes = merge_planes,
     .accumulate_planes = accumulate_planes,
     .accumulate = accumulate,
 };

@@ -25,8 +25,10 @@ typedef uint16_t u16;
 typedef uint32_t u32;
 typedef uint64_t u64;
 
-/* One bit of each of 2,048 elements. */
-#define PLANE_WORD_COUNT 32
+#define MAX_PLANE_COUNT 8
+#define MAX_PLANE_CELL_COUNT (1 << MAX_PLANE_COUNT)
+/* One bit of each of 4,096 elements. It is no longer than PADDING. */
+#define PLANE_WORD_COUNT 64
 typedef u64 Plane[PLANE_WORD_COUNT];
 
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
@@ -61,6 +63,9 @@ typedef struct {
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
     void (*extract_planes)(Plane *planes, const void *input, int bit_count);
+    /* No lane's sum over length / (512 / width) values may exceed the width. */
+    void (*sum_by_cell)(u64 *totals, size_t cell_count, const void *cells, const void *values,
+                        size_t length);
     u64 (*sum)(const void *input, size_t length);
 } TypedKernels;
 
@@ -88,11 +93,23 @@ typedef struct {
     /* stamps has last + 1 elements, all zero. */
     void (*mark_distinct)(u64 *output, const u32 *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last);
-    /* output and spill are all zero. */
-    void (*mark_excess)(u64 *output, u64 *spill, u32 bit_count, const u32 *offsets,
-                        const u32 *lengths, const u16 *seeds, size_t run_count, u32 limit);
-    /* Each cell has eight partial totals. */
-    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const Plane *cell_planes,
+    void (*gather_bits)(u64 *output, const u64 *table, u32 last, const u32 *indexes, size_t length);
+    u64 (*sum_range_lengths)(const u32 *lows, const u32 *highs, size_t range_count, u32 length);
+    void (*copy_byte_ranges)(u8 *output, const u8 *input, u32 length, size_t element_size,
+                             const u32 *lows, const u32 *highs, size_t range_count);
+    void (*copy_bit_ranges)(u8 *output, const u8 *input, u32 length, const u32 *lows,
+                            const u32 *highs, size_t range_count);
+    /* output is a copy of mask. */
+    void (*bound_runs)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
+                       const u32 *limits, u32 origin, const u16 *seeds, size_t run_count,
+                       u32 limit);
+    /* In both, a mask of NULL selects all rows. */
+    void (*match_planes)(u64 *output, const u64 *a, const u64 *b, const u64 *c, const u64 *mask,
+                         size_t length, int truth_table);
+    void (*merge_planes)(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
+                         size_t length);
+    /* totals has MAX_PLANE_CELL_COUNT cells, each with eight partial totals. */
+    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const u64 *const *cell_planes,
                               const Plane *value_planes, int value_bit_count);
     void (*accumulate)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
                        size_t length);

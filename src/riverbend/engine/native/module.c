@@ -5,7 +5,7 @@
 #include <math.h>
 
 #define TILE_LENGTH 1024
-#define MAX_ARGUMENT_COUNT 8
+#define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
 #define MAX_REPLICATED_CELL_COUNT 1024
 
 static const Kernels *kernels = &portable_kernels;
@@ -143,6 +143,7 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 
 #include "storage_functions.h"
 #include "value_functions.h"
+#include "cell_functions.h"
 #include "run_functions.h"
 
 static int list_kernels(const Kernels **supported) {
@@ -186,7 +187,8 @@ FUNCTION(select_instruction_set) {
     return PyErr_Format(PyExc_ValueError, "this processor does not support %R", objects[0]);
 }
 
-#define METHOD(name) {#name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL}
+#define METHOD(name)                                                                               \
+    { #name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL }
 static PyMethodDef methods[] = {
     METHOD(list_instruction_sets),
     METHOD(select_instruction_set),
@@ -197,7 +199,7 @@ static PyMethodDef methods[] = {
     METHOD(slice_vector),
     METHOD(count_bits),
     METHOD(combine_bits),
-    METHOD(find_bits),
+    METHOD(find_boundaries),
     METHOD(set_bits),
     METHOD(rank_bits),
     METHOD(combine_values),
@@ -221,7 +223,12 @@ static PyMethodDef methods[] = {
     METHOD(sort_runs),
     METHOD(search_ranges),
     METHOD(mark_distinct),
-    METHOD(mark_excess),
+    METHOD(mark_changes),
+    METHOD(bound_runs),
+    METHOD(copy_ranges),
+    METHOD(match_planes),
+    METHOD(merge_planes),
+    METHOD(count_planes),
     {NULL, NULL, 0, NULL},
 };
 

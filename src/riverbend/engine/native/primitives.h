@@ -8,9 +8,9 @@
 
 #define POPCOUNT(word) ((size_t)__builtin_popcountll(word))
 #define EACH_BYTE 0x0101010101010101ull
-/* Loops under a mask list its nonzero words in batches, to prefetch without branching. */
 #define BATCH_WORD_COUNT 1024
-#define PREFETCH_DISTANCE 24
+/* In cache lines. */
+#define PREFETCH_DISTANCE 64
 
 #ifdef AVX512
 #define LOAD(address) _mm512_loadu_si512((const void *)(address))
@@ -112,31 +112,6 @@ KERNEL void unpack_flags(u8 *flags, u64 bits) {
         memcpy(flags + index, &eight, 8);
     }
 #endif
-}
-
-/* Lists the nonzero words of mask (all, if it is NULL) from first to end, and returns how many.
- * PREFETCH_DISTANCE further entries name the words from end on. */
-KERNEL size_t list_words(u32 *words, const u64 *mask, size_t first, size_t end) {
-    size_t count = 0;
-#ifdef AVX512
-    for (size_t word = first; word < end; word += 8) {
-        __mmask8 nonzero = _bzhi_u32(255, MIN(end - word, 8));
-        if (mask)
-            nonzero = _mm512_mask_test_epi64_mask(nonzero, LOAD(mask + word), LOAD(mask + word));
-        __m256i numbers =
-            _mm256_add_epi32(_mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0), _mm256_set1_epi32(word));
-        _mm256_storeu_si256((__m256i *)(words + count),
-                            _mm256_maskz_compress_epi32(nonzero, numbers));
-        count += POPCOUNT(nonzero);
-    }
-#else
-    for (size_t word = first; word < end; word++) {
-        words[count] = word;
-        count += !mask || mask[word];
-    }
-#endif
-    for (size_t index = 0; index < PREFETCH_DISTANCE; index++) words[count + index] = end + index;
-    return count;
 }
 
 /* Returns the first start after position, or length. */

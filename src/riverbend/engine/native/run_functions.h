@@ -75,15 +75,41 @@ FUNCTION(mark_distinct) {
     return (PyObject *)result;
 }
 
-FUNCTION(mark_excess) {
-    PARSE("IIVnn");
-    u64 limit = arguments[3].number, bit_count = arguments[4].number;
-    REQUIRE(arguments[2].bit_width == 16 && limit > 0 && limit <= MAX_LENGTH);
-    COMPUTE_WITH_SCRATCH(bit_count, 1, bit_count, 1, {
-        memset(result->data, 0, get_byte_count(bit_count, 1));
-        memset(scratch->data, 0, get_byte_count(bit_count, 1));
-        kernels->mark_excess(result->data, scratch->data, bit_count, arguments[0].data,
-                             arguments[1].data, arguments[2].data, length, limit);
+FUNCTION(bound_runs) {
+    PARSE("bIInVn");
+    Argument mask = arguments[0];
+    u64 limit = arguments[5].number;
+    REQUIRE(arguments[4].bit_width == 16 && limit > 0 && limit <= MAX_LENGTH);
+    COMPUTE(mask.length, 1, {
+        memcpy(result->data, mask.data, get_byte_count(mask.length, 1));
+        kernels->bound_runs(result->data, mask.data, mask.length, arguments[1].data,
+                            arguments[2].data, arguments[3].number, arguments[4].data, length,
+                            limit);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(mark_changes) {
+    PARSE("VB");
+    Argument input = arguments[0];
+    int width = input.bit_width;
+    const u64 *starts = arguments[1].data, *bits = input.data;
+    COMPUTE(length, 1, {
+        u64 *output = result->data, first_word[65] = {0};
+        if (width == 1 && length) {
+            kernels->shift_bits(output + 1, bits, length, 63);
+            output[0] = bits[0] << 1;
+            kernels->match_planes(output, output, bits, starts, NULL, length, 0xf6);
+        } else if (length) {
+            /* The first word is compared in a copy, which has an element before the first. */
+            memcpy(first_word + 1, input.data, 8 * width);
+            get_typed(width)->match(output, first_word + 1, (u8 *)(first_word + 1) - width / 8,
+                                    NULL, 64, 1, -1);
+            get_typed(width)->match(output + 1, get_address(input.data, 64, width),
+                                    get_address(input.data, 63, width), NULL,
+                                    length - MIN(length, 64), 1, -1);
+            kernels->match_planes(output, output, output, starts, NULL, length, 0xf8);
+        }
     });
     return (PyObject *)result;
 }

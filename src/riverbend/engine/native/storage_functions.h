@@ -65,6 +65,7 @@ FUNCTION(fill_vector) {
     length = arguments[0].number;
     REQUIRE(is_bit_width(bit_width));
     COMPUTE(length, bit_width, fill_elements(result->data, length, bit_width, arguments[2].number));
+    if (bit_width == 1) result->set_count = arguments[2].number & 1 ? length : 0;
     return (PyObject *)result;
 }
 
@@ -98,13 +99,21 @@ FUNCTION(slice_vector) {
     length = arguments[2].number;
     REQUIRE(length <= MAX_LENGTH && -MAX_LENGTH <= start && start <= MAX_LENGTH);
     int is_inside = start >= 0 && start + length <= input.length;
-    if (is_inside && input.bit_width > 1)
+    /* A bitmap's view starts at a word, and has no set bits past its length. */
+    int is_aligned = input.bit_width > 1 ||
+                     (start % 64 == 0 && (length % 64 == 0 || start + length == input.length));
+    if (is_inside && is_aligned)
         return (PyObject *)create_view((PyObject *)input.vector,
                                        get_address(input.data, start, input.bit_width), length,
                                        input.bit_width);
     int64_t first = MAX(-start, 0), end = MIN((int64_t)length, (int64_t)input.length - start);
     COMPUTE(length, input.bit_width, {
-        if (!is_inside) fill_elements(result->data, length, input.bit_width, arguments[3].number);
+        /* Only the words that the copy does not cover are filled. */
+        size_t head = first < end ? first : (int64_t)length, tail = MAX(end, 0) / 64 * 64;
+        fill_elements(result->data, head, input.bit_width, arguments[3].number);
+        if (first < end)
+            fill_elements(get_address(result->data, tail, input.bit_width), length - tail,
+                          input.bit_width, arguments[3].number);
         if (first < end) copy_elements(result, first, end, input, start + first);
     });
     return (PyObject *)result;
@@ -123,10 +132,12 @@ FUNCTION(combine_bits) {
     return (PyObject *)result;
 }
 
-FUNCTION(find_bits) {
+FUNCTION(find_boundaries) {
     PARSE("B");
-    COMPUTE(count_set_bits(arguments[0].vector), 32,
-            kernels->find_bits(result->data, arguments[0].data, length));
+    COMPUTE(count_set_bits(arguments[0].vector) + 1, 32, {
+        kernels->find_bits(result->data, arguments[0].data, length);
+        ((u32 *)result->data)[result->length - 1] = length;
+    });
     return (PyObject *)result;
 }
 

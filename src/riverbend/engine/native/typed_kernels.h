@@ -28,10 +28,77 @@ KERNEL __m512i TYPED(widen_bytes)(__m512i bytes) {
 }
 #endif
 
-KERNEL void TYPED(prefetch)(const T *input, size_t word) {
-    for (int line = 0; line < BITS / 8; line++)
-        __builtin_prefetch((const void *)((uintptr_t)input + word * 8 * BITS + line * 64));
+KERNEL void TYPED(prefetch)(const T *input, size_t first, int count) {
+    for (int line = 0; line < count / LANE_COUNT; line++)
+        __builtin_prefetch((const void *)((uintptr_t)input + first * sizeof(T) + line * 64));
 }
+
+/* A piece is the bits of a mask for one cache line of elements or, without AVX-512, one word. */
+#ifdef AVX512
+#define PIECE_LENGTH LANE_COUNT
+#else
+#define PIECE_LENGTH 64
+#endif
+#if PIECE_LENGTH == 64
+typedef u64 TYPED(Piece);
+#elif PIECE_LENGTH == 32
+typedef u32 TYPED(Piece);
+#elif PIECE_LENGTH == 16
+typedef u16 TYPED(Piece);
+#else
+typedef u8 TYPED(Piece);
+#endif
+#define PIECE_COUNT(length) (((length) + PIECE_LENGTH - 1) / PIECE_LENGTH)
+#define BATCH_PIECE_COUNT 4096
+#define PIECE_DISTANCE (PREFETCH_DISTANCE * LANE_COUNT / PIECE_LENGTH)
+
+/* Lists the nonzero pieces of mask from first to end, and returns how many. A loop over them can
+ * prefetch without branching. PIECE_DISTANCE further entries repeat the piece `end - 1`. */
+KERNEL size_t TYPED(list_pieces)(u32 *pieces, const TYPED(Piece) * mask, size_t first, size_t end) {
+    size_t count = 0;
+#ifdef AVX512
+    for (size_t piece = first; piece < end; piece += 16) {
+        const void *address = mask + piece;
+#if BITS == 8
+        u32 nonzero = _mm512_cmpneq_epi64_mask(LOAD(address), _mm512_setzero_si512()) |
+                      _mm512_cmpneq_epi64_mask(LOAD(mask + piece + 8), _mm512_setzero_si512()) << 8;
+#elif BITS == 16
+        u32 nonzero = _mm512_cmpneq_epi32_mask(LOAD(address), _mm512_setzero_si512());
+#elif BITS == 32
+        u32 nonzero = _mm256_cmpneq_epi16_mask(_mm256_loadu_si256(address), _mm256_setzero_si256());
+#else
+        u32 nonzero = _mm_cmpneq_epi8_mask(_mm_loadu_si128(address), _mm_setzero_si128());
+#endif
+        nonzero = _bzhi_u32(nonzero, MIN(end - piece, 16));
+        __m512i numbers = _mm512_add_epi32(
+            _mm512_cvtepu8_epi32(_mm512_castsi512_si128(BYTE_INDEXES)), _mm512_set1_epi32(piece));
+        STORE(pieces + count, _mm512_mask_compress_epi32(numbers, nonzero, numbers));
+        count += POPCOUNT(nonzero);
+    }
+#else
+    for (size_t piece = first; piece < end; piece++) {
+        pieces[count] = piece;
+        count += mask[piece] != 0;
+    }
+#endif
+    for (size_t index = 0; index < PIECE_DISTANCE; index++) pieces[count + index] = end - 1;
+    return count;
+}
+
+/* Executes the statement for each nonzero `piece` of mask, and prefetches input. */
+#define FOR_EACH_PIECE(input, mask, ...)                                                           \
+    for (size_t first = 0; first < PIECE_COUNT(length); first += BATCH_PIECE_COUNT) {              \
+        u32 pieces[BATCH_PIECE_COUNT + PREFETCH_DISTANCE];                                         \
+        size_t count = TYPED(list_pieces)(pieces, mask, first,                                     \
+                                          MIN(first + BATCH_PIECE_COUNT, PIECE_COUNT(length)));    \
+        for (size_t index = 0; index < PIECE_DISTANCE; index++)                                    \
+            TYPED(prefetch)(input, (size_t)pieces[index] * PIECE_LENGTH, PIECE_LENGTH);            \
+        for (size_t index = 0; index < count; index++) {                                           \
+            size_t piece = pieces[index], ahead = pieces[index + PIECE_DISTANCE];                  \
+            TYPED(prefetch)(input, ahead * PIECE_LENGTH, PIECE_LENGTH);                            \
+            __VA_ARGS__;                                                                           \
+        }                                                                                          \
+    }
 
 KERNEL void TYPED(from_bits)(void *output, const void *input, size_t length) {
     for (size_t word = 0; word < WORD_COUNT(length); word++) {
@@ -114,64 +181,66 @@ KERNEL void TYPED(blend)(void *restrict output, const u64 *mask, const void *a, 
     }
 }
 
-KERNEL u64 TYPED(match_word)(const T *a, const T *b, T low, T span) {
+/* Returns where a - b - low is at most span, for the piece at first. */
+KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T span) {
 #ifdef AVX512
-    u64 bits = 0;
-    FOR_EACH_REGISTER(lane) {
-        __m512i values = SIMD(sub)(LOAD(a + lane), SIMD(set1)(low));
-        if (b) values = SIMD(sub)(values, LOAD(b + lane));
-        bits |= (u64)SIMD_COMPARE(cmple)(values, SIMD(set1)(span)) << lane;
-    }
-    return bits;
+    __m512i values = SIMD(sub)(LOAD(a + first), SIMD(set1)(low));
+    if (b) values = SIMD(sub)(values, LOAD(b + first));
+    return SIMD_COMPARE(cmple)(values, SIMD(set1)(span));
 #else
     static const T zeros[64];
     u8 flags[64];
-    b = b ? b : zeros;
+    b = b ? b + first : zeros;
     for (int index = 0; index < 64; index++)
-        flags[index] = -((T)(a[index] - b[index] - low) <= span);
+        flags[index] = -((T)(a[first + index] - b[index] - low) <= span);
     return pack_flags(flags);
 #endif
 }
 
-KERNEL void TYPED(match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
-                         u64 low, u64 high) {
-    u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];
-    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
-        size_t end = MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length));
-        size_t count = list_words(words, mask, first, end);
-        if (count < end - first) memset(output + first, 0, (end - first) * 8);
-        for (size_t index = 0; index < count; index++) {
-            size_t word = words[index];
-            TYPED(prefetch)(a, words[index + PREFETCH_DISTANCE]);
-            u64 bits = TYPED(match_word)((const T *)a + word * 64,
-                                         b ? (const T *)b + word * 64 : NULL, low, high - low);
-            output[word] = mask ? bits & mask[word] : bits;
-        }
+KERNEL __attribute__((always_inline)) void TYPED(match_with)(TYPED(Piece) * output, const T *a,
+                                                             const T *b, const TYPED(Piece) * mask,
+                                                             size_t length, T low, T span) {
+    if (mask) {
+        memset(output, 0, WORD_COUNT(length) * 8);
+        FOR_EACH_PIECE(a, mask,
+                       output[piece] =
+                           TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span) & mask[piece]);
+        return;
+    }
+#pragma GCC unroll 4
+    for (size_t piece = 0; piece < WORD_COUNT(length) * (64 / PIECE_LENGTH); piece++) {
+        TYPED(prefetch)(a, (piece + PIECE_DISTANCE) * PIECE_LENGTH, PIECE_LENGTH);
+        output[piece] = TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span);
     }
 }
 
-KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, size_t length) {
-    u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];
-    T *next = output;
-    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
-        size_t count =
-            list_words(words, mask, first, MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length)));
-        for (size_t index = 0; index < count; index++) {
-            const T *values = (const T *)input + (size_t)words[index] * 64;
-            u64 bits = mask[words[index]];
-            TYPED(prefetch)(input, words[index + PREFETCH_DISTANCE]);
+KERNEL void TYPED(match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
+                         u64 low, u64 high) {
+    if (b)
+        TYPED(match_with)((void *)output, a, b, (const void *)mask, length, low, high - low);
+    else
+        TYPED(match_with)((void *)output, a, NULL, (const void *)mask, length, low, high - low);
+}
+
+/* Copies the values whose bit is set, and returns the end of the output. */
+KERNEL T *TYPED(compress_piece)(T *output, const T *values, u64 bits) {
 #ifdef AVX512
-            FOR_EACH_REGISTER(lane) {
-                /* The merging form avoids a false dependency of the zeroing form on Zen. */
-                __m512i all = LOAD(values + lane);
-                STORE(next, SIMD(mask_compress)(all, bits >> lane, all));
-                next += POPCOUNT(bits >> lane & ALL_LANES);
-            }
+    /* The merging form avoids a false dependency of the zeroing form on Zen. */
+    __m512i all = LOAD(values);
+    STORE(output, SIMD(mask_compress)(all, bits, all));
+    return output + POPCOUNT(bits);
 #else
-            for (; bits; bits &= bits - 1) *next++ = values[__builtin_ctzll(bits)];
+    for (; bits; bits &= bits - 1) *output++ = values[__builtin_ctzll(bits)];
+    return output;
 #endif
-        }
-    }
+}
+
+KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, size_t length) {
+    const TYPED(Piece) *bits = (const void *)mask;
+    const T *values = input;
+    T *next = output;
+    FOR_EACH_PIECE(values, bits,
+                   next = TYPED(compress_piece)(next, values + piece * PIECE_LENGTH, bits[piece]));
 }
 
 KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size_t length,
@@ -197,7 +266,7 @@ KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, co
     for (size_t first = 0; first < length; first += 64) {
         u32 clamped[64];
         for (int index = 0; index < 64; index++) clamped[index] = MIN(indexes[first + index], last);
-        /* Plain loads are faster than gather instructions, and volatile keeps them. */
+            /* Plain loads are faster than gather instructions, and volatile keeps them. */
 #pragma GCC unroll 16
         for (int index = 0; index < 64; index++)
             ((T *)output)[first + index] =
@@ -241,23 +310,62 @@ KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 
 }
 
 KERNEL void TYPED(extract_planes)(Plane *planes, const void *input, int bit_count) {
-    for (int word = 0; word < PLANE_WORD_COUNT; word++) {
-        const T *values = (const T *)input + word * 64;
-        for (int shift = 0; shift < MIN(bit_count, BITS); shift += 8) {
-            u8 bytes[64];
-            for (int index = 0; index < 64; index++)
-                bytes[index] = (T)(values[index] >> (shift & (BITS - 1)));
-            for (int bit = 0; bit < MIN(bit_count - shift, 8); bit++) {
+    for (int shift = 0; shift < MIN(bit_count, BITS); shift += 8) {
+        _Alignas(64) u8 narrowed[64 * PLANE_WORD_COUNT];
+        const u8 *bytes = BITS == 8 ? input : narrowed;
+        for (int index = 0; BITS > 8 && index < 64 * PLANE_WORD_COUNT; index++)
+            narrowed[index] = (T)(((const T *)input)[index] >> (shift & (BITS - 1)));
+        for (int word = 0; word < PLANE_WORD_COUNT; word += 8) {
 #ifdef AVX512
-                planes[shift + bit][word] =
-                    _mm512_test_epi8_mask(LOAD(bytes), _mm512_set1_epi8(1 << bit));
-#else
-                u8 flags[64];
-                for (int index = 0; index < 64; index++)
-                    flags[index] = -((bytes[index] & (u8)(1 << bit)) != 0);
-                planes[shift + bit][word] = pack_flags(flags);
+            __m512i values[8];
+            for (int part = 0; part < 8; part++) values[part] = LOAD(bytes + (word + part) * 64);
 #endif
-            }
+            for (int bit = 0; bit < MIN(bit_count - shift, 8); bit++)
+                for (int part = 0; part < 8; part++) {
+#ifdef AVX512
+                    /* volatile keeps the compiler from collecting the masks in a register. */
+                    ((volatile u64 *)planes[shift + bit])[word + part] =
+                        _mm512_test_epi8_mask(values[part], _mm512_set1_epi8(1 << bit));
+#else
+                    u8 flags[64];
+                    for (int index = 0; index < 64; index++)
+                        flags[index] = -((bytes[(word + part) * 64 + index] & (u8)(1 << bit)) != 0);
+                    planes[shift + bit][word + part] = pack_flags(flags);
+#endif
+                }
+        }
+    }
+}
+
+/* Makes one pass for every four cells. length is a multiple of 64. */
+KERNEL void TYPED(sum_by_cell)(u64 *totals, size_t cell_count, const void *cells,
+                               const void *values, size_t length) {
+    for (size_t first_cell = 0; first_cell < cell_count; first_cell += 4) {
+#ifdef AVX512
+        __m512i lane_sums[4] = {0};
+        for (size_t first = 0; first < length; first += LANE_COUNT) {
+            __m512i codes = LOAD((const T *)cells + first);
+            __m512i addends = LOAD((const T *)values + first);
+            for (int cell = 0; cell < 4; cell++)
+                lane_sums[cell] = SIMD(mask_add)(
+                    lane_sums[cell], SIMD_COMPARE(cmpeq)(codes, SIMD(set1)(first_cell + cell)),
+                    lane_sums[cell], addends);
+        }
+        T sums[4][LANE_COUNT];
+        for (int cell = 0; cell < 4; cell++) STORE(sums[cell], lane_sums[cell]);
+#else
+        T sums[4][LANE_COUNT] = {0};
+        for (int cell = 0; cell < 4; cell++)
+            for (size_t first = 0; first < length; first += LANE_COUNT)
+                for (int lane = 0; lane < LANE_COUNT; lane++)
+                    sums[cell][lane] +=
+                        ((const T *)values)[first + lane] &
+                        -(T)(((const T *)cells)[first + lane] == (T)(first_cell + cell));
+#endif
+        for (size_t cell = 0; cell < MIN(cell_count - first_cell, 4); cell++) {
+            u64 total = 0;
+            for (int lane = 0; lane < LANE_COUNT; lane++) total += sums[cell][lane];
+            totals[first_cell + cell] += total;
         }
     }
 }
@@ -298,7 +406,9 @@ static const TypedKernels TYPED(kernels) = {
     .search = TYPED(search),
     .sort = TYPED(sort),
     .extract_planes = TYPED(extract_planes),
+    .sum_by_cell = TYPED(sum_by_cell),
     .sum = TYPED(sum),
 };
 
+#undef PIECE_LENGTH
 #undef BITS

@@ -1,4 +1,4 @@
-/* The functions of module.c that compute, select, move and add up elements. */
+/* The functions of module.c that compute, select and move elements. */
 
 FUNCTION(combine_values) {
     PARSE("wVnXnnn");
@@ -139,6 +139,49 @@ FUNCTION(match_set) {
     return (PyObject *)result;
 }
 
+FUNCTION(match_planes) {
+    PARSE("nXBBB");
+    REQUIRE(!arguments[1].vector || arguments[1].bit_width == 1);
+    COMPUTE(length, 1,
+            kernels->match_planes(result->data, arguments[2].data, arguments[3].data,
+                                  arguments[4].data, arguments[1].data, length,
+                                  arguments[0].number));
+    return (PyObject *)result;
+}
+
+/* Parses a mask or an integer, and 1 to MAX_PLANE_COUNT bitmaps, whose data `planes` lists. */
+#define PARSE_PLANES()                                                                             \
+    REQUIRE(count >= 2 && count <= MAX_PLANE_COUNT + 1);                                           \
+    char format[MAX_PLANE_COUNT + 2] = "X";                                                        \
+    int plane_count = count - 1;                                                                   \
+    memset(format + 1, 'B', plane_count);                                                          \
+    PARSE(format);                                                                                 \
+    Argument mask = arguments[0];                                                                  \
+    REQUIRE(!mask.vector || mask.bit_width == 1);                                                  \
+    const u64 *planes[MAX_PLANE_COUNT];                                                            \
+    for (int bit = 0; bit < plane_count; bit++) planes[bit] = arguments[bit + 1].data
+
+FUNCTION(merge_planes) {
+    PARSE_PLANES();
+    COMPUTE(mask.vector ? count_set_bits(mask.vector) : length, 8,
+            kernels->merge_planes(result->data, planes, plane_count, mask.data, length));
+    return (PyObject *)result;
+}
+
+FUNCTION(copy_ranges) {
+    PARSE("vII");
+    Argument input = arguments[0];
+    const u32 *lows = arguments[1].data, *highs = arguments[2].data;
+    COMPUTE(kernels->sum_range_lengths(lows, highs, length, input.length), input.bit_width, {
+        if (input.bit_width == 1)
+            kernels->copy_bit_ranges(result->data, input.data, input.length, lows, highs, length);
+        else
+            kernels->copy_byte_ranges(result->data, input.data, input.length, input.bit_width / 8,
+                                      lows, highs, length);
+    });
+    return (PyObject *)result;
+}
+
 FUNCTION(compress_vector) {
     PARSE("VB");
     Argument input = arguments[0], mask = arguments[1];
@@ -194,12 +237,19 @@ static void translate_indexes(Vector *result, Argument table, size_t page_count,
 FUNCTION(gather_values) {
     PARSE("vV");
     Argument table = arguments[0], indexes = arguments[1];
-    REQUIRE(table.bit_width > 1 && (table.length > 0 || length == 0));
+    REQUIRE(table.length > 0 || length == 0);
+    Tile tile;
+    if (table.bit_width == 1) {
+        COMPUTE(length, 1,
+                FOR_EACH_TILE() kernels->gather_bits(
+                    get_address(result->data, first, 1), table.data, table.length - 1,
+                    read_tile(indexes, first, size, 32, &tile), size));
+        return (PyObject *)result;
+    }
     size_t page_count = indexes.bit_width == 8 ? 1 : (table.length + 255) / 256;
     int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
                         length >= 2048 * page_count && page_count * 256 <= MAX_TRANSLATED_LENGTH &&
                         page_count * table.bit_width / 8 <= kernels->max_page_count;
-    Tile tile;
     COMPUTE(length, table.bit_width, {
         if (is_translated)
             translate_indexes(result, table, page_count, indexes);
@@ -233,74 +283,4 @@ FUNCTION(sum_values) {
     total = get_typed(input.bit_width)->sum(input.data, length);
     Py_END_ALLOW_THREADS
     return PyLong_FromUnsignedLongLong(total);
-}
-
-/* Adds up whole planes of rows, and returns how many rows that is. */
-static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cells, Argument values,
-                                   int value_bit_count) {
-    enum { PLANE_LENGTH = 64 * PLANE_WORD_COUNT };
-    size_t length = cells.length / PLANE_LENGTH * PLANE_LENGTH;
-    _Alignas(64) u64 partial_totals[256][8];
-    _Alignas(64) Plane cell_planes[8], value_planes[64];
-    Tile tile;
-    memset(partial_totals, 0, cell_count * sizeof(partial_totals[0]));
-    memset(value_planes[0], 255, sizeof(Plane));
-    for (size_t first = 0; first < length; first += PLANE_LENGTH) {
-        get_typed(8)->extract_planes(cell_planes, read_tile(cells, first, PLANE_LENGTH, 8, &tile),
-                                     64 - __builtin_clzll((cell_count - 1) | 1));
-        if (values.bit_width == 1)
-            memcpy(value_planes[0], get_address(values.data, first, 1), sizeof(Plane));
-        else if (values.vector)
-            get_typed(values.bit_width)
-                ->extract_planes(value_planes, get_address(values.data, first, values.bit_width),
-                                 value_bit_count);
-        kernels->accumulate_planes(partial_totals, cell_count, cell_planes, value_planes,
-                                   value_bit_count);
-    }
-    for (size_t cell = 0; cell < cell_count; cell++)
-        for (int lane = 0; lane < 8; lane++) totals[cell] += partial_totals[cell][lane];
-    return length;
-}
-
-static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values,
-                           u64 value_bit_count) {
-    u64 replicas[4 * MAX_REPLICATED_CELL_COUNT];
-    size_t length = cells.length, start = 0;
-    value_bit_count = values.vector ? MIN(value_bit_count, (u64)values.bit_width) : 1;
-    if ((cell_count + 4) * MAX(value_bit_count, 1) <= kernels->max_pass_count)
-        start = accumulate_by_planes(totals, cell_count, cells, values, value_bit_count);
-    size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count
-                        ? cell_count
-                        : 0;
-    memset(replicas, 0, 4 * stride * sizeof(u64));
-    Tile cell_tile, clamped, value_tile;
-    for (size_t first = start; first < length; first += TILE_LENGTH) {
-        size_t size = MIN(length - first, TILE_LENGTH);
-        get_typed(32)->clamp(&clamped, read_tile(cells, first, size, 32, &cell_tile), size, 0,
-                             cell_count - 1, 0);
-        kernels->accumulate(stride ? replicas : totals, stride, (u32 *)&clamped,
-                            values.vector ? read_tile(values, first, size, 64, &value_tile) : NULL,
-                            size);
-    }
-    for (size_t replica = 0; replica < 4; replica++)
-        for (size_t cell = 0; cell < stride; cell++)
-            totals[cell] += replicas[replica * stride + cell];
-}
-
-FUNCTION(accumulate_cells) {
-    REQUIRE(count == 4);
-    PyObject *target = *objects++;
-    count--;
-    PARSE("VXn");
-    REQUIRE(arguments[1].vector || arguments[1].number == 1);
-    Py_buffer totals;
-    if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;
-    int fits = totals.len >= 8 && totals.len <= MAX_LENGTH && (uintptr_t)totals.buf % 8 == 0;
-    Py_BEGIN_ALLOW_THREADS
-    if (fits)
-        accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1], arguments[2].number);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&totals);
-    REQUIRE(fits);
-    Py_RETURN_NONE;
 }

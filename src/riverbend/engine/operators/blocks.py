@@ -1,14 +1,28 @@
 """A block is a range of one segment's patients whose intermediate results fit the CPU's caches."""
 
 import bisect
-from functools import cached_property
+from collections.abc import Sequence
+from functools import partial, reduce
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.operators.rows import Rows
+from riverbend.engine.lazy import cached_property
+from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
-from riverbend.engine.scalars.operands import Operand
-from riverbend.engine.vectors import add_vectors, create_ones, create_sequence
+from riverbend.engine.scalars.operands import Operand, Predicate
+from riverbend.engine.vectors import (
+    OR,
+    add_vectors,
+    create_indexes,
+    create_ones,
+    create_sequence,
+    find_bits,
+)
+
+# Selected patients' rows are copied range by range, instead of through a mask of all rows, if the
+# block has at least this many rows for each of them, and they are at most this share of patients.
+MIN_ROWS_PER_RANGE = 40
+MAX_RANGE_SHARE = 0.6
 
 
 class BlockTooLargeError(Exception):
@@ -42,11 +56,25 @@ class Block(Rows):
         """Return the block's part of an array that has an element per row of the segment."""
         return kernels.slice_vector(self.segment.vectors[name], self.first_row, self.length, 0)
 
-    def read_seeds(self, patients: Vector) -> Vector:
-        """Return the seeds of the patients in a bitmap."""
-        seeds = self.segment.vectors["seeds"]
-        own_seeds = kernels.slice_vector(seeds, self.first_patient, self.patient_count, 0)
-        return kernels.compress_vector(own_seeds, patients)
+    def read_patient_array(self, name: str, first: int = 0, shift: int = 0) -> Vector:
+        """Return the element at index + shift for each of the block's patients from `first` on."""
+        start, length = self.first_patient + first + shift, self.patient_count - first
+        return kernels.slice_vector(self.segment.vectors[name], start, length, 0)
+
+    def count_small_patients(self, max_row_count: int) -> int:
+        """Return how many patients have at most max_row_count rows. They precede the others."""
+        count = self.segment.count_small_patients(max_row_count) - self.first_patient
+        return min(max(count, 0), self.patient_count)
+
+    def prefers_ranges(self, groups: Vector) -> bool:
+        """Return whether the rows of the patients in groups are best read as PatientRanges."""
+        count = kernels.count_bits(groups)
+        return count <= min(self.length / MIN_ROWS_PER_RANGE, self.patient_count * MAX_RANGE_SHARE)
+
+    def restrict_groups(self, groups: Vector) -> Rows:
+        if self.prefers_ranges(groups):
+            return PatientRanges(self, groups)
+        return GroupSubset(self, groups)
 
     def find_patients(self, row_numbers: Vector) -> Vector:
         """Return the patient number of each row number."""
@@ -60,11 +88,77 @@ class Block(Rows):
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         if column.stored_name == ROW_NAME:
-            return add_vectors(kernels.find_bits(mask), self.first_row)
+            return add_vectors(find_bits(mask), self.first_row)
         return super().load_selected(column, mask)
+
+    def gather_column(self, column: Operand, row_numbers: Vector) -> Vector:
+        """Return the codes of a stored column for some of the segment's rows."""
+        if column.planes:
+            planes = (self.gather_column(plane, row_numbers) for plane in column.planes)
+            return kernels.merge_planes(0, *planes)
+        if column.stored_name == ROW_NAME:
+            return row_numbers
+        return kernels.gather_values(self.segment.vectors[column.stored_name], row_numbers)
 
     def is_stored(self, operand: Operand | None) -> bool:
         return operand is not None and bool(operand.stored_name)
+
+    def is_projected(self, prefix: str, operand: Operand | None) -> bool:
+        """Return whether the projection whose arrays have the given prefix stores operand."""
+        if operand is None:
+            return False
+        name = operand.planes[0].stored_name if operand.planes else operand.stored_name
+        return prefix + name in self.segment.vectors
+
+
+class PatientRanges(GroupSubset):
+    """The stored rows of a few of a block's patients. Its cost does not depend on the others."""
+
+    is_independent = True
+
+    def __init__(self, block: Block, selected: Vector) -> None:
+        Subset.__init__(self, block, None)
+        self.groups = selected
+        self._block = block
+
+    @cached_property
+    def _lows(self) -> Vector:
+        return kernels.compress_vector(self._block.read_patient_array("offsets"), self.groups)
+
+    @cached_property
+    def _highs(self) -> Vector:
+        limits = self._block.read_patient_array("offsets", shift=1)
+        return kernels.compress_vector(limits, self.groups)
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.copy_ranges(self._block.segment.vectors["starts"], self._lows, self._highs)
+
+    @cached_property
+    def length(self) -> int:
+        return self.starts.length
+
+    def count_runs(self) -> int:
+        return kernels.count_bits(self.groups)
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        if operand.compute:
+            return operand.compute(self)
+        if operand.stored_name == ROW_NAME:
+            shifts = kernels.broadcast_runs(add_vectors(self._lows, self.offsets, -1), self.starts)
+            return add_vectors(shifts, 0, step=1)
+        stored = self._block.segment.vectors[operand.stored_name]
+        return kernels.copy_ranges(stored, self._lows, self._highs)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        is_last = mask is self.__dict__.get("ends")
+        if column.planes or column in self.vectors or not (is_last or mask is self.starts):
+            return Rows.load_selected(self, column, mask)
+        row_numbers = add_vectors(self._highs, -1) if is_last else self._lows
+        return self._block.gather_column(column, row_numbers)
+
+    def is_stored(self, operand: Operand | None) -> bool:
+        return self._block.is_stored(operand)
 
 
 class ProjectionRows(Rows):
@@ -107,25 +201,15 @@ class ProjectionRows(Rows):
     def load_column(self, column: Operand) -> Vector:
         if self.is_stored(column):
             return self._read_array(column.stored_name)
-        return self._read_base_rows(column, self._row_numbers)
+        return self._block.gather_column(column, self._row_numbers)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         if self.is_stored(column) or column in self.vectors:
             return super().load_selected(column, mask)
-        return self._read_base_rows(column, kernels.compress_vector(self._row_numbers, mask))
-
-    def _read_base_rows(self, column: Operand, row_numbers: Vector) -> Vector:
-        block = self._block
-        if column.is_bitmap:
-            mask = kernels.set_bits(row_numbers, block.first_row, block.length)
-            return block.load_selected(column, mask)
-        return kernels.gather_values(block.segment.vectors[column.stored_name], row_numbers)
+        return self._block.gather_column(column, kernels.compress_vector(self._row_numbers, mask))
 
     def is_stored(self, operand: Operand | None) -> bool:
-        if operand is None:
-            return False
-        name = operand.planes[0].stored_name if operand.planes else operand.stored_name
-        return self._prefix + name in self._block.segment.vectors
+        return self._block.is_projected(self._prefix, operand)
 
 
 def read_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
@@ -142,3 +226,69 @@ def read_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
         rows.groups = kernels.slice_vector(patients, block.first_patient, block.patient_count, 0)
         rows.finds_groups_directly = False
     return rows
+
+
+class PartitionEntries(ProjectionRows):
+    """The block's entries of several partitions, one after the other and so not in row order."""
+
+    def __init__(self, block: Block, prefix: str, partitions: Sequence[int]) -> None:
+        vectors, indexes = block.segment.vectors, create_indexes(partitions)
+        lows, highs = (
+            kernels.gather_values(vectors[prefix + "offsets"], item)
+            for item in (indexes, add_vectors(indexes, 1))
+        )
+
+        def find_entries(row_number: int) -> Vector:
+            targets = kernels.fill_vector(len(partitions), 32, row_number)
+            return kernels.search_ranges(vectors[prefix + ROW_NAME], targets, lows, highs)
+
+        end_row = block.first_row + block.length
+        self._lows = find_entries(block.first_row) if block.first_row else lows
+        self._highs = find_entries(end_row) if end_row < block.segment.row_count else highs
+        length = kernels.sum_values(self._highs) - kernels.sum_values(self._lows)
+        super().__init__(block, prefix, 0, length)
+
+    def _read_array(self, name: str) -> Vector:
+        vector = self._block.segment.vectors[self._prefix + name]
+        return kernels.copy_ranges(vector, self._lows, self._highs)
+
+
+class MergedPartitions(Subset):
+    """The block's rows in several partitions that satisfy conjuncts on the projection's columns."""
+
+    def __init__(
+        self, block: Block, prefix: str, partitions: Sequence[int], conjuncts: Sequence[Predicate]
+    ) -> None:
+        super().__init__(block, None)
+        self._block = block
+        self._prefix = prefix
+        self._partitions = partitions
+        self._conjuncts = conjuncts
+
+    @cached_property
+    def _entries(self) -> Rows:
+        entries = PartitionEntries(self._block, self._prefix, self._partitions)
+        return filter_rows(entries, self._conjuncts)
+
+    @cached_property
+    def mask(self) -> Vector:
+        block = self._block
+        return kernels.set_bits(self._entries.get_vector(ROW), block.first_row, block.length)
+
+    @cached_property
+    def groups(self) -> Vector:
+        block, prefix = self._block, self._prefix
+        if self._conjuncts:
+            has_mask = "mask" in self.__dict__
+            return block.find_groups(self.mask) if has_mask else self._entries.groups
+        names = {item: f"{prefix}patients#{item}" for item in self._partitions}
+        others = [item for item, name in names.items() if name not in block.segment.vectors]
+        bitmaps = [
+            block.read_patient_array(name) for item, name in names.items() if item not in others
+        ]
+        if others:
+            bitmaps.append(PartitionEntries(block, prefix, others).groups)
+        return reduce(partial(kernels.combine_bits, OR), bitmaps)
+
+    def count_runs(self) -> int:
+        return super().count_runs() if "mask" in self.__dict__ else kernels.count_bits(self.groups)

@@ -4,28 +4,37 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import mark_key_changes, sort_rows
-from riverbend.engine.operators.rows import Rows, Subset, find_mask, restrict_rows
+from riverbend.engine.operators.rows import Rows, Subset, find_mask, find_origin, restrict_rows
 from riverbend.engine.scalars.operands import Operand
-from riverbend.engine.vectors import gather_vector, invert_bits, scatter_vector
+from riverbend.engine.vectors import create_ones, invert_bits, scatter_vector
 
 
-def find_excess(block: Block, rows: Rows, limit: int) -> Vector | None:
-    """Return the rows that exceed `limit` rows per patient, or None if there are none."""
+def find_kept_rows(block: Block, rows: Rows, limit: int) -> Vector | None:
+    """Return at most `limit` rows of each patient as a bitmap, or None if that is all rows."""
     if rows.length - rows.count_runs() < limit:
         return None
-    long_runs = kernels.match_range(32, rows.run_lengths, 0, limit + 1, 2**32 - 1, 0)
+    long_runs = kernels.match_range(32, rows.limits, rows.offsets, limit + 1, 2**32 - 1, 0)
     if not kernels.count_bits(long_runs):
         return None
     offsets = kernels.compress_vector(rows.offsets, long_runs)
-    lengths = kernels.compress_vector(rows.run_lengths, long_runs)
-    seeds = block.read_seeds(rows.select_groups(long_runs))
-    return kernels.mark_excess(offsets, lengths, seeds, limit, rows.length)
+    limits = kernels.compress_vector(rows.limits, long_runs)
+    patients = rows.select_groups(long_runs)
+    seeds = kernels.compress_vector(block.read_patient_array("seeds"), patients)
+    return kernels.bound_runs(create_ones(rows.length), offsets, limits, 0, seeds, limit)
 
 
 def bound_rows(block: Block, rows: Rows, limit: int) -> Rows:
     """Return at most `limit` rows of each patient."""
-    excess = find_excess(block, rows, limit)
-    return rows if excess is None else Subset(rows, invert_bits(excess))
+    if find_origin(rows) is not block:
+        kept = find_kept_rows(block, rows, limit)
+        return rows if kept is None else Subset(rows, kept)
+    # Stored rows are bounded in place, with the stored offsets of the large enough patients.
+    first = block.count_small_patients(limit)
+    if first == block.patient_count:
+        return rows
+    offsets, limits = (block.read_patient_array("offsets", first, shift) for shift in (0, 1))
+    seeds, mask = block.read_patient_array("seeds", first), find_mask(rows, block)
+    return Subset(block, kernels.bound_runs(mask, offsets, limits, block.first_row, seeds, limit))
 
 
 def count_bounded_rows(rows: Rows, limit: int) -> int:
@@ -44,7 +53,7 @@ def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> R
     ordered = sort_rows(affected, [cell])
     starts = mark_key_changes(ordered or affected, [cell], affected.starts)
     if ordered:
-        flags = gather_vector(flags, ordered.permutation)
+        flags = kernels.gather_values(flags, ordered.permutation)
     flags = kernels.scan_bits(flags, starts, False)
     if ordered:
         flags = scatter_vector(flags, ordered.permutation)

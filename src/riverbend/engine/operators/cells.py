@@ -14,7 +14,7 @@ from riverbend.engine.scalars.arithmetic import clamp_operand
 from riverbend.engine.scalars.arrays import Array, Values, create_array
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import MAX_DOMAIN_SIZE, get_integer_encoding
-from riverbend.engine.scalars.operands import Operand, Predicate
+from riverbend.engine.scalars.operands import Operand, Predicate, create_plane_operand
 from riverbend.engine.scalars.tables import (
     Table,
     Term,
@@ -28,6 +28,10 @@ from riverbend.engine.vectors import UNSIGNED_TYPES
 from riverbend.protocol.expressions import Expression
 from riverbend.protocol.release import CellTable, Key
 
+_MAX_PLANE_COUNT = 6
+# Any sum of indexes that includes this one is negative.
+_NO_CELL = -(2**40)
+
 
 class Cells(NamedTuple):
     """The cells of an aggregation."""
@@ -36,8 +40,20 @@ class Cells(NamedTuple):
     conjuncts: list[Predicate]
     # Its code is the row's cell number. None if there is only one.
     operand: Operand | None
-    # The index in the release of each cell number.
+    # The index in the release of each cell number, or -1 for a number that no row has.
     indexes: Values
+
+
+class _Part(NamedTuple):
+    """The keys that depend on one source. See _number_cells."""
+
+    source: Operand
+    numbers: Values
+    shares: Values
+
+    @property
+    def bit_count(self) -> int:
+        return (len(self.shares) - 1).bit_length()
 
 
 class KeyIndex:
@@ -80,20 +96,46 @@ def bind_cells(
     for key, index in zip(keys, key_indexes, strict=True):
         table = _tabulate_key(binder, binder.bind_term(key), index)
         keys_by_source.setdefault(table.source, {})[index] = table.array
-    conjuncts, parts, indexes = [], [], np.zeros(1, np.int64)
+    conjuncts, parts, first_index = [], [], 0
     for source, arrays in keys_by_source.items():
-        numbering = binder.memoize(
+        has_cell, numbers, shares = binder.memoize(
             tuple(arrays), list(arrays.values()), partial(_number_cells, arrays)
         )
-        has_cell, numbers, part_indexes = numbering
         conjuncts.append(match_table(source, has_cell))
-        indexes = np.add.outer(indexes, part_indexes).ravel()
-        if len(part_indexes) > 1:
-            parts.append(
-                map_codes(source, numbers, get_integer_encoding(0, len(part_indexes) - 1, False))
-            )
-    operand = combine_codes(parts) if len(parts) > 1 else next(iter(parts), None)
-    return Cells(conjuncts, operand, indexes)
+        if source is None or len(shares) == 1:
+            first_index += int(shares[0])
+        else:
+            parts.append(_Part(source, numbers, shares))
+    operand = _combine_as_planes(parts)
+    indexes = np.array([first_index])
+    for part in parts:
+        shares = part.shares
+        if operand:
+            shares = np.full(1 << part.bit_count, _NO_CELL)
+            shares[: len(part.shares)] = part.shares
+        indexes = np.add.outer(indexes, shares).ravel()
+    if parts and not operand:
+        operands = [
+            map_codes(source, numbers, get_integer_encoding(0, len(shares) - 1, False))
+            for source, numbers, shares in parts
+        ]
+        operand = combine_codes(operands) if len(operands) > 1 else operands[0]
+    return Cells(conjuncts, operand, np.maximum(indexes, -1))
+
+
+def _combine_as_planes(parts: Sequence[_Part]) -> Operand | None:
+    """Return the cell number with a predicate for each bit, if each of those takes one pass."""
+    bit_count = sum(part.bit_count for part in parts)
+    if not 0 < bit_count <= _MAX_PLANE_COUNT or not all(
+        part.source.planes or part.bit_count == 1 for part in parts
+    ):
+        return None
+    planes = [
+        match_table(part.source, part.numbers & (1 << bit) != 0)
+        for part in reversed(parts)
+        for bit in range(part.bit_count)
+    ]
+    return create_plane_operand(planes, get_integer_encoding(0, 2**bit_count - 1, False))
 
 
 def _tabulate_key(binder: Binder, term: Term, index: KeyIndex) -> Table:

@@ -1,12 +1,12 @@
 """Joins with a public table, such as a code list or a list of years."""
 
 from collections.abc import Sequence
-from functools import cached_property
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.joins import bind_join

@@ -1,10 +1,10 @@
 """GROUP BY and DISTINCT. Each aggregate is computed when it is read, for the groups that remain."""
 
 from collections.abc import Sequence
-from functools import cached_property
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import (
@@ -117,11 +117,12 @@ class GroupRows(Rows):
             return super().load_selected(column, mask)
         return self._compute_column(column, mask)
 
+    def _select_members(self, mask: Vector) -> Rows:
+        return restrict_rows(self._members, mask)
+
     def _compute_column(self, column: Operand, mask: Vector | None) -> Vector:
         if mask not in self._reducers:
-            members = (
-                self._members if mask is None else Regrouped(restrict_rows(self._members, mask))
-            )
+            members = self._members if mask is None else Regrouped(self._select_members(mask))
             self._reducers[mask] = Reducer(members)
         return self._reducers[mask].compute_result(self._reductions[column])
 
@@ -194,6 +195,11 @@ class PatientRows(GroupRows):
 
     def find_groups(self, mask: Vector) -> Vector:
         return self._source.select_groups(mask)
+
+    def _select_members(self, mask: Vector) -> Rows:
+        if isinstance(self._source, Block):
+            return restrict_rows(self._source, mask)
+        return super()._select_members(mask)
 
     def _compute_column(self, column: Operand, mask: Vector | None) -> Vector:
         reduction = self._reductions[column]

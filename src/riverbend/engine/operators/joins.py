@@ -1,10 +1,10 @@
 """Joins within a patient. The more selective side runs first, and narrows the other's patients."""
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import MAX_ROW_COUNT, Filter, Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.matching import (

@@ -5,11 +5,11 @@ a range of right rows, which comparisons with a sorted right column narrow by se
 """
 
 from collections.abc import Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.ordering import sort_rows
 from riverbend.engine.operators.ranges import Ranges

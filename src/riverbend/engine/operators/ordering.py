@@ -23,7 +23,6 @@ from riverbend.engine.vectors import (
     from_numpy,
     is_ascending,
     is_full,
-    mark_changes,
     match_equal,
     scatter_vector,
     widen_vector,
@@ -104,7 +103,7 @@ def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
     """Return the permutation that sorts codes stably, if every run is descending."""
     if not is_full(match_equal(kernels.scan_runs(SCAN_MIN, codes, rows.starts), codes)):
         return None
-    ties = Regrouped(rows, mark_changes(codes, rows.starts))
+    ties = Regrouped(rows, kernels.mark_changes(codes, rows.starts))
     # Mirroring each group of equal codes, and then each run, restores the order within a group.
     run_sums, tie_sums = (
         kernels.broadcast_runs(add_vectors(item.offsets, item.limits), item.starts)
@@ -118,7 +117,7 @@ def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vec
     """Return starts, and each row that differs in a key from the row before."""
     for key in keys:
         for part in key.planes or [key]:
-            starts = mark_changes(rows.get_vector(part), starts)
+            starts = kernels.mark_changes(rows.get_vector(part), starts)
     return starts
 
 
@@ -158,7 +157,7 @@ def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
         # A row is new if it adds a bit to the running OR of one bit per code.
         table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
-        return mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
+        return kernels.mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
     if len(keys) == 1 and size <= _MAX_STAMP_COUNT:
         return kernels.mark_distinct(
             convert_vector(rows.get_vector(keys[0]), 32), rows.starts, size

@@ -1,9 +1,8 @@
 """A range of rows for each of some other rows: a window's frames, or the candidates of a join."""
 
-from functools import cached_property
-
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.blocks import BlockTooLargeError
 from riverbend.engine.operators.reductions import Reduction, read_addends, reduce_groups
 from riverbend.engine.operators.rows import (
@@ -23,7 +22,6 @@ from riverbend.engine.vectors import (
     add_vectors,
     compute_offsets,
     convert_vector,
-    gather_vector,
     match_less,
     widen_vector,
 )
@@ -74,7 +72,7 @@ class Ranges:
         return Extended(
             left,
             self._right_tokens,
-            lambda operand: gather_vector(right.get_vector(operand), indexes),
+            lambda operand: kernels.gather_values(right.get_vector(operand), indexes),
             True,
         )
 

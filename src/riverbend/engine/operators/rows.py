@@ -6,10 +6,10 @@ aggregate, the runs and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.storage import ROW_NAME
 from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Predicate, Tokens, create_column
@@ -19,8 +19,6 @@ from riverbend.engine.vectors import (
     broadcast_vector,
     create_ones,
     find_ends,
-    find_run_limits,
-    gather_vector,
     is_full,
 )
 
@@ -61,19 +59,24 @@ class Rows:
         return find_ends(self.starts)
 
     @cached_property
+    def boundaries(self) -> Vector:
+        """The index of each run's first row, and then the number of rows."""
+        return kernels.find_boundaries(self.starts)
+
+    @cached_property
     def offsets(self) -> Vector:
         """The index of each run's first row."""
-        return kernels.find_bits(self.starts)
+        return kernels.slice_vector(self.boundaries, 0, self.boundaries.length - 1, 0)
 
     @cached_property
     def limits(self) -> Vector:
         """The index past each run's last row."""
-        return find_run_limits(self.offsets, self.length)
+        return kernels.slice_vector(self.boundaries, 1, self.boundaries.length - 1, 0)
 
     @cached_property
     def run_lengths(self) -> Vector:
         """The number of rows in each run."""
-        return add_vectors(find_run_limits(self.offsets, self.length), self.offsets, -1)
+        return add_vectors(self.limits, self.offsets, -1)
 
     def count_runs(self) -> int:
         """Return the number of runs."""
@@ -96,11 +99,19 @@ class Rows:
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         """Return the codes of a column for the rows in mask."""
+        if column.planes and column not in self.vectors:
+            return kernels.merge_planes(mask, *map(self.get_vector, column.planes))
         return kernels.compress_vector(self.get_vector(column), mask)
 
     def is_stored(self, operand: Operand | None) -> bool:
-        """Return whether operand can be read in the snapshot without being copied."""
+        """Return whether operand is read directly from the snapshot."""
         return False
+
+    def restrict_groups(self, groups: Vector) -> "Rows":
+        """Return the rows whose group is in the bitmap `groups`, which is not full."""
+        subset = GroupSubset(self, groups)
+        is_same = kernels.count_bits(subset.groups) == kernels.count_bits(self.groups)
+        return self if is_same else subset
 
     def find_groups(self, mask: Vector) -> Vector:
         """Return the groups that have a row in mask."""
@@ -116,6 +127,9 @@ class Rows:
 
 class Subset(Rows):
     """The rows of parent that are in mask."""
+
+    # Whether it reads the snapshot itself, which costs less than using mask and parent.
+    is_independent = False
 
     def __init__(self, parent: Rows, mask: Vector | None) -> None:
         super().__init__()
@@ -159,11 +173,12 @@ class Subset(Rows):
     def compute_vector(self, operand: Operand) -> Vector:
         if operand in self.parent.vectors:
             return kernels.compress_vector(self.parent.vectors[operand], self.mask)
-        return (
-            operand.compute(self)
-            if operand.compute
-            else self.parent.load_selected(operand, self.mask)
-        )
+        if operand.planes and (not operand.stored_name or operand.planes[0] in self.vectors):
+            mask, planes = locate_planes(self, operand.planes)
+            return kernels.merge_planes(mask, *planes)
+        if operand.planes or operand.compute is None:
+            return self.parent.load_selected(operand, self.mask)
+        return operand.compute(self)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         if column in self.vectors:
@@ -239,6 +254,14 @@ class Regrouped(Wrapper):
     def groups(self) -> Vector:
         return create_ones(self.count_runs())
 
+    @cached_property
+    def ends(self) -> Vector:
+        return find_ends(self.starts) if self._has_own_runs else self.inner.ends
+
+    @cached_property
+    def boundaries(self) -> Vector:
+        return kernels.find_boundaries(self.starts) if self._has_own_runs else self.inner.boundaries
+
     def count_runs(self) -> int:
         return kernels.count_bits(self.starts) if self._has_own_runs else self.inner.count_runs()
 
@@ -282,13 +305,13 @@ class Permuted(Wrapper):
         self.permutation = permutation
 
     def compute_vector(self, operand: Operand) -> Vector:
-        return gather_vector(self.inner.get_vector(operand), self.permutation)
+        return kernels.gather_values(self.inner.get_vector(operand), self.permutation)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         if column in self.vectors:
             return kernels.compress_vector(self.vectors[column], mask)
         indexes = kernels.compress_vector(self.permutation, mask)
-        return gather_vector(self.inner.get_vector(column), indexes)
+        return kernels.gather_values(self.inner.get_vector(column), indexes)
 
 
 class Repeated(Rows):
@@ -319,10 +342,7 @@ def select_rows(rows: Rows, mask: Vector) -> Rows:
 
 def restrict_rows(rows: Rows, groups: Vector | None) -> Rows:
     """Return the rows whose group is in the bitmap `groups`, or all rows if it is None."""
-    if groups is None or is_full(groups):
-        return rows
-    subset = GroupSubset(rows, groups)
-    return rows if kernels.count_bits(subset.groups) == kernels.count_bits(rows.groups) else subset
+    return rows if groups is None or is_full(groups) else rows.restrict_groups(groups)
 
 
 def is_sparse(mask: Vector) -> bool:
@@ -349,3 +369,45 @@ def find_mask(subset: Rows, ancestor: Rows) -> Vector:
         assert isinstance(rows, Subset)
         mask, rows = rows.lift_mask(mask), rows.parent
     return mask
+
+
+def find_origin(rows: Rows) -> Rows:
+    """Return the rows from which rows derives by selections, and reads its columns."""
+    while isinstance(rows, Subset) and not rows.is_independent:
+        rows = rows.parent
+    return rows
+
+
+def filter_origin(rows: Rows, predicates: Sequence[Predicate]) -> Rows:
+    """Return the same rows as filter_rows, but test stored columns without copying them out.
+
+    The result need not derive from rows, so it does not reuse their vectors.
+    """
+    origin = find_origin(rows)
+    if origin is rows or not all(origin.is_stored(item.source) for item in predicates):
+        return filter_rows(rows, predicates)
+    return filter_rows(origin, predicates, find_mask(rows, origin))
+
+
+def locate_planes(rows: Rows, planes: Sequence[Operand]) -> tuple[Vector | int, list[Vector]]:
+    """Return a mask (or 0) and bitmaps whose bits under that mask are the planes of rows."""
+    holder = rows
+    while not all(plane in holder.vectors for plane in planes):
+        if isinstance(holder, Subset) and not holder.is_independent:
+            holder = holder.parent
+            continue
+        tests = [
+            item for item in planes if isinstance(item, Predicate) and holder.is_stored(item.source)
+        ]
+        if holder is rows or len(tests) < len(planes):
+            return 0, [rows.get_vector(plane) for plane in planes]
+        mask = find_mask(rows, holder)
+        return mask, [
+            holder.get_vector(item)
+            if item.source and item.source.planes
+            else item.narrow(holder, mask)
+            for item in tests
+        ]
+    return 0 if holder is rows else find_mask(rows, holder), [
+        holder.vectors[plane] for plane in planes
+    ]

@@ -8,9 +8,9 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.blocks import Block, ProjectionRows, read_partition
-from riverbend.engine.operators.rows import ROW, Rows, filter_rows, restrict_rows
-from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors, Storage
+from riverbend.engine.operators.blocks import Block, MergedPartitions, read_partition
+from riverbend.engine.operators.rows import Rows, filter_rows, restrict_rows
+from riverbend.engine.operators.storage import ROW_NAME, Storage
 from riverbend.engine.scalars.operands import (
     NEVER,
     Operand,
@@ -19,11 +19,11 @@ from riverbend.engine.scalars.operands import (
     merge_tokens,
 )
 from riverbend.engine.scalars.tables import match_table
-from riverbend.engine.vectors import AND, broadcast_vector, concatenate_vectors, is_full
+from riverbend.engine.vectors import AND, broadcast_vector, is_full
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
-MAX_MERGED_RANGE_COUNT = 24
+MAX_MERGED_COUNT = 512
 # The assumed selectivity of a predicate that no projection answers.
 _UNKNOWN_SELECTIVITY = 0.9
 
@@ -33,8 +33,7 @@ class Access(NamedTuple):
 
     share: float
     prefix: str
-    # Half-open ranges of partitions.
-    ranges: list[tuple[int, int]]
+    partitions: list[int]
     predicate: Predicate
     # Whether the partitions hold no other rows.
     is_exact: bool
@@ -64,46 +63,28 @@ class Scan(Operator):
         ]
         self.cost = access.share if access else float(NEVER not in self._conjuncts)
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
-        self._merged: tuple[SegmentVectors, Vector, list[Predicate]] | None = None
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         return Scan(self._storage, self._columns, [*self._conjuncts, *conjuncts])
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         access, conjuncts, mask = self._access, self._residual, None
-        if access and len(access.ranges) == 1 and access.ranges[0][1] - access.ranges[0][0] == 1:
-            rows = read_partition(block, access.prefix, access.ranges[0][0])
+        if access and len(access.partitions) == 1:
+            rows = read_partition(block, access.prefix, access.partitions[0])
             return restrict_rows(filter_rows(rows, conjuncts), candidates)
         if access:
-            if self._merged is None or self._merged[0] is not block.segment:
-                self._merged = block.segment, *self._merge_partitions(access, block.segment)
-            _, segment_mask, conjuncts = self._merged
-            mask = kernels.slice_vector(segment_mask, block.first_row, block.length, 0)
-        if not conjuncts:
-            return restrict_rows(filter_rows(block, (), mask), candidates)
-        if candidates is not None and not is_full(candidates):
-            candidate_rows = broadcast_vector(candidates, block.starts)
-            mask = (
-                candidate_rows if mask is None else kernels.combine_bits(AND, mask, candidate_rows)
-            )
+            stored = [item for item in conjuncts if block.is_projected(access.prefix, item.source)]
+            merged = MergedPartitions(block, access.prefix, access.partitions, stored)
+            if len(stored) == len(conjuncts):
+                return restrict_rows(merged, candidates)
+            conjuncts, mask = [item for item in conjuncts if item not in stored], merged.mask
+        if candidates is None or is_full(candidates):
+            return filter_rows(block, conjuncts, mask)
+        if mask is None and (not conjuncts or block.prefers_ranges(candidates)):
+            return filter_rows(restrict_rows(block, candidates), conjuncts)
+        candidate_rows = broadcast_vector(candidates, block.starts)
+        mask = candidate_rows if mask is None else kernels.combine_bits(AND, mask, candidate_rows)
         return filter_rows(block, conjuncts, mask)
-
-    def _merge_partitions(
-        self, access: Access, segment: SegmentVectors
-    ) -> tuple[Vector, list[Predicate]]:
-        """Return the segment's rows that pass what the projection can test, and what it cannot."""
-        block = Block(segment, 0, segment.patient_count)
-        offsets = segment.integers[access.prefix + "offsets"]
-        parts = [
-            ProjectionRows(block, access.prefix, offsets[low], offsets[high])
-            for low, high in access.ranges
-        ]
-        stored = [item for item in self._residual if parts[0].is_stored(item.source)]
-        row_numbers = concatenate_vectors(
-            [filter_rows(part, stored).get_vector(ROW) for part in parts]
-        )
-        mask = kernels.set_bits(row_numbers, 0, segment.row_count)
-        return mask, [item for item in self._residual if item not in stored]
 
 
 def _merge_conjuncts(conjuncts: Sequence[Predicate]) -> list[Predicate]:
@@ -137,17 +118,13 @@ def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
     if partitions[-1] == len(index.partitions):
         return None
     share = int(index.row_counts[partitions].sum()) / max(storage.row_count, 1)
-    ranges: list[tuple[int, int]] = []
-    for partition in partitions:
-        first = ranges.pop()[0] if ranges and ranges[-1][1] == partition else partition
-        ranges.append((first, partition + 1))
-    if len(partitions) > 1 and (share > MAX_MERGED_SHARE or len(ranges) > MAX_MERGED_RANGE_COUNT):
+    if len(partitions) > 1 and (share > MAX_MERGED_SHARE or len(partitions) > MAX_MERGED_COUNT):
         return None
     code_count = sum(index.partitions[item][1] - index.partitions[item][0] for item in partitions)
     return Access(
         share,
         index.prefix,
-        ranges,
+        partitions,
         predicate,
         code_count == np.count_nonzero(predicate.truth_table),
     )

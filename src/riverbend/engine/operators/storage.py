@@ -3,15 +3,14 @@
 import bisect
 import weakref
 from collections.abc import Iterable
-from functools import cached_property
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
-from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.scalars.arrays import Values, to_months
 from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
-from riverbend.engine.scalars.operands import Operand, RowSource, Tokens, create_column
+from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
 from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.snapshot import MappedSegment, Snapshot
 from riverbend.engine.snapshot_format import (
@@ -25,6 +24,7 @@ from riverbend.engine.vectors import from_numpy, to_numpy
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
+_MAX_ALIGNMENT_WORD_COUNT = 400
 
 
 class SegmentVectors:
@@ -50,6 +50,28 @@ class SegmentVectors:
             for name, vector in self.vectors.items()
             if name.rpartition("/")[2] in ("offsets", ROW_NAME) and vector.bit_width == 32
         }
+        self._start_bytes = memoryview(self.vectors["starts"])
+        self._small_patient_counts: dict[int, int] = {}
+
+    def count_small_patients(self, max_row_count: int) -> int:
+        """Return how many patients have at most max_row_count rows. They precede the others."""
+        count = self._small_patient_counts.get(max_row_count)
+        if count is None:
+            offsets = self.integers["offsets"]
+            count = self._small_patient_counts[max_row_count] = bisect.bisect_right(
+                range(self.patient_count), max_row_count, key=lambda i: offsets[i + 1] - offsets[i]
+            )
+        return count
+
+    def align_row(self, row: int, min_row: int) -> int:
+        """Return a nearby earlier row at which both a word and a patient start, or else row.
+
+        The bitmaps of a block between two such rows are read in place.
+        """
+        for word in range(row // 64, max(min_row // 64, row // 64 - _MAX_ALIGNMENT_WORD_COUNT), -1):
+            if self._start_bytes[8 * word] & 1:
+                return 64 * word
+        return row
 
 
 class ProjectionIndex:
@@ -178,13 +200,6 @@ def _create_plane_operand(column: StoredColumn, encoding: Encoding) -> Operand:
     planes = [
         _create_stored_bitmap(f"{column.name}#{bit}", tokens) for bit in range(column.plane_count)
     ]
-
-    def compute(rows: RowSource) -> Vector:
-        codes = rows.get_vector(planes[0])
-        for bit, plane in enumerate(planes[1:], 1):
-            codes = kernels.combine_values(8, codes, 1, rows.get_vector(plane), 1 << bit, 0, 0)
-        return codes
-
-    operand = Operand(encoding, tokens, compute)
-    operand.stored_name, operand.planes = column.name, planes
+    operand = create_plane_operand(planes, encoding)
+    operand.stored_name = column.name
     return operand

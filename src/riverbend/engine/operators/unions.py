@@ -1,19 +1,20 @@
 """UNION ALL. Its rows are merged only if more is read than which patients have any."""
 
 from collections.abc import Sequence
-from functools import cached_property, partial, reduce
+from functools import partial, reduce
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import MAX_ROW_COUNT, Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.rows import ROW, Rows
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import unify_terms
 from riverbend.engine.scalars.operands import Operand, create_column, merge_tokens
-from riverbend.engine.vectors import OR, concatenate_vectors, from_numpy, mark_changes, to_numpy
+from riverbend.engine.vectors import OR, concatenate_vectors, from_numpy, to_numpy
 from riverbend.protocol import relations
 
 
@@ -41,7 +42,7 @@ class UnionRows(Rows):
     @cached_property
     def starts(self) -> Vector:
         only_first = kernels.slice_vector(kernels.fill_vector(1, 1, 1), 0, self.length, 0)
-        return mark_changes(self._block.find_patients(self.get_vector(ROW)), only_first)
+        return kernels.mark_changes(self._block.find_patients(self.get_vector(ROW)), only_first)
 
     @cached_property
     def _order(self) -> Vector:

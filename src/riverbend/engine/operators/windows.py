@@ -1,12 +1,13 @@
 """Window functions. Rows are sorted only if the stored order does not suffice."""
 
 from collections.abc import Callable
-from functools import cached_property, partial
+from functools import partial
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.groups import find_varying_keys

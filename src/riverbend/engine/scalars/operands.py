@@ -99,6 +99,17 @@ def merge_tokens(operands: Iterable[Operand]) -> Tokens:
     return NO_TOKENS.union(*(operand.tokens for operand in operands))
 
 
+def create_plane_operand(planes: Sequence[Operand], encoding: Encoding) -> Operand:
+    """Return the operand whose codes have the bitmaps `planes` as bits, the lowest first."""
+    operand = Operand(
+        encoding,
+        merge_tokens(planes),
+        lambda rows: kernels.merge_planes(0, *map(rows.get_vector, planes)),
+    )
+    operand.planes = planes
+    return operand
+
+
 def create_view(operand: Operand, encoding: Encoding) -> Operand:
     """Return the codes of operand under another encoding with the same count."""
     view = Operand(encoding, operand.tokens, lambda rows: rows.get_vector(operand))

@@ -30,7 +30,7 @@ from riverbend.engine.scalars.operands import (
     to_predicate,
 )
 from riverbend.engine.snapshot_format import get_bit_width
-from riverbend.engine.vectors import AND, AND_NOT, OR, from_numpy, match_equal
+from riverbend.engine.vectors import from_numpy, match_equal
 
 # translate looks up a table of this many entries in registers.
 _REGISTER_TABLE_SIZE = 256
@@ -232,22 +232,18 @@ def _match_members(source: Operand, truth_table: Values) -> Predicate:
 
 
 def _match_planes(source: Operand, truth_table: Values) -> Predicate:
-    bits = sum(1 << code for code in np.flatnonzero(truth_table).tolist())
-    planes = source.planes
-
-    def compute(rows: RowSource) -> Vector:
-        first = rows.get_vector(planes[0])
-        if len(planes) == 1:
-            return kernels.combine_bits(bits & 1 | (bits & 2) << 2, first, first)
-        second = rows.get_vector(planes[1])
-        result = kernels.combine_bits(bits & 15, first, second)
-        if len(planes) == 2:
-            return result
-        third = rows.get_vector(planes[2])
-        upper = kernels.combine_bits(AND, kernels.combine_bits(bits >> 4, first, second), third)
-        return kernels.combine_bits(OR, upper, kernels.combine_bits(AND_NOT, result, third))
-
-    return create_predicate(source.tokens, compute)
+    results, planes = truth_table.tolist(), source.planes
+    for bit, plane in enumerate(planes):
+        if all(result == code >> bit & 1 for code, result in enumerate(results)):
+            return create_predicate(source.tokens, lambda rows: rows.get_vector(plane))  # noqa: B023
+    # The table repeats over the kernel's three planes, so any bitmap can stand for a missing one.
+    bits = sum(result << code for code, result in enumerate(results))
+    bits *= 255 // (2 ** (2 ** len(planes)) - 1)
+    inputs = [*planes, *planes, *planes][:3]
+    return Predicate(
+        source.tokens,
+        lambda rows, mask: kernels.match_planes(bits, mask, *map(rows.get_vector, inputs)),
+    )
 
 
 def combine_codes(operands: Sequence[Operand]) -> Operand:
