@@ -10,13 +10,14 @@ from collections.abc import Sequence
 
 import msgspec
 
+from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import get_row_counts
 from benchmarks.faults import Fault, FaultPlan
 from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
-from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, PlannedRun, Shard
+from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, PlannedRun
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
@@ -32,6 +33,7 @@ class BurstRecord(msgspec.Struct, kw_only=True):
     outcomes: list[Outcome]
     debits: dict[str, list[Debit]]
     ledger_problems: list[str]
+    started_at: float = 0.0
     cpu_seconds: dict[str, list[float]] = {}
     unhealthy_hospital: str | None = None
     allows_refusals: bool = False
@@ -71,20 +73,24 @@ def measure_burst(
     allows_refusals: bool = False,
     start_time: float | None = None,
     outage_hospital: str | None = None,
-    shard: Shard = ALL_RESEARCHERS,
+    barrier: ShardBarrier | None = None,
 ) -> BurstRecord:
     """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
+    shard = barrier.shard if barrier else ALL_RESEARCHERS
     marks = asyncio.run(renew_budgets(cluster, runs))
     generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
     fault = fault_plan and Fault(cluster, fault_plan, runs)
     before = sample_processes(cluster)
-    if start_time and start_time < time.time():
-        raise TimeoutError(f"the burst was ready {time.time() - start_time:.1f} s after --start-at")
-    start_time = start_time or time.time() + _START_DELAY_SECONDS
+    ready_at = barrier.wait_for_shards() if barrier else time.time()
+    if start_time and start_time < ready_at:
+        raise TimeoutError(f"the burst was ready {ready_at - start_time:.1f} s after --start-at")
+    start_time = start_time or ready_at + _START_DELAY_SECONDS
     generator.start_runs(start_time)
     faulted_processes = fault.inject_fault(start_time) if fault else {}
     client_seconds = generator.wait_for_runs()
     cpu_seconds = subtract_samples(faulted_processes | sample_processes(cluster), before)
+    if barrier:
+        barrier.wait_for_shards()
     outcomes = generator.get_outcomes()
     if fault:
         fault.restore_cluster()
@@ -92,16 +98,12 @@ def measure_burst(
         with contextlib.suppress(UnavailableError):
             cluster.wait_until_ready(cluster.get_node_names(outage_hospital), are_local=False)
             break
-    if shard.count > 1:
-        # The other machines' runs have ended by their deadline.
-        time.sleep(
-            max(0, start_time + runs[-1].offset_seconds + runs[-1].deadline_seconds - time.time())
-        )
     debits, problems = asyncio.run(reconcile_ledgers(cluster, marks, outcomes, shard))
     return BurstRecord(
         outcomes=outcomes,
         debits=debits,
         ledger_problems=problems,
+        started_at=start_time,
         cpu_seconds=cpu_seconds | {"clients": client_seconds},
         unhealthy_hospital=fault.unhealthy_hospital if fault else outage_hospital,
         allows_refusals=allows_refusals,
@@ -138,7 +140,7 @@ def print_burst(label: str, cluster: LocalCluster, record: BurstRecord) -> None:
     for name, group in _group_affected_outcomes(record).items():
         latencies = [outcome.latency_seconds for outcome in group]
         print(f"  {len(group)} runs {name}: {describe_durations(latencies)}")
-    print(f"  {describe_cpu(record.cpu_seconds)}")
+    print(f"  {describe_cpu(record.cpu_seconds)}; started at Unix time {record.started_at:.2f}")
 
 
 def _group_affected_outcomes(record: BurstRecord) -> dict[str, list[Outcome]]:

@@ -96,15 +96,6 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
         "read when it is back",
     )
     parser.add_argument(
-        "--shard",
-        type=int,
-        nargs=2,
-        default=(0, 1),
-        metavar=("INDEX", "COUNT"),
-        help="submit and reconcile only one share of the researchers' runs; give every load "
-        "machine the same --start-at",
-    )
-    parser.add_argument(
         "--active-hospitals", type=parse_count, help="read only this many, of all sizes"
     )
     parser.add_argument("--traffic-seed", type=int, default=0)

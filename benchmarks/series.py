@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import approve_examples, find_snapshots, get_row_counts
 from benchmarks.faults import FaultPlan
 from benchmarks.load import LoadGenerator
@@ -19,7 +20,7 @@ from benchmarks.machine import (
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
-from benchmarks.workload import Shard, plan_burst, select_datasets
+from benchmarks.workload import plan_burst, select_datasets
 from riverbend.deploy.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
@@ -41,7 +42,10 @@ def _wait_until_planned(cluster: LocalCluster) -> None:
 
 
 def run_bursts(
-    cluster: LocalCluster, arguments: argparse.Namespace, fault_plan: FaultPlan | None = None
+    cluster: LocalCluster,
+    arguments: argparse.Namespace,
+    fault_plan: FaultPlan | None = None,
+    barrier: ShardBarrier | None = None,
 ) -> list[BurstRecord]:
     """Measure and print each burst, and save its runs in the cluster's bursts/ directory.
 
@@ -68,7 +72,7 @@ def run_bursts(
                 arguments.rate_multiplier > 1,
                 start_time,
                 arguments.outage,
-                Shard(*arguments.shard),
+                barrier,
             )
             print_burst(f"burst {index + 1}", cluster, record)
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]

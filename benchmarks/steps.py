@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from benchmarks import options
+from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import (
     approve_examples,
     connect_data_owner,
@@ -35,6 +36,7 @@ from benchmarks.machine import (
 from benchmarks.measurement import print_result, summarize_bursts
 from benchmarks.series import run_bursts
 from benchmarks.values import check_values
+from benchmarks.workload import Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.configuration import parse_member
@@ -91,7 +93,11 @@ def set_up_requests(arguments: argparse.Namespace) -> int:
 
 def submit_load(arguments: argparse.Namespace) -> int:
     """Measure bursts, and reconcile their results with the ledgers."""
-    records = run_bursts(LocalCluster(arguments.directory), arguments)
+    shard = Shard(*arguments.shard)
+    if not 0 <= shard.index < shard.count or (shard.count > 1) != bool(arguments.barrier):
+        sys.exit("--shard requires 0 <= INDEX < COUNT, and --barrier exactly if COUNT is above 1")
+    barrier = ShardBarrier(shard, arguments.barrier) if arguments.barrier else None
+    records = run_bursts(LocalCluster(arguments.directory), arguments, barrier=barrier)
     problems = [problem for record in records for problem in record.list_problems()]
     return print_result(summarize_bursts(records), problems)
 
@@ -161,6 +167,17 @@ def _build_parser() -> argparse.ArgumentParser:
     options.add_statistics_option(commands["setup"])
     options.add_preset_option(commands["load"])
     options.add_traffic_options(commands["load"])
+    commands["load"].add_argument(
+        "--shard",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="submit and reconcile only one share of the researchers' runs",
+    )
+    commands["load"].add_argument(
+        "--barrier", metavar="HOST:PORT", help="where shard 0 listens, to start all shards at once"
+    )
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
     return parser

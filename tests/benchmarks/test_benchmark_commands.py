@@ -2,8 +2,10 @@
 
 import asyncio
 import re
+import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 
 from benchmarks.deployment import connect_data_owner, find_snapshots
 from benchmarks.values import check_values
+from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.cluster import LocalCluster
 
 SIZES = "--rows 6000 --hospitals 2 --researchers 12"
@@ -52,6 +55,20 @@ def test_steps_check_a_hospital_on_its_own(directory):
     output = run_benchmark(f"steps check {directory} hospital-02-1 --last 10 --sample-size 1")
     assert output.endswith("RESULT problems=0 debits=10\n")
     assert "in 9 nodes" in run_benchmark(f"steps usage {directory}")
+
+
+def test_shards_divide_a_burst(directory, tmp_path):
+    (address,) = choose_addresses(1)
+    commands = []
+    for index in range(2):
+        copy = shutil.copytree(
+            directory, tmp_path / str(index), ignore=shutil.ignore_patterns("data")
+        )
+        commands.append(f"steps load {copy} {TRAFFIC} --shard {index} 2 --barrier {address}")
+    with ThreadPoolExecutor() as executor:
+        outputs = list(executor.map(run_benchmark, commands))
+    assert sum(int(re.search(r"(\d+) complete", output)[1]) for output in outputs) == 10
+    assert len({re.search(r"at Unix time \S+", output)[0] for output in outputs}) == 1
 
 
 def test_wrong_value_is_found(directory):
