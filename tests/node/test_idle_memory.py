@@ -22,13 +22,14 @@ def list_release_intervals(monkeypatch, cpu_seconds_by_interval):
             raise asyncio.CancelledError
         cpu_seconds.append(cpu_seconds_by_interval[len(cpu_seconds)])
 
-    def record_release():
+    def record_release(_):
         released_indexes.append(len(cpu_seconds) - 1)
 
     monkeypatch.setattr(memory, "asyncio", SimpleNamespace(sleep=run_interval))
     monkeypatch.setattr(memory, "time", SimpleNamespace(process_time=lambda: sum(cpu_seconds)))
+    monkeypatch.setattr(memory, "_trim_heap", record_release)
     with pytest.raises(asyncio.CancelledError):
-        memory.release_memory_when_idle(record_release).send(None)
+        memory.release_memory_when_idle().send(None)
     return released_indexes
 
 

@@ -1,8 +1,10 @@
 import asyncio
+import gc
 import socket
 import struct
 import threading
 import time
+import weakref
 
 import msgspec
 import pytest
@@ -85,6 +87,31 @@ def test_a_call_passes_a_dead_and_a_silent_replica(issue):
         return [await GroupClient(addresses, user, "hub").call(Vouch(), 30, 0.05) for _ in range(9)]
 
     assert asyncio.run(call()) == 9 * [None]
+
+
+def test_a_closed_connection_is_freed_without_a_garbage_collection(issue):
+    node, user = issue("hub-1", "hub", "hub"), issue("rika", "researcher", "consortium")
+    references = []
+
+    def answer_call(connection, call_id, body):
+        references.append(weakref.ref(connection))
+        connection.reply(call_id, body)
+
+    async def call_and_close():
+        (address,) = choose_addresses(1)
+        await start_server(address, node, answer_call)
+        connection = await sockets.dial(address, user, "hub")
+        await connection.call(b"")
+        connection.close()
+        async with asyncio.timeout(30):
+            while references[0]() is not None:
+                await asyncio.sleep(0.01)
+
+    gc.disable()
+    try:
+        uvloop.run(call_and_close())
+    finally:
+        gc.enable()
 
 
 def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):

@@ -9,6 +9,7 @@ import bisect
 import hashlib
 import os
 import struct
+from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import attrgetter
@@ -56,6 +57,36 @@ class RecordLocation:
     digest: bytes
 
 
+class _RecordIndex:
+    """The records with live entries, by ascending first_index.
+
+    Arrays take 32 bytes per record, and long-lived objects would pin a burst's freed memory.
+    """
+
+    def __init__(self) -> None:
+        self._columns = tuple(array("q") for _ in range(4))
+        self._first_indexes, self._segment_numbers = self._columns[:2]
+
+    def add_record(self, location: RecordLocation) -> None:
+        """Add a record, in place of those whose entries it replaces."""
+        start = bisect.bisect_left(self._first_indexes, location.first_index)
+        values = (location.first_index, location.segment.number, location.offset, location.size)
+        for column, value in zip(self._columns, values, strict=True):
+            del column[start:]
+            column.append(value)
+
+    def find_record(self, index: int) -> tuple[int, ...]:
+        """Return the first_index, segment number, offset and size of the record with an entry."""
+        row = bisect.bisect_right(self._first_indexes, index) - 1
+        return tuple(column[row] for column in self._columns)
+
+    def remove_segments(self, end_number: int) -> None:
+        """Remove the records of the segments before end_number."""
+        end = bisect.bisect_left(self._segment_numbers, end_number)
+        for column in self._columns:
+            del column[:end]
+
+
 def _compute_digest(previous_digest: bytes, payload: bytes | memoryview) -> bytes:
     digest = hashlib.sha256(previous_digest)
     digest.update(payload)
@@ -84,9 +115,8 @@ class LogStorage:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._segments: list[_Segment] = []
-        # The records with live entries, by ascending first_index.
-        self._locations: list[RecordLocation] = []
-        self._last_read: tuple[RecordLocation, list[Entry]] | None = None
+        self._records = _RecordIndex()
+        self._last_read: tuple[tuple[int, ...], list[Entry]] | None = None
         self._open_segment: _Segment | None = None
         self._descriptor: int | None = None
         self._allocated_size = 0
@@ -162,28 +192,26 @@ class LogStorage:
         if not self._segments or self._segments[-1] is not segment:
             self._segments.append(segment)
         if batch.reset:
-            self._locations.clear()
+            self._records = _RecordIndex()
             for earlier_segment in self._segments:
                 earlier_segment.max_index = 0
         if batch.entries:
-            while self._locations and self._locations[-1].first_index >= location.first_index:
-                self._locations.pop()
-            self._locations.append(location)
+            self._records.add_record(location)
             segment.max_index = max(segment.max_index, batch.entries[-1].index)
 
     def read_entry(self, index: int) -> Entry:
         """Return the synced entry at index."""
-        key = attrgetter("first_index")
-        location = self._locations[bisect.bisect_right(self._locations, index, key=key) - 1]
-        if self._last_read is None or self._last_read[0] is not location:
-            segment = location.segment
+        location = first_index, segment_number, offset, size = self._records.find_record(index)
+        if self._last_read is None or self._last_read[0] != location:
+            key = attrgetter("number")
+            segment = self._segments[bisect.bisect_left(self._segments, segment_number, key=key)]
             with segment.path.open("rb") as stream:
-                data = os.pread(stream.fileno(), location.size, location.offset)
+                data = os.pread(stream.fileno(), size, offset)
             record = _parse_record(memoryview(data), segment.marker)
             if record is None:
-                raise DamagedStorageError(f"{segment.path} is damaged at offset {location.offset}")
+                raise DamagedStorageError(f"{segment.path} is damaged at offset {offset}")
             self._last_read = (location, _BATCH_DECODER.decode(record[2]).entries)
-        return self._last_read[1][index - location.first_index]
+        return self._last_read[1][index - first_index]
 
     def get_byte_count(self) -> int:
         """Return the size of all segments."""
@@ -208,10 +236,7 @@ class LogStorage:
             last_index = max(last_index, segment.max_index)
             paths.append(self._segments.pop(0).path)
         if paths:
-            first_number = self._segments[0].number
-            self._locations = [
-                location for location in self._locations if location.segment.number >= first_number
-            ]
+            self._records.remove_segments(self._segments[0].number)
         self._last_read = None
         return last_index, paths
 

@@ -31,7 +31,8 @@ from riverbend.protocol.files import replace_file, sync_path
 _MAGIC = b"RBSTATE_"
 # The generation, which names the database file, and that file's checksum.
 _MANIFEST = struct.Struct("!QQ")
-_CACHE_KIBIBYTES = 16 * 1024
+# The kernel caches the files, so a miss costs only a system call.
+_CACHE_KIBIBYTES = 2 * 1024
 _CHECKPOINT_RETRY_SECONDS = 0.1
 
 

@@ -104,6 +104,19 @@ def stop_processes(processes: Iterable[NodeProcess], force: bool = False) -> Non
     if not _poll(have_ended, _KILL_TIMEOUT_SECONDS):
         pids = [pid for process, pid in running.items() if process.get_pid() == pid]
         raise UnavailableError(f"processes {pids} are still running after SIGKILL")
+    # Workers have a low priority, so on a busy machine they exit well after their node.
+    _poll(lambda: not _has_live_member(set(running.values())), _KILL_TIMEOUT_SECONDS)
+
+
+def _has_live_member(process_group_ids: set[int]) -> bool:
+    """Return whether any of the process groups has a process that is not a zombie."""
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if os.getpgid(int(path.name)) in process_group_ids:
+                state = (path / "stat").read_bytes().rpartition(b")")[2].split()[0]
+                if state != b"Z":
+                    return True
+    return False
 
 
 def _signal_groups(process_group_ids: Iterable[int], signal_number: int) -> None:

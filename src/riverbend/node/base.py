@@ -16,6 +16,7 @@ import uvloop
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
+from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
@@ -173,6 +174,7 @@ class Node(abc.ABC):
         self.credentials.revocations = self._state.store.revocations
         await self.start_serving()
         await start_monitoring(self.config.metrics_address, self.collect_metrics, self.get_problems)
+        self.start_task(release_memory_when_idle())
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})

@@ -4,20 +4,19 @@ import asyncio
 import ctypes
 import gc
 import time
-from collections.abc import Callable
 from typing import NoReturn
 
-CHECK_INTERVAL_SECONDS = 3.0
+CHECK_INTERVAL_SECONDS = 5.0
 # A process is idle if it used less CPU time than this during the last interval.
-_MAX_IDLE_CPU_SECONDS = 0.1
+_MAX_IDLE_CPU_SECONDS = 0.15
 # Less CPU time than this leaves too little garbage to be worth a collection.
 _MIN_WORK_CPU_SECONDS = 0.1
 # Only glibc has this function. Its free() keeps every page below the highest live allocation.
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
-async def release_memory_when_idle(release_caches: Callable[[], object] | None = None) -> NoReturn:
-    """Collect garbage, call release_caches and trim the heap, in each idle period after work."""
+async def release_memory_when_idle() -> NoReturn:
+    """Collect garbage and trim the heap, in each idle period after work."""
     released_at = 0.0
     while True:
         started_at = time.process_time()
@@ -25,8 +24,6 @@ async def release_memory_when_idle(release_caches: Callable[[], object] | None =
         now = time.process_time()
         if now - started_at < _MAX_IDLE_CPU_SECONDS and now - released_at > _MIN_WORK_CPU_SECONDS:
             gc.collect()
-            if release_caches:
-                release_caches()
             if _trim_heap:
                 _trim_heap(0)
             released_at = time.process_time()

@@ -51,10 +51,6 @@ class Store:
         """Store a setting."""
         self.execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", (name, value))
 
-    def release_cache(self) -> None:
-        """Free the cached pages that have no unsaved change."""
-        self.execute("PRAGMA shrink_memory")
-
     def store_revocations(self, command: StoreRevocations) -> None:
         """Apply StoreRevocations."""
         if command.revocations.number > self.revocations.number:

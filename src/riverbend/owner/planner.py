@@ -8,9 +8,8 @@ import gc
 import logging
 import os
 import signal
-import socket
-import struct
 import sys
+from multiprocessing.connection import Connection, Pipe
 from typing import NoReturn
 
 import msgspec
@@ -26,7 +25,6 @@ from riverbend.query.evaluation import Rows, execute_query
 from riverbend.query.plan import Plan
 
 _logger = logging.getLogger(__name__)
-_LENGTH = struct.Struct("=Q")
 
 
 class PlannerError(Exception):
@@ -54,7 +52,7 @@ class Planner:
     """Calls block. The process starts with the first call, and ends with stop_process."""
 
     def __init__(self) -> None:
-        self._stream: socket.socket | None = None
+        self._stream: Connection | None = None
         self._process_id = 0
         # Decoding and executing a plan recurse as deeply as compiling it.
         sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
@@ -80,8 +78,8 @@ class Planner:
             os.kill(self._process_id, signal.SIGKILL)
             os.waitpid(self._process_id, 0)
 
-    def _start_process(self) -> socket.socket:
-        worker_end, planner_end = socket.socketpair()
+    def _start_process(self) -> Connection:
+        worker_end, planner_end = Pipe()
         with planner_end:
             self._process_id = os.fork()
             if self._process_id == 0:
@@ -91,11 +89,11 @@ class Planner:
     def _call_process(self, call: Call[Reply]) -> Reply:
         try:
             self._stream = self._stream or self._start_process()
-            _send_message(self._stream, encode(call))
-            outcome = decode(_receive_message(self._stream), _Outcome)
-        except OSError as error:
+            self._stream.send_bytes(encode(call))
+            outcome = decode(self._stream.recv_bytes(), _Outcome)
+        except (OSError, EOFError) as error:
             # The request is not at fault. As after a crash, the node retries on another worker.
-            _logger.error("the planner is unavailable", extra={"reason": str(error)})
+            _logger.error("the planner is unavailable", extra={"reason": repr(error)})
             os._exit(1)
         if outcome.refusal is not None:
             raise InvalidRequestError(outcome.refusal)
@@ -104,22 +102,7 @@ class Planner:
         return call.decode_reply(outcome.reply)
 
 
-def _send_message(stream: socket.socket, message: bytes) -> None:
-    stream.sendall(_LENGTH.pack(len(message)) + message)
-
-
-def _receive_message(stream: socket.socket) -> bytes:
-    # Calls and replies alternate, so the buffer never holds part of the next message.
-    with stream.makefile("rb") as reader:
-        header = reader.read(_LENGTH.size)
-        if len(header) == _LENGTH.size:
-            [length] = _LENGTH.unpack(header)
-            if len(message := reader.read(length)) == length:
-                return message
-    raise ConnectionError("the other process has exited")
-
-
-def _serve_calls(stream: socket.socket) -> NoReturn:
+def _serve_calls(stream: Connection) -> NoReturn:
     try:
         # A collected object of the worker could close a descriptor whose number has been reused.
         gc.freeze()
@@ -127,7 +110,7 @@ def _serve_calls(stream: socket.socket) -> NoReturn:
         os.closerange(3, stream.fileno())
         os.closerange(stream.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
         while True:
-            _send_message(stream, encode(_answer_call(_receive_message(stream))))
+            stream.send_bytes(encode(_answer_call(stream.recv_bytes())))
     finally:
         os._exit(0)
 

@@ -118,6 +118,8 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self.handshake.set_exception(error or ConnectionError("the TLS handshake was cut off"))
             # A server does not await its handshakes.
             self.handshake.exception()
+        # inner refers to this stream. The cycle would hold OpenSSL's buffers until a collection.
+        self._inner = asyncio.Protocol()
 
     def pause_writing(self) -> None:
         if self._is_established:
