@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from riverbend.aggregator import margins
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.description import REFERENCE_ROW_COUNT, describe_release, estimate_errors
 from riverbend.aggregator.margins import compute_margin
@@ -75,6 +76,12 @@ def test_margin_has_the_coverage_of_the_exact_distribution(owner_count):
         )
         assert coverage > (0.9495 if scale > 5 else 0.935)
         assert narrower_coverage < (0.9505 if scale > 5 else 0.965)
+
+
+@pytest.mark.parametrize("count", [margins.MAX_EXACT_COUNT + 1, 200, 6000])
+def test_series_for_large_counts_agrees_with_the_exact_quantile(count):
+    expected = margins._solve_quantile(count) * 10**9
+    assert compute_margin(10**9, count) == pytest.approx(expected, rel=1e-6)
 
 
 def test_count_is_the_unclamped_sum_of_the_partials():

@@ -114,6 +114,11 @@ def test_hub():
     assert "10 runs, 20 answers" in output
 
 
+def test_commands():
+    output = run_benchmark(f"commands {SIZES} --repeats 1")
+    assert re.search(r"^run submit diabetes( +\d+\.\d+){3}$", output, re.MULTILINE)
+
+
 def test_resources():
     output = run_benchmark(
         f"resources {SIZES} {TRAFFIC} --history-runs 20 --idle-duration 0.5 --sample-size 1"

@@ -7,7 +7,7 @@ import pytest
 
 from riverbend.cli.main import COMMANDS, create_app
 
-HEAVY_MODULES = {"aiohttp", "duckdb", "numpy", "opendp", "pyarrow", "sqlglot"}
+HEAVY_MODULES = {"aiohttp", "duckdb", "numpy", "opendp", "pyarrow", "pydantic", "sqlglot"}
 
 
 def list_imports(*arguments):

@@ -2,10 +2,12 @@
 
 import html.parser
 import math
+import pickle
 from decimal import Decimal
 
 import pytest
 
+from riverbend.audit.export import export_result
 from riverbend.client.charts import build_chart, split_segments
 from riverbend.protocol.errors import InvalidRequestError
 from tests.console.studies import approve_study, run_study, submit_study
@@ -81,6 +83,17 @@ def test_plot_draws_every_count(cluster, keys, panel_count):
     values = [value for axes in figure.axes for line in axes.lines for value in line.get_ydata()]
     assert sorted(values) == sorted(row["visits"] for row in result.rows)
     assert result.plot()._repr_png_().startswith(b"\x89PNG")
+
+
+def test_result_survives_pickling_and_can_still_be_exported(cluster, tmp_path):
+    sql = "SELECT sex, COUNT(*) AS visits, AVG(age) AS age FROM visits GROUP BY sex"
+    result = run_study(cluster, approve_study(cluster, submit_study(cluster, sql=sql)))
+    copy = pickle.loads(pickle.dumps(result))
+    for name in ("run", "rows", "intervals", "partials", "rows_by_owner"):
+        assert getattr(copy, name) == getattr(result, name)
+    export_result(result, tmp_path / "original.jsonl")
+    export_result(copy, tmp_path / "copy.jsonl")
+    assert (tmp_path / "copy.jsonl").read_bytes() == (tmp_path / "original.jsonl").read_bytes()
 
 
 def test_released_values_are_labelled_in_their_order(cluster):

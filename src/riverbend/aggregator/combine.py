@@ -1,5 +1,6 @@
 """Combines the owners' noised partials into a result table with 95% noise intervals."""
 
+import importlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -35,8 +36,9 @@ def combine_partials(
     epsilon is in units of 1e-9, and parameters are as decode_parameters returns them.
     """
     totals = Totals(release, partials, epsilon)
-    result_columns = _read_plain_columns(totals)
-    if result_columns is None:
+    if scan := _find_plain_scan(release):
+        result_columns = _read_plain_columns(totals, scan)
+    else:
         from riverbend.aggregator.output_plan import execute_output_plan
 
         result_columns = execute_output_plan(totals, parameters)
@@ -58,14 +60,24 @@ def combine_partials(
     return CombinedTable([column.name for column in release.columns], rows, intervals)
 
 
-def _read_plain_columns(totals: Totals) -> list[ResultColumn] | None:
-    """Return the result if it is one unsorted table of counts and sums, which needs no NumPy."""
-    release, scan = totals.release, totals.release.output
+def import_libraries(release: ReleaseSpec) -> None:
+    """Import what combine_partials needs for release, so that a caller can do so while it waits."""
+    if not _find_plain_scan(release):
+        importlib.import_module("riverbend.aggregator.output_plan")
+
+
+def _find_plain_scan(release: ReleaseSpec) -> Scan | None:
+    """Return the output if it is one unsorted table of counts and sums, which needs no NumPy."""
+    scan = release.output
     if not isinstance(scan, Scan) or release.order_by:
         return None
+    measures = release.tables[scan.table_index].measures
+    return scan if all(measure.function in ("count", "sum") for measure in measures) else None
+
+
+def _read_plain_columns(totals: Totals, scan: Scan) -> list[ResultColumn]:
+    release = totals.release
     measures = {measure.name: measure for measure in release.tables[scan.table_index].measures}
-    if any(measure.function not in ("count", "sum") for measure in measures.values()):
-        return None
     sources = {column.name: name for column, name in zip(scan.columns, scan.sources, strict=True)}
     return [
         totals.read_sums(scan.table_index, measures[source])

@@ -5,6 +5,9 @@ import itertools
 import math
 
 TAIL_PROBABILITY = 0.025
+_NORMAL_QUANTILE = 1.959963984540054
+# Above this count, the series is within one part in a million of the exact quantile.
+MAX_EXACT_COUNT = 100
 
 
 def match_continuous_scale(scale: float) -> float:
@@ -20,7 +23,24 @@ def compute_margin(scale: float, owner_count: int) -> int:
 
 @functools.cache
 def _compute_unit_margin(count: int) -> float:
-    """Return the 97.5% quantile of a sum of count continuous Laplace samples of scale 1.
+    """Return the 97.5% quantile of a sum of count continuous Laplace samples of scale 1."""
+    return _solve_quantile(count) if count <= MAX_EXACT_COUNT else _approximate_quantile(count)
+
+
+def _approximate_quantile(count: int) -> float:
+    """Return the Cornish-Fisher series. A histogram's count is in the thousands."""
+    z = _NORMAL_QUANTILE
+    fourth_cumulant, sixth_cumulant = 3 / count, 30 / count**2
+    return math.sqrt(2 * count) * (
+        z
+        + fourth_cumulant * (z**3 - 3 * z) / 24
+        + sixth_cumulant * (z**5 - 10 * z**3 + 15 * z) / 720
+        - fourth_cumulant**2 * (3 * z**5 - 24 * z**3 + 29 * z) / 384
+    )
+
+
+def _solve_quantile(count: int) -> float:
+    """Return the quantile by bisection, in time proportional to count.
 
     The sum is G1 - G2 for two Gamma(count) variables. It exceeds x when a Poisson process has
     fewer than count events by time x + G2: a Poisson(x) number plus a negative binomial number.

@@ -14,6 +14,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from numpy.random import default_rng
 from numpy.typing import NDArray
 
 from riverbend.aggregator.margins import (
@@ -41,14 +42,14 @@ def choose_width(value_count: int) -> int:
 @functools.lru_cache(maxsize=32)
 def _generate_noise_pool(owner_count: int, width: int) -> Floats:
     """Return overlapping rows of sums of owner_count Laplace samples of scale 1."""
-    generator = np.random.default_rng(owner_count)
+    generator = default_rng(owner_count)
     gammas = generator.standard_gamma(owner_count, (2, _POOL_SIZE + width))
     return sliding_window_view(gammas[0] - gammas[1], width)
 
 
 @functools.cache
 def _generate_row_permutation() -> NDArray[np.int64]:
-    return np.random.default_rng(0).permutation(_POOL_SIZE)
+    return default_rng(0).permutation(_POOL_SIZE)
 
 
 def simulate_replicates(

@@ -4,6 +4,7 @@ Each command is a module of this package with a Click command or group named `co
 module that is named on the command line is imported, so it may import what it needs at its top.
 """
 
+import gc
 import importlib
 import os
 import signal
@@ -37,6 +38,7 @@ COMMANDS = {
     "node": "Configure, check, run, back up and restore a replica.",
     "group": "Show and change the replicas of a hospital or the hub.",
 }
+_GC_THRESHOLD = 200_000
 # Exit code 2 is a usage error, and 1 is any other failure.
 _EXIT_CODES: dict[type[Exception], int] = {
     InvalidRequestError: 3,
@@ -84,4 +86,10 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    run_command(sys.argv[1:])
+    # Imports create about 100,000 lasting objects, and collections would only traverse them.
+    gc.set_threshold(_GC_THRESHOLD)
+    try:
+        run_command(sys.argv[1:])
+    finally:
+        # The interpreter's last collections skip frozen objects.
+        gc.freeze()

@@ -7,6 +7,7 @@ import click
 import msgspec
 
 from riverbend import connect
+from riverbend.aggregator.combine import import_libraries
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
     fetch_pages,
@@ -102,6 +103,7 @@ def submit_run(
                     request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
                 )
         if wait:
+            import_libraries(client.get_request(request_id).document.release)
             _print_outcome(wait_for_result(client, run.id), output_format)
         else:
             print_record(_describe_run(run), output_format)

@@ -34,7 +34,7 @@ def count_cutoffs(
     plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue]
 ) -> list[Cutoff]:
     """Return one entry for each limit of each aggregation, whether or not it cuts anything."""
-    from riverbend.engine.reference import prepare_statistic
+    from riverbend.engine.executor import prepare_statistic
 
     def execute_count(aggregation: Aggregation) -> int:
         release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))

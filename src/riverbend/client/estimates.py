@@ -99,7 +99,7 @@ def dry_run_draft(
     row_count: int = DEFAULT_DRY_RUN_ROWS,
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
-    from riverbend.engine.reference import prepare_statistic
+    from riverbend.engine.executor import prepare_statistic
     from riverbend.engine.snapshot import open_snapshot
     from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise

@@ -106,6 +106,10 @@ class Verifier:
         self._ca_certificate = x509.load_pem_x509_certificate(ca_certificate_pem)
         self.identify = functools.lru_cache(maxsize=4096)(self._identify)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Let users copy or pickle a result, which refers to its verifier."""
+        return _load_verifier, (self._ca_certificate.public_bytes(serialization.Encoding.PEM),)
+
     def _identify(self, certificate_der: bytes) -> Identity:
         try:
             certificate = x509.load_der_x509_certificate(certificate_der)
