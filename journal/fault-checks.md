@@ -9,7 +9,8 @@ the owner or the consensus code. Later changes to its rules are under Findings a
 
 ## Rules
 
-[The guarantees](../docs/guarantees.md#promises) map each promise to its rules and tests. All rules, by module:
+[The guarantees](../docs/guarantees.md#promises) map each promise to its rules and tests. These are the first 48 rules;
+[the check under Burst](independent-checks.md#histories-under-burst) added ten.
 
 | Module | Rules |
 |---|---|
@@ -42,7 +43,7 @@ writes; `tests/consensus/` and `tests/simulation/` cover torn and reordered writ
 **Faults are triggered by the tap.** A crash follows the first claim that the tap sees, with slow fsyncs to
 widen the window, and the test asserts that the rare path was reached, such as a repeated claim.
 
-**One statistic.** Every run counts patients from an age upward, so each partial is compared with a count that
+**One statistic.** Every run of the steady load counts patients from an age upward, so each partial is compared with a count that
 is computed without the engine. Two noisings of one run often give the same integer, so partials are identified
 by their salted commitment.
 

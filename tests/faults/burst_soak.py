@@ -6,9 +6,10 @@ import os
 import random
 import time
 
-from benchmarks.deployment import find_snapshots, generate_snapshots
+from benchmarks.deployment import connect_data_owner, find_snapshots, generate_snapshots
 from benchmarks.values import check_values
 from benchmarks.workload import Traffic
+from riverbend import RiverbendError
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.config import HUB_GROUP
 from riverbend.protocol.documents import get_owner
@@ -90,27 +91,30 @@ class BurstFaults:
         self._tasks[group] = self._workload.start_task(method(self._groups[group], *arguments))
 
 
-async def _sample_debits(recorder, dataset, generator):
-    """Return the settled debits of a few random ranges of dataset's ledger."""
-    client, debits = recorder.get_client(recorder.get_data_owner(dataset)), {}
+async def _sample_debits(client, dataset, workload):
+    """Return the bursts' settled debits in a few random ranges of dataset's ledger."""
+    debits = {}
     for last_debit in await client.list_debits(dataset, limit=1):
         for _ in range(_SAMPLE_PAGE_COUNT):
-            position = generator.randint(1, last_debit.position) + 1
+            position = workload.random.randint(1, last_debit.position) + 1
             page = await client.list_debits(
                 dataset, before_position=position, limit=_SAMPLE_PAGE_SIZE
             )
             debits |= {debit.position: debit for debit in page if debit.partial}
-    return list(debits.values())
+    return [debit for debit in debits.values() if debit.request_id in workload.burst_request_ids]
 
 
 async def _record_value_check(scenario):
     cluster, recorder = scenario.cluster, scenario.recorder
-    debits = {
-        get_owner(dataset): await _sample_debits(recorder, dataset, scenario.workload.random)
-        for dataset in scenario.datasets
-    }
-    paths = find_snapshots(cluster, cluster.get_node_names())
-    problems = await asyncio.to_thread(check_values, cluster, paths, debits, 0)
+    paths, debits = find_snapshots(cluster, cluster.get_node_names()), {}
+    try:
+        for hospital, dataset in zip(cluster.hospitals, cluster.datasets, strict=True):
+            async with connect_data_owner(cluster, hospital) as client:
+                debits[hospital] = await _sample_debits(client, dataset, scenario.workload)
+        problems = await asyncio.to_thread(check_values, cluster, paths, debits, 0)
+    except RiverbendError as error:
+        # The rest of the history shows the cause, so it must still be checked.
+        problems = [f"the sample could not be read: {error!r}"]
     partial_count = sum(map(len, debits.values()))
     recorder.writer.append(history.ValueCheck(partial_count=partial_count, problems=problems))
 

@@ -66,7 +66,7 @@ class BurstWorkload(Workload):
         self._paths = find_request_files(["*"])
         self._statistics = [None] * len(self._paths)
         self._processes, self._burst_tasks, self._budget_tasks = [], [], {}
-        self._run_ids = collections.defaultdict(set)
+        self._run_ids, self.burst_request_ids = collections.defaultdict(set), set()
 
     async def prepare_bursts(self):
         """Start the processes, and integrate every statistic on every dataset."""
@@ -90,6 +90,7 @@ class BurstWorkload(Workload):
         }
         request_id = await self.submit_request(source, team[0])
         await self.approve_request(request_id, self.datasets)
+        self.burst_request_ids.add(request_id)
         parameters = load_request_draft(source).statistic.parameters
         self._statistics[index] = ApprovedStatistic(
             path.stem, path.parent.name, request_id, team, parameters
