@@ -6,6 +6,6 @@
 #define KERNELS avx2_kernels
 #define NAME "avx2"
 #define MAX_PASS_COUNT 48
-#define MAX_PAGE_COUNT 0
+#define MAX_TRANSLATED_BYTES 256
 #include "bitmap_kernels.h"
 #endif

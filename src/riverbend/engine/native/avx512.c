@@ -9,6 +9,6 @@
 #define KERNELS avx512_kernels
 #define NAME "avx512"
 #define MAX_PASS_COUNT 512
-#define MAX_PAGE_COUNT 20
+#define MAX_TRANSLATED_BYTES 5120
 #include "bitmap_kernels.h"
 #endif

@@ -15,6 +15,7 @@
 
 KERNEL size_t count_bits(const u64 *input, size_t length) {
     size_t count = 0;
+#pragma GCC unroll 4
     FOR_EACH_WORD(word) count += POPCOUNT(input[word]);
     return count;
 }
@@ -150,6 +151,19 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
         STORE(output + word,
               only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
     }
+#elif defined(AVX2)
+    const __m256i top_bits = _mm256_set1_epi64x(INT64_MIN), lanes = _mm256_set_epi64x(3, 2, 1, 0);
+    for (size_t word = 0; word < WORD_COUNT(length); word += 4) {
+        __m256i bits = LOAD_256(input + word), begins = LOAD_256(starts + word),
+                stops = begins & ~bits;
+        u64 propagated = _mm256_movemask_pd((__m256d)_mm256_cmpeq_epi64(bits, stops));
+        __m256i generates = _mm256_cmpgt_epi64(bits ^ top_bits, stops ^ top_bits);
+        carry += 2 * (u64)_mm256_movemask_pd((__m256d)generates) + propagated;
+        __m256i borrows = _mm256_srlv_epi64(_mm256_set1_epi64x(~(carry ^ propagated)), lanes) & 1;
+        __m256i unseen = ((bits - stops - borrows) ^ bits) | begins;
+        carry >>= 4;
+        STORE_256(output + word, only_first ? bits & unseen : bits | ~unseen);
+    }
 #else
     FOR_EACH_WORD(word) {
         u64 bits = input[word], addend = bits | ~starts[word];
@@ -171,6 +185,17 @@ KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
             indexes = _mm512_alignr_epi32(indexes, indexes, 4);
         } while ((written += 16) < count);
         output += count;
+#elif defined(AVX2)
+        u64 bits = input[word];
+        u32 *end = output + POPCOUNT(bits);
+        if (POPCOUNT(bits) <= 8) {
+            for (int index = 0; index < 8; index++, bits &= bits - 1)
+                ((volatile u32 *)output)[index] = word * 64 + _tzcnt_u64(bits);
+        } else {
+            for (int first = 0; first < 64; first += 8)
+                output = append_bit_indexes(output, bits >> first, word * 64 + first);
+        }
+        output = end;
 #else
         for (u64 bits = input[word]; bits; bits &= bits - 1)
             *output++ = word * 64 + __builtin_ctzll(bits);
@@ -208,8 +233,44 @@ KERNEL void split_bytes(u8 *restrict low_bytes, u8 *restrict high_bytes, const u
     }
 }
 
+#ifdef AVX2_ONLY
+#define MAX_CHUNK_COUNT 32
+
+/* Looks up each nonzero chunk of 128 members in turn. Returns 0 if there are too many. */
+KERNEL int match_chunks(u32 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
+    __m256i tables[MAX_CHUNK_COUNT], numbers[MAX_CHUNK_COUNT];
+    size_t count = 0;
+    for (size_t chunk = 0; chunk <= last / 128; chunk++) {
+        if (!set[2 * chunk] && (chunk * 128 + 64 > last || !set[2 * chunk + 1])) continue;
+        if (count == MAX_CHUNK_COUNT || chunk >= 255) return 0;
+        tables[count] = load_lookup_table((const u8 *)(set + 2 * chunk));
+        numbers[count++] = _mm256_set1_epi8(chunk);
+    }
+    const __m256i largest = _mm256_set1_epi16(MIN(last, 65535)), low_bits = _mm256_set1_epi16(127);
+    for (size_t piece = 0; piece < 2 * WORD_COUNT(length); piece++) {
+        prefetch_16(codes, 32 * (piece + PREFETCH_DISTANCE), 32);
+        __m256i first = _mm256_min_epu16(LOAD_256(codes + 32 * piece), largest);
+        __m256i second = _mm256_min_epu16(LOAD_256(codes + 32 * piece + 16), largest);
+        __m256i low = _mm256_packus_epi16(first & low_bits, second & low_bits), bytes = {0};
+        __m256i chunks =
+            _mm256_packus_epi16(_mm256_srli_epi16(first, 7), _mm256_srli_epi16(second, 7));
+        __m256i indexes = _mm256_srli_epi16(low, 3) & _mm256_set1_epi8(15);
+        for (size_t index = 0; index < count; index++)
+            bytes |= _mm256_shuffle_epi8(tables[index], indexes) &
+                     _mm256_cmpeq_epi8(chunks, numbers[index]);
+        __m256i bit = _mm256_shuffle_epi8(_mm256_set1_epi64x(0x8040201008040201), low);
+        output[piece] = _mm256_movemask_epi8(
+            _mm256_permute4x64_epi64(_mm256_cmpeq_epi8(bytes & bit, bit), 0xd8));
+    }
+    return 1;
+}
+#endif
+
 KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
     const u8 *table = (const u8 *)set;
+#ifdef AVX2_ONLY
+    if (match_chunks((u32 *)output, codes, set, last, length)) return;
+#endif
     FOR_EACH_WORD(word) {
         const u16 *values = codes + word * 64;
         prefetch_16(codes, word * 64 + PREFETCH_DISTANCE * 32, 64);
@@ -258,19 +319,28 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
     }
 }
 
+/* An element is the first with its key if the key's stamp is not yet the number of its run. */
 KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last) {
-    u32 run = 0;
+    u32 run = 0, numbers[80];
+    for (int index = 0; index < 80; index++) numbers[index] = index;
     FOR_EACH_WORD(word) {
+        u64 later_starts = starts[word] | 1;
+        u32 clamped[64], runs[64], previous[64];
         u8 flags[64];
-        u32 runs[64], previous[64];
-        unpack_flags(flags, starts[word]);
-        for (int index = 0; index < 64; index++) runs[index] = run += flags[index];
+        run += starts[word] & 1;
+        broadcast_32(runs, numbers, &later_starts, 64);
         for (int index = 0; index < 64; index++) {
-            u32 *stamp = stamps + MIN(keys[word * 64 + index], last);
-            previous[index] = *stamp;
-            *stamp = runs[index];
+            runs[index] += run;
+            clamped[index] = MIN(keys[word * 64 + index], last);
         }
+#pragma GCC unroll 16
+        for (int index = 0; index < 64; index++) {
+            u32 *stamp = stamps + ((volatile u32 *)clamped)[index];
+            ((volatile u32 *)previous)[index] = *stamp;
+            *stamp = ((volatile u32 *)runs)[index];
+        }
+        run += POPCOUNT(later_starts) - 1;
         for (int index = 0; index < 64; index++) flags[index] = -(previous[index] != runs[index]);
         output[word] = pack_flags(flags);
     }
@@ -293,7 +363,8 @@ KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *
 const Kernels KERNELS = {
     .name = NAME,
     .max_pass_count = MAX_PASS_COUNT,
-    .max_page_count = MAX_PAGE_COUNT,
+    .max_translated_bytes = MAX_TRANSLATED_BYTES,
+
     .typed = {&kernels_8, &kernels_16, &kernels_32, &kernels_64},
     .count_bits = count_bits,
     .combine_bits = combine_bits,

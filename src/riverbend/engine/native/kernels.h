@@ -54,8 +54,8 @@ typedef struct {
     void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
     void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
-    /* bytes[b] holds byte b of each entry of a table with page_count pages of 256 entries. */
-    void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t page_count,
+    /* bytes[b] holds byte b of each entry of a table, padded to whole pages of 256 entries. */
+    void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t entry_count,
                       const u8 *low_bytes, const u8 *high_bytes, size_t length);
     void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
@@ -73,8 +73,8 @@ typedef struct {
     const char *name;
     /* The most cells times value bits for which accumulate_planes is faster than accumulate. */
     size_t max_pass_count;
-    /* The most pages times bytes per entry for which translate is faster than gather. */
-    size_t max_page_count;
+    /* The most bytes of a table for which translate is faster than gather. */
+    size_t max_translated_bytes;
     /* For 8, 16, 32 and 64 bits. */
     const TypedKernels *typed[4];
     size_t (*count_bits)(const u64 *input, size_t length);

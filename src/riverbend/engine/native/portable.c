@@ -3,5 +3,5 @@
 #define KERNELS portable_kernels
 #define NAME "portable"
 #define MAX_PASS_COUNT 0
-#define MAX_PAGE_COUNT 0
+#define MAX_TRANSLATED_BYTES 0
 #include "bitmap_kernels.h"

@@ -36,6 +36,62 @@ KERNEL __m512i count_prefixes(u64 bits) {
 }
 #endif
 
+#if defined(AVX2) && !defined(AVX512)
+/* AVX2 has no mask registers, so tables turn eight bits of a mask into a shuffle. */
+#define AVX2_ONLY 1
+#define LOAD_256(address) _mm256_loadu_si256((const __m256i *)(address))
+#define STORE_256(address, value) _mm256_storeu_si256((__m256i *)(address), value)
+
+/* For each value of eight bits, eight element indexes, and the same as indexes of byte pairs. */
+typedef struct {
+    _Alignas(64) u8 indexes[256][8];
+    u8 pairs[256][16];
+} ShuffleTable;
+
+/* The index of each set bit, and the number of set bits before each bit. */
+static ShuffleTable set_bit_indexes, earlier_bit_counts;
+/* How many earlier elements are in each element's run, or 8 if the run starts before them all. */
+static u8 run_positions[256][8];
+
+__attribute__((constructor)) static void build_tables(void) {
+    ShuffleTable *tables[2] = {&set_bit_indexes, &earlier_bit_counts};
+    for (int bits = 0; bits < 256; bits++) {
+        for (int index = 0, count = 0, start = -1; index < 8; index++) {
+            earlier_bit_counts.indexes[bits][index] = count;
+            if (bits >> index & 1) set_bit_indexes.indexes[bits][count++] = start = index;
+            run_positions[bits][index] = start < 0 ? 8 : index - start;
+        }
+        for (int table = 0; table < 2; table++)
+            for (int byte = 0; byte < 16; byte++)
+                tables[table]->pairs[bits][byte] =
+                    2 * tables[table]->indexes[bits][byte / 2] + byte % 2;
+    }
+}
+
+KERNEL __m256i widen_eight_bytes(const u8 *bytes) {
+    return _mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)bytes));
+}
+
+KERNEL __m256i load_lookup_table(const u8 *bytes) {
+    return _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)bytes));
+}
+
+/* Returns a, combined with b in the 32-bit lanes where mask is set. */
+KERNEL __m256i apply_operator(__m256i a, __m256i mask, __m256i b, int operator) {
+    if (operator== SCAN_SUM) return _mm256_add_epi32(a, b & mask);
+    if (operator== SCAN_MIN) return _mm256_min_epu32(a, b | ~mask);
+    if (operator== SCAN_MAX) return _mm256_max_epu32(a, b & mask);
+    return a | (b & mask);
+}
+
+/* Writes first + the index of each of the eight bits that is set, and returns the output's end. */
+KERNEL u32 *append_bit_indexes(u32 *output, u8 bits, u32 first) {
+    STORE_256(output, _mm256_add_epi32(widen_eight_bytes(set_bit_indexes.indexes[bits]),
+                                       _mm256_set1_epi32(first)));
+    return output + POPCOUNT(bits);
+}
+#endif
+
 #ifndef AVX2
 /* Lists the bits of mask that move right by 1, 2, 4, ... 32 places when its zeros are removed
  * (Warren, Hacker's Delight, section 7-4). */

@@ -4,14 +4,17 @@
 #define RANGE_PREFETCH_DISTANCE 16
 #define RUN_BATCH_LENGTH 256
 
-/* Returns a word whose lowest `count` bits are set, for any count. */
-KERNEL u64 set_low_bits(int64_t count) {
+/* Returns the lowest `count` bits, which is at most 64. */
+KERNEL u64 keep_low_bits(u64 bits, u32 count) {
 #ifdef AVX2
-    return _bzhi_u64(~0ull, MIN(MAX(count, 0), 64));
+    return _bzhi_u64(bits, count);
 #else
-    return count <= 0 ? 0 : ~0ull >> (64 - MIN(count, 64));
+    return count < 64 ? bits & ~(~0ull << count) : bits;
 #endif
 }
+
+/* Returns a word whose lowest `count` bits are set, for any count. */
+KERNEL u64 set_low_bits(int64_t count) { return keep_low_bits(~0ull, MIN(MAX(count, 0), 64)); }
 
 KERNEL u64 sum_range_lengths(const u32 *lows, const u32 *highs, size_t range_count, u32 length) {
     u64 total = 0;
@@ -47,7 +50,7 @@ KERNEL void copy_bit_ranges(u8 *output, const u8 *input, u32 length, const u32 *
         do {
             size_t count = MIN(high - low, 56);
             memcpy(&bits, input + low / 8, 8);
-            pending |= (bits >> low % 8 & ~(~0ull << count)) << pending_count;
+            pending |= keep_low_bits(bits >> low % 8, count) << pending_count;
             memcpy(output, &pending, 8);
             pending_count += count;
             output += pending_count / 8;
@@ -158,30 +161,42 @@ KERNEL void bound_runs(u64 *output, const u64 *mask, u32 bit_count, const u32 *o
     }
 }
 #else
-KERNEL u64 load_bits(const u64 *bits, size_t position) {
-    const u64 *words = bits + position / 64;
-    return words[0] >> position % 64 | words[1] << 1 << (63 - position % 64);
-}
-
-KERNEL void clear_bits(u64 *bits, size_t position, u64 cleared) {
-    bits[position / 64] &= ~(cleared << position % 64);
-    bits[position / 64 + 1] &= ~(cleared >> 1 >> (63 - position % 64));
-}
-
+/* Lists the runs of at most 56 bits that exceed the limit without branching, then bounds them. */
 KERNEL void bound_runs(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
                        const u32 *limits, u32 origin, const u16 *seeds, size_t run_count,
                        u32 limit) {
     const u64 window = set_low_bits(limit);
-    for (size_t run = 0; run < run_count; run++) {
-        u32 end = MIN(limits[run] - origin, bit_count), offset = MIN(offsets[run] - origin, end);
-        if (end - offset >= 64) {
-            bound_run(output, mask, offset, end, seeds[run], limit);
-            continue;
+    for (size_t first = 0; first < run_count; first += RUN_BATCH_LENGTH) {
+        u32 begins[RUN_BATCH_LENGTH], lengths[RUN_BATCH_LENGTH], runs[RUN_BATCH_LENGTH];
+        u64 fields[RUN_BATCH_LENGTH], bits;
+        size_t count = 0, size = MIN(run_count - first, RUN_BATCH_LENGTH);
+        u32 max_length = 0;
+        for (size_t run = 0; run < size; run++) {
+            u32 end = MIN(limits[first + run] - origin, bit_count);
+            begins[run] = MIN(offsets[first + run] - origin, end);
+            lengths[run] = end - begins[run];
+            max_length = MAX(max_length, lengths[run]);
         }
-        u64 bits = load_bits(mask, offset) & ~(~0ull << (end - offset));
-        u64 count = POPCOUNT(bits), start = seeds[run] * count >> 16;
-        u64 excess = ~(window << start | window >> (count - start));
-        if (count > limit) clear_bits(output, offset, deposit_bits(excess, bits));
+        for (size_t run = 0; max_length > 56 && run < size; run++) {
+            if (lengths[run] <= 56) continue;
+            bound_run(output, mask, begins[run], begins[run] + lengths[run], seeds[first + run],
+                      limit);
+            lengths[run] = 0;
+        }
+#pragma GCC unroll 4
+        for (size_t run = 0; run < size; run++) {
+            memcpy(&bits, (const u8 *)mask + begins[run] / 8, 8);
+            fields[count] = bits = keep_low_bits(bits >> begins[run] % 8, lengths[run]);
+            runs[count] = run;
+            count += POPCOUNT(bits) > limit;
+        }
+        for (size_t index = 0; index < count; index++) {
+            size_t begin = begins[runs[index]], set_count = POPCOUNT(fields[index]);
+            size_t start = seeds[first + runs[index]] * set_count >> 16;
+            bits = deposit_bits(~(window << start | window >> (set_count - start)), fields[index]);
+            output[begin / 64] ^= bits << begin % 64;
+            output[begin / 64 + 1] ^= bits >> 1 >> (63 - begin % 64);
+        }
     }
 }
 #endif

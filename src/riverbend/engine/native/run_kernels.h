@@ -14,6 +14,12 @@ KERNEL void TYPED(broadcast)(void *output, const void *input, const u64 *starts,
                   SIMD(permutexvar)(TYPED(widen_bytes)(count_prefixes(part & ~1ull)), values));
             run += POPCOUNT(part);
         }
+#elif defined(AVX2)
+        for (int index = 0; index < 64; index += 8, bits >>= 8) {
+            TYPED(shuffle_eight)
+            (result + index, (const T *)input + run + (bits & 1), &earlier_bit_counts, bits >> 1);
+            run += POPCOUNT(bits & 255);
+        }
 #else
         for (int index = 0; index < 64; index++, bits >>= 1) {
             run += bits & 1;
@@ -57,6 +63,28 @@ TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, in
             STORE(output + first + lane, values);
         }
     }
+#elif defined(AVX2) && BITS <= 32
+    const __m256i lanes = _mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0);
+    __m256i carry = _mm256_setzero_si256();
+    for (size_t first = 0; first < length; first += 64) {
+        u32 wide[64];
+        for (int index = 0; index < 64; index++) wide[index] = input[first + index];
+        for (int index = 0; index < 64; index += 8) {
+            __m256i positions =
+                widen_eight_bytes(run_positions[((u8 *)starts)[(first + index) / 8]]);
+            __m256i values = LOAD_256(wide + index), reach = _mm256_min_epi32(positions, lanes);
+            for (int step = 1; step < 8; step *= 2) {
+                __m256i sources = _mm256_sub_epi32(lanes, _mm256_set1_epi32(step));
+                values =
+                    apply_operator(values, _mm256_cmpgt_epi32(reach, _mm256_set1_epi32(step - 1)),
+                                   _mm256_permutevar8x32_epi32(values, sources), operator);
+            }
+            values = apply_operator(values, _mm256_cmpgt_epi32(positions, lanes), carry, operator);
+            carry = _mm256_permutevar8x32_epi32(values, _mm256_set1_epi32(7));
+            STORE_256(wide + index, values);
+        }
+        for (int index = 0; index < 64; index++) output[first + index] = wide[index];
+    }
 #else
     T total = 0;
     for (size_t first = 0; first < length; first += 64) {
@@ -82,16 +110,31 @@ KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size
     if (operator== SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR);
 }
 
+#ifdef AVX2
+/* Both compare the LANE_COUNT elements from keys on with key. */
+KERNEL u64 TYPED(match_at_most)(const T *keys, T key) {
+    return TYPED(match_piece)(keys, NULL, 0, 0, key);
+}
+
+KERNEL u64 TYPED(match_less)(const T *keys, T key) {
+#ifdef AVX512
+    return SIMD_COMPARE(cmplt)(LOAD(keys), SIMD(set1)(key));
+#else
+    return key ? TYPED(match_at_most)(keys, key - 1) : 0;
+#endif
+}
+#endif
+
 KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, const void *targets,
                           const u32 *lows, const u32 *highs, size_t length) {
     const T *keys = key_array;
     for (size_t index = 0; index < length; index++) {
         u32 high = MIN(highs[index], key_count), low = MIN(lows[index], high), count = high - low;
         T target = ((const T *)targets)[index];
-#ifdef AVX512
+#ifdef AVX2
         for (; count > LANE_COUNT; count -= count / 2)
             low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
-        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + low), SIMD(set1)(target));
+        u64 less = TYPED(match_less)(keys + low, target);
         output[index] = low + POPCOUNT(_bzhi_u64(less, count));
 #else
         for (; count > 1; count -= count / 2)
@@ -105,15 +148,14 @@ KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, con
 KERNEL void TYPED(sort_short)(u32 *output, const T *keys, size_t first, size_t end) {
     for (size_t index = first; index < end; index++) {
         size_t rank = first;
-#ifdef AVX512
-        __m512i key = SIMD(set1)(keys[index]);
+#ifdef AVX2
+        T key = keys[index];
         size_t own = index - (index - first) % LANE_COUNT, lane = first;
         for (; lane < own; lane += LANE_COUNT)
-            rank += POPCOUNT(SIMD_COMPARE(cmple)(LOAD(keys + lane), key));
-        u64 less = SIMD_COMPARE(cmplt)(LOAD(keys + own), key) |
-                   _bzhi_u64(SIMD_COMPARE(cmpeq)(LOAD(keys + own), key), index - own);
-        for (lane = own; lane + LANE_COUNT < end;
-             less = SIMD_COMPARE(cmplt)(LOAD(keys + lane), key)) {
+            rank += POPCOUNT(TYPED(match_at_most)(keys + lane, key));
+        u64 less = TYPED(match_less)(keys + own, key) |
+                   _bzhi_u64(TYPED(match_at_most)(keys + own, key), index - own);
+        for (lane = own; lane + LANE_COUNT < end; less = TYPED(match_less)(keys + lane, key)) {
             rank += POPCOUNT(less);
             lane += LANE_COUNT;
         }

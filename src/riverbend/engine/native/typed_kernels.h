@@ -7,7 +7,8 @@
 #define SIMD(name) PASTE(_mm512_##name##_epi, BITS)
 #define SIMD_UNSIGNED(name) PASTE(_mm512_##name##_epu, BITS)
 #define SIMD_COMPARE(name) PASTE(PASTE(_mm512_##name##_epu, BITS), _mask)
-#ifdef AVX512
+#define SIMD_256(name) PASTE(_mm256_##name##_epi, BITS)
+#ifdef AVX2
 #define SHORT_RUN_LENGTH (16 * LANE_COUNT)
 #else
 #define SHORT_RUN_LENGTH 32
@@ -32,73 +33,6 @@ KERNEL void TYPED(prefetch)(const T *input, size_t first, int count) {
     for (int line = 0; line < count / LANE_COUNT; line++)
         __builtin_prefetch((const void *)((uintptr_t)input + first * sizeof(T) + line * 64));
 }
-
-/* A piece is the bits of a mask for one cache line of elements or, without AVX-512, one word. */
-#ifdef AVX512
-#define PIECE_LENGTH LANE_COUNT
-#else
-#define PIECE_LENGTH 64
-#endif
-#if PIECE_LENGTH == 64
-typedef u64 TYPED(Piece);
-#elif PIECE_LENGTH == 32
-typedef u32 TYPED(Piece);
-#elif PIECE_LENGTH == 16
-typedef u16 TYPED(Piece);
-#else
-typedef u8 TYPED(Piece);
-#endif
-#define PIECE_COUNT(length) (((length) + PIECE_LENGTH - 1) / PIECE_LENGTH)
-#define BATCH_PIECE_COUNT 4096
-#define PIECE_DISTANCE (PREFETCH_DISTANCE * LANE_COUNT / PIECE_LENGTH)
-
-/* Lists the nonzero pieces of mask from first to end, and returns how many. A loop over them can
- * prefetch without branching. PIECE_DISTANCE further entries repeat the piece `end - 1`. */
-KERNEL size_t TYPED(list_pieces)(u32 *pieces, const TYPED(Piece) * mask, size_t first, size_t end) {
-    size_t count = 0;
-#ifdef AVX512
-    for (size_t piece = first; piece < end; piece += 16) {
-        const void *address = mask + piece;
-#if BITS == 8
-        u32 nonzero = _mm512_cmpneq_epi64_mask(LOAD(address), _mm512_setzero_si512()) |
-                      _mm512_cmpneq_epi64_mask(LOAD(mask + piece + 8), _mm512_setzero_si512()) << 8;
-#elif BITS == 16
-        u32 nonzero = _mm512_cmpneq_epi32_mask(LOAD(address), _mm512_setzero_si512());
-#elif BITS == 32
-        u32 nonzero = _mm256_cmpneq_epi16_mask(_mm256_loadu_si256(address), _mm256_setzero_si256());
-#else
-        u32 nonzero = _mm_cmpneq_epi8_mask(_mm_loadu_si128(address), _mm_setzero_si128());
-#endif
-        nonzero = _bzhi_u32(nonzero, MIN(end - piece, 16));
-        __m512i numbers = _mm512_add_epi32(
-            _mm512_cvtepu8_epi32(_mm512_castsi512_si128(BYTE_INDEXES)), _mm512_set1_epi32(piece));
-        STORE(pieces + count, _mm512_mask_compress_epi32(numbers, nonzero, numbers));
-        count += POPCOUNT(nonzero);
-    }
-#else
-    for (size_t piece = first; piece < end; piece++) {
-        pieces[count] = piece;
-        count += mask[piece] != 0;
-    }
-#endif
-    for (size_t index = 0; index < PIECE_DISTANCE; index++) pieces[count + index] = end - 1;
-    return count;
-}
-
-/* Executes the statement for each nonzero `piece` of mask, and prefetches input. */
-#define FOR_EACH_PIECE(input, mask, ...)                                                           \
-    for (size_t first = 0; first < PIECE_COUNT(length); first += BATCH_PIECE_COUNT) {              \
-        u32 pieces[BATCH_PIECE_COUNT + PREFETCH_DISTANCE];                                         \
-        size_t count = TYPED(list_pieces)(pieces, mask, first,                                     \
-                                          MIN(first + BATCH_PIECE_COUNT, PIECE_COUNT(length)));    \
-        for (size_t index = 0; index < PIECE_DISTANCE; index++)                                    \
-            TYPED(prefetch)(input, (size_t)pieces[index] * PIECE_LENGTH, PIECE_LENGTH);            \
-        for (size_t index = 0; index < count; index++) {                                           \
-            size_t piece = pieces[index], ahead = pieces[index + PIECE_DISTANCE];                  \
-            TYPED(prefetch)(input, ahead * PIECE_LENGTH, PIECE_LENGTH);                            \
-            __VA_ARGS__;                                                                           \
-        }                                                                                          \
-    }
 
 KERNEL void TYPED(from_bits)(void *output, const void *input, size_t length) {
     for (size_t word = 0; word < WORD_COUNT(length); word++) {
@@ -140,6 +74,7 @@ KERNEL void TYPED(combine)(void *restrict output, const void *a, const void *b, 
 
 /* The estimate is off by at most 1 if input is below 2**62 and the quotient below 2**50. */
 KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t length, u64 divisor) {
+#if BITS == 64 && defined(AVX512)
     const double reciprocal = 1.0 / (double)divisor;
     FOR_EACH_ELEMENT(index) {
         u64 dividend = ((const T *)input)[index] & (INT64_MAX >> 1);
@@ -147,6 +82,21 @@ KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t lengt
         int64_t remainder = (int64_t)(dividend - quotient * divisor);
         ((T *)output)[index] = quotient + (remainder >= (int64_t)divisor) - (remainder < 0);
     }
+#else
+#if BITS == 64
+    typedef unsigned __int128 Product;
+#elif BITS == 32
+    typedef u64 Product;
+#else
+    typedef u32 Product;
+#endif
+    const T reciprocal = (T)-1 / divisor, largest_remainder = MIN(divisor - 1, (T)-1);
+    FOR_EACH_ELEMENT(index) {
+        T dividend = ((const T *)input)[index], quotient = (Product)dividend * reciprocal >> BITS;
+        T remainder = dividend - 1u * quotient * (T)divisor;
+        ((T *)output)[index] = quotient + (remainder > largest_remainder);
+    }
+#endif
 }
 
 KERNEL void TYPED(multiply)(void *restrict output, const void *a, const void *b, size_t length) {
@@ -181,85 +131,7 @@ KERNEL void TYPED(blend)(void *restrict output, const u64 *mask, const void *a, 
     }
 }
 
-/* Returns where a - b - low is at most span, for the piece at first. */
-KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T span) {
-#ifdef AVX512
-    __m512i values = SIMD(sub)(LOAD(a + first), SIMD(set1)(low));
-    if (b) values = SIMD(sub)(values, LOAD(b + first));
-    return SIMD_COMPARE(cmple)(values, SIMD(set1)(span));
-#else
-    static const T zeros[64];
-    u8 flags[64];
-    b = b ? b + first : zeros;
-    for (int index = 0; index < 64; index++)
-        flags[index] = -((T)(a[first + index] - b[index] - low) <= span);
-    return pack_flags(flags);
-#endif
-}
-
-KERNEL __attribute__((always_inline)) void TYPED(match_with)(TYPED(Piece) * output, const T *a,
-                                                             const T *b, const TYPED(Piece) * mask,
-                                                             size_t length, T low, T span) {
-    if (mask) {
-        memset(output, 0, WORD_COUNT(length) * 8);
-        FOR_EACH_PIECE(a, mask,
-                       output[piece] =
-                           TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span) & mask[piece]);
-        return;
-    }
-#pragma GCC unroll 4
-    for (size_t piece = 0; piece < WORD_COUNT(length) * (64 / PIECE_LENGTH); piece++) {
-        TYPED(prefetch)(a, (piece + PIECE_DISTANCE) * PIECE_LENGTH, PIECE_LENGTH);
-        output[piece] = TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span);
-    }
-}
-
-KERNEL void TYPED(match)(u64 *output, const void *a, const void *b, const u64 *mask, size_t length,
-                         u64 low, u64 high) {
-    if (b)
-        TYPED(match_with)((void *)output, a, b, (const void *)mask, length, low, high - low);
-    else
-        TYPED(match_with)((void *)output, a, NULL, (const void *)mask, length, low, high - low);
-}
-
-/* Copies the values whose bit is set, and returns the end of the output. */
-KERNEL T *TYPED(compress_piece)(T *output, const T *values, u64 bits) {
-#ifdef AVX512
-    /* The merging form avoids a false dependency of the zeroing form on Zen. */
-    __m512i all = LOAD(values);
-    STORE(output, SIMD(mask_compress)(all, bits, all));
-    return output + POPCOUNT(bits);
-#else
-    for (; bits; bits &= bits - 1) *output++ = values[__builtin_ctzll(bits)];
-    return output;
-#endif
-}
-
-KERNEL void TYPED(compress)(void *output, const void *input, const u64 *mask, size_t length) {
-    const TYPED(Piece) *bits = (const void *)mask;
-    const T *values = input;
-    T *next = output;
-    FOR_EACH_PIECE(values, bits,
-                   next = TYPED(compress_piece)(next, values + piece * PIECE_LENGTH, bits[piece]));
-}
-
-KERNEL void TYPED(expand)(void *output, const void *input, const u64 *mask, size_t length,
-                          u64 fill) {
-    const T *next = input;
-    for (size_t first = 0; first < length; first += 64) {
-        T *result = (T *)output + first;
-        u64 bits = mask[first / 64];
-#ifdef AVX512
-        FOR_EACH_REGISTER(lane) {
-            STORE(result + lane, SIMD(mask_expand)(SIMD(set1)(fill), bits >> lane, LOAD(next)));
-            next += POPCOUNT(bits >> lane & ALL_LANES);
-        }
-#else
-        for (int index = 0; index < 64; index++) result[index] = fill;
-        for (; bits; bits &= bits - 1) result[__builtin_ctzll(bits)] = *next++;
-#endif
-    }
-}
+#include "selection_kernels.h"
 
 KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, const u32 *indexes,
                           size_t length) {
@@ -275,24 +147,38 @@ KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, co
 }
 
 KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH],
-                             size_t page_count, const u8 *low_bytes, const u8 *high_bytes,
+                             size_t entry_count, const u8 *low_bytes, const u8 *high_bytes,
                              size_t length) {
     for (size_t first = 0; first < length; first += 64) {
         u8 found[BITS / 8][64];
         for (int byte = 0; byte < BITS / 8; byte++) {
 #ifdef AVX512
             __m512i low = LOAD(low_bytes + first), result = lookup_bytes(bytes[byte], low);
-            for (size_t page = 1; page < page_count; page++)
+            for (size_t page = 1; 256 * page < entry_count; page++)
                 result = _mm512_mask_mov_epi8(
                     result,
                     _mm512_cmpeq_epi8_mask(LOAD(high_bytes + first), _mm512_set1_epi8(page)),
                     lookup_bytes(bytes[byte] + 256 * page, low));
             STORE(found[byte], result);
+#elif defined(AVX2)
+            /* One page, 16 entries at a time. The saturating sum zeroes the indexes outside them.
+             */
+            __m256i last = _mm256_set1_epi8(entry_count - 1), indexes[2], results[2] = {0};
+            for (int half = 0; half < 2; half++)
+                indexes[half] = _mm256_min_epu8(LOAD_256(low_bytes + first + 32 * half), last);
+            for (size_t entry = 0; entry < entry_count; entry += 16)
+                for (int half = 0; half < 2; half++) {
+                    results[half] |=
+                        _mm256_shuffle_epi8(load_lookup_table(bytes[byte] + entry),
+                                            _mm256_adds_epu8(indexes[half], _mm256_set1_epi8(112)));
+                    indexes[half] = _mm256_sub_epi8(indexes[half], _mm256_set1_epi8(16));
+                }
+            for (int half = 0; half < 2; half++) STORE_256(found[byte] + 32 * half, results[half]);
 #else
             for (int index = 0; index < 64; index++)
                 found[byte][index] =
                     bytes[byte][low_bytes[first + index] +
-                                256 * (page_count > 1 ? high_bytes[first + index] : 0)];
+                                256 * (entry_count > 256 ? high_bytes[first + index] : 0)];
 #endif
         }
         for (int index = 0; index < 64; index++) {

@@ -132,10 +132,15 @@ FUNCTION(match_set) {
     Argument set = arguments[1];
     REQUIRE(set.length > 0);
     Tile codes;
-    COMPUTE(length, 1,
-            FOR_EACH_TILE() kernels->match_set(get_address(result->data, first, 1),
-                                               read_tile(arguments[0], first, size, 16, &codes),
-                                               set.data, set.length - 1, size));
+    COMPUTE(length, 1, {
+        if (arguments[0].bit_width == 16)
+            kernels->match_set(result->data, arguments[0].data, set.data, set.length - 1, length);
+        else
+            FOR_EACH_TILE()
+                kernels->match_set(get_address(result->data, first, 1),
+                                   read_tile(arguments[0], first, size, 16, &codes), set.data,
+                                   set.length - 1, size);
+    });
     return (PyObject *)result;
 }
 
@@ -211,16 +216,18 @@ FUNCTION(expand_vector) {
     return (PyObject *)result;
 }
 
-/* Looks up a table of page_count pages, one byte of its entries at a time. */
-static void translate_indexes(Vector *result, Argument table, size_t page_count, Argument indexes) {
+/* Looks up the first entry_count entries of table, one byte of them at a time. */
+static void translate_indexes(Vector *result, Argument table, size_t entry_count,
+                              Argument indexes) {
     u8 bytes[8][MAX_TRANSLATED_LENGTH];
     size_t byte_count = table.bit_width / 8, length = indexes.length;
     for (size_t byte = 0; byte < byte_count; byte++)
-        for (size_t index = 0; index < 256 * page_count; index++)
+        for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
             bytes[byte][index] =
                 ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
     if (indexes.bit_width == 8) {
-        get_typed(table.bit_width)->translate(result->data, bytes, 1, indexes.data, NULL, length);
+        get_typed(table.bit_width)
+            ->translate(result->data, bytes, entry_count, indexes.data, NULL, length);
         return;
     }
     Tile clamped, low_bytes, high_bytes;
@@ -229,7 +236,7 @@ static void translate_indexes(Vector *result, Argument table, size_t page_count,
                              table.length - 1, 0);
         kernels->split_bytes((u8 *)&low_bytes, (u8 *)&high_bytes, (u16 *)&clamped, size);
         get_typed(table.bit_width)
-            ->translate(get_address(result->data, first, table.bit_width), bytes, page_count,
+            ->translate(get_address(result->data, first, table.bit_width), bytes, entry_count,
                         (u8 *)&low_bytes, (u8 *)&high_bytes, size);
     }
 }
@@ -246,13 +253,13 @@ FUNCTION(gather_values) {
                     read_tile(indexes, first, size, 32, &tile), size));
         return (PyObject *)result;
     }
-    size_t page_count = indexes.bit_width == 8 ? 1 : (table.length + 255) / 256;
+    size_t entry_count = indexes.bit_width == 8 ? MIN(table.length, 256) : table.length;
     int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
-                        length >= 2048 * page_count && page_count * 256 <= MAX_TRANSLATED_LENGTH &&
-                        page_count * table.bit_width / 8 <= kernels->max_page_count;
+                        length >= 2048 + 8 * entry_count && entry_count <= MAX_TRANSLATED_LENGTH &&
+                        entry_count * table.bit_width / 8 <= kernels->max_translated_bytes;
     COMPUTE(length, table.bit_width, {
         if (is_translated)
-            translate_indexes(result, table, page_count, indexes);
+            translate_indexes(result, table, entry_count, indexes);
         else
             FOR_EACH_TILE()
                 get_typed(table.bit_width)
