@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from benchmarks.workload import PlannedRun
-from riverbend.client.base import WAIT_HEDGE_SECONDS
+from riverbend.client.base import WAIT_MARGIN_SECONDS
 from riverbend.deploy.provisioning import get_profile_path
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call, Reply
@@ -173,7 +173,7 @@ async def _execute_run(hub: GroupClient, document: RunDocument, signed: Signed) 
     status = await hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS)
     while status.state not in hub_calls.FINAL_RUN_STATES:
         call = hub_calls.GetRunStatus(run_id, wait=True)
-        status = await hub.call(call, _TIMEOUT_SECONDS, WAIT_HEDGE_SECONDS)
+        status = await hub.call(call, _TIMEOUT_SECONDS, call.wait_seconds + WAIT_MARGIN_SECONDS)
     for dataset, partial in zip(document.datasets, status.partials, strict=True):
         if not (partial or b"").startswith(f"{run_id}{get_owner(dataset)} ".encode()):
             raise AssertionError(f"run {run_id} is {status.state} without the partial of {dataset}")

@@ -1,7 +1,10 @@
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
+import uvloop
+from OpenSSL import SSL
 
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
@@ -32,13 +35,16 @@ class Replica:
 
 
 @pytest.fixture
-def start_group(tmp_path):
-    """Yield a client, the replica that it is connected to, and the other replica."""
+def identities(tmp_path):
     authority = CertificateAuthority.create(tmp_path / "ca")
-    server, user = (
-        Credentials(authority.issue_identity(*subject, tmp_path))
-        for subject in (("hub-1", "hub", "hub"), ("rika", "researcher", ""))
-    )
+    subjects = (("hub-1", "hub", "hub"), ("rika", "researcher", ""))
+    return [Credentials(authority.issue_identity(*subject, tmp_path)) for subject in subjects]
+
+
+@pytest.fixture
+def start_group(identities):
+    """Yield a client, the replica that it is connected to, and the other replica."""
+    server, user = identities
 
     @contextlib.asynccontextmanager
     async def start():
@@ -93,3 +99,28 @@ def test_a_preferred_address_is_used_once_connected_and_not_after_it_was_silent(
             assert len(other.calls) == 2
 
     asyncio.run(check())
+
+
+def test_a_dial_that_lost_the_race_is_cancelled_and_gets_no_handshake(identities):
+    server, user = identities
+
+    async def check():
+        busy, other = (Replica(address) for address in choose_addresses(2))
+        backlog = sockets.bind_socket(busy.address)
+        await sockets.listen(sockets.bind_socket(other.address), server, other.accept_connection)
+        client = GroupClient([busy.address, other.address], user, "hub")
+        client._current_index = 0
+        await asyncio.gather(*(client.call(Vouch(), 30, HEDGE_SECONDS) for _ in range(2)))
+        await asyncio.sleep(0.1)
+        with mock.patch.object(SSL.Connection, "do_handshake", autospec=True) as do_handshake:
+            do_handshake.side_effect = SSL.WantReadError
+            await sockets.listen(backlog, server, busy.accept_connection)
+            async with asyncio.timeout(30):
+                while not do_handshake.called:
+                    await asyncio.sleep(0.01)
+            await asyncio.sleep(0.1)
+        # The one call precedes any data. A second would have processed the ClientHello.
+        assert do_handshake.call_count == 1
+        client.close()
+
+    uvloop.run(check())

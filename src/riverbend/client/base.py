@@ -26,7 +26,9 @@ from riverbend.protocol.text import quote_value
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Endpoint, GroupClient
 from riverbend.transport.identity import Credentials, Role
 
-WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + 0.5
+# A waiting call is hedged this long after its reply was due.
+WAIT_MARGIN_SECONDS = 0.5
+_WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
 _ID_LENGTHS = {"request": 64, "run": 32}
 _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
@@ -153,7 +155,7 @@ class BaseClient:
     async def _get_request(self, request_id: str, *, wait: bool) -> models.Request:
         _, limits = await self._load_request(request_id)
         call = hub_calls.GetRequestStatus(request_id, wait)
-        status = await self.call_hub(call, WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
+        status = await self.call_hub(call, _WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
         if status.state == "integrated":
             self._integrated_request_ids.add(request_id)
         return models.build_request(request_id, limits.request, status)

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import numbers
 import os
+import time
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -13,11 +14,11 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from riverbend.client import models
-from riverbend.client.base import WAIT_HEDGE_SECONDS, BaseClient
+from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient
 from riverbend.client.result import Result
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument
-from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import (
     ConflictError,
@@ -45,7 +46,7 @@ DEFAULT_DEADLINE_SECONDS = 30
 class ResearcherClient(BaseClient):
     """The calls of the researcher role."""
 
-    _has_submitted_run = False
+    _last_signed_run: Signed | None = None
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
@@ -211,9 +212,9 @@ class ResearcherClient(BaseClient):
                 f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
             ) from None
         # A client that makes only one run would not recover the cost of a second handshake.
-        if self._has_submitted_run:
+        if self._last_signed_run:
             self._hub.prefer_address(status.preferred_address)
-        self._has_submitted_run = True
+        self._last_signed_run = signed
         return self._read_run(run_id, status)
 
     async def find_earlier_run(
@@ -268,13 +269,20 @@ class ResearcherClient(BaseClient):
         After timeout_seconds, UnavailableError is raised and the run continues.
         """
         states = ("delivering", *hub_calls.FINAL_RUN_STATES)[0 if provisional else 1 :]
-        run = None
+        run, started_at = None, time.monotonic()
+        max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
+        if provisional or on_progress:
+            max_wait_seconds = hub_calls.MAX_WAIT_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds):
                 run_id = await self.resolve_id("run", run_id)
                 while True:
-                    call = hub_calls.GetRunStatus(run_id, wait=not provisional or run is not None)
-                    status = await self.call_hub(call, WAIT_HEDGE_SECONDS)
+                    # Each wait is as long as all before it, so a slow burst is polled less often.
+                    waited_seconds = min(time.monotonic() - started_at, max_wait_seconds)
+                    wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
+                    waits = not provisional or run is not None
+                    call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
+                    status = await self.call_hub(call, wait_seconds + WAIT_MARGIN_SECONDS)
                     run = self._read_run(run_id, status)
                     if run.state in states:
                         break
@@ -287,7 +295,8 @@ class ResearcherClient(BaseClient):
                 + (f"; it awaits {', '.join(awaited)}" if awaited else "")
             ) from None
         verifier = self.credentials.verifier
-        if verifier.verify("run", status.run).name != self.name:
+        is_own_run = status.run == self._last_signed_run
+        if not is_own_run and verifier.verify("run", status.run).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)
         return Result(run, status, signed_request, limits.request, verifier, self._partial_key)

@@ -86,8 +86,9 @@ class _Gateway:
             if cached_reply := self._requests.find_reply(caller.name, call):
                 connection.reply(call_id, cached_reply)
                 return
-        is_waiting = isinstance(call, hub_calls.GetRunStatus) and call.wait
-        delay_seconds = hub_calls.MAX_WAIT_SECONDS if is_waiting else _NOTICE_INTERVAL_SECONDS
+        delay_seconds = _NOTICE_INTERVAL_SECONDS
+        if isinstance(call, hub_calls.GetRunStatus) and call.wait:
+            delay_seconds = call.wait_seconds
         reply = self._node.call(encode(gateway_messages.ForwardedCall(caller, body)))
         notice_time = self._loop.time() + delay_seconds
         self._calls[reply] = _OutstandingCall(connection, call_id, call, notice_time)

@@ -146,7 +146,7 @@ class UserApi:
         state = self._node.state
         run = state.runs.find_run(call.run_id) if self._node.replica.is_active else None
         if call.wait and run and run.state not in hub_calls.FINAL_RUN_STATES:
-            await self._node.waiters.wait_for_key(call.run_id, hub_calls.MAX_WAIT_SECONDS)
+            await self._node.waiters.wait_for_key(call.run_id, call.wait_seconds)
         if run is None or run.state not in hub_calls.FINAL_RUN_STATES:
             await self._read_barrier()
             run = state.runs.find_run(call.run_id)

@@ -16,7 +16,9 @@ from riverbend.protocol.schema import Schema
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
+# A caller may ask for a longer wait for a run.
 MAX_WAIT_SECONDS = 1.0
+MAX_RUN_WAIT_SECONDS = 4.0
 DEFAULT_PULL_WAIT_SECONDS = 0.3
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
@@ -167,6 +169,7 @@ class GetRunStatus(Call[RunStatus], frozen=True):
 
     run_id: Name
     wait: bool = False
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_RUN_WAIT_SECONDS)] = MAX_WAIT_SECONDS
 
 
 class ListRuns(Call[list[RunRow]], frozen=True):

@@ -23,8 +23,9 @@ _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
 # A connection that leaves a call unanswered for this long is replaced.
 _SILENCE_SECONDS = 10.0
-# For this long after an address has failed or been silent, prefer_address ignores it.
+# For this long after a connected address has been silent, prefer_address ignores it.
 _AVOIDANCE_SECONDS = 10.0
+_PREFERRED_DIAL_INTERVAL_SECONDS = 2.0
 
 
 class Endpoint:
@@ -35,6 +36,8 @@ class Endpoint:
         self._dial_arguments = (address, credentials, group, proxy)
         self._connection: Connection | None = None
         self._dialing: asyncio.Task[Connection] | None = None
+        self._dial_waiter_count = 0
+        self._is_dial_abandoned = False
 
     @property
     def is_connected(self) -> bool:
@@ -49,9 +52,14 @@ class Endpoint:
         """Return how long calls have been outstanding without any byte from the replica."""
         return self._connection.get_silence_seconds() if self._connection else 0.0
 
+    def abandon_dial(self) -> None:
+        """Cancel the dial in progress when its last call is cancelled, to save a handshake."""
+        self._is_dial_abandoned = True
+
     def start_dial(self) -> "asyncio.Task[Connection]":
         """Open a connection in the background, unless that is in progress."""
-        if not self._dialing or self._dialing.done():
+        self._is_dial_abandoned = False
+        if not self._dialing or self._dialing.done() or self._dialing.cancelling():
             self._dialing = asyncio.create_task(self._dial())
             self._dialing.add_done_callback(discard_outcome)
         return self._dialing
@@ -85,7 +93,13 @@ class Endpoint:
     async def _dial_and_call(self, body: bytes) -> bytes:
         if not self._connection or self._connection.is_closed:
             dialing = self.start_dial()
-            await asyncio.wait([dialing])
+            self._dial_waiter_count += 1
+            try:
+                await asyncio.wait([dialing])
+            finally:
+                self._dial_waiter_count -= 1
+                if self._is_dial_abandoned and not self._dial_waiter_count:
+                    dialing.cancel()
             if dialing.cancelled():
                 raise UnavailableError(f"the connection to {self.address} was closed")
             return await dialing.result().call(body)
@@ -93,6 +107,8 @@ class Endpoint:
 
     async def _dial(self) -> Connection:
         self._connection = await dial(*self._dial_arguments)
+        # A slow handshake does not count against the first call's hedge delay.
+        self._connection.progress_notice_time = asyncio.get_running_loop().time()
         return self._connection
 
 
@@ -114,8 +130,8 @@ class GroupClient:
         self._group = group
         self._current_index = random.randrange(len(addresses))
         self._indexes = {address: index for index, address in enumerate(addresses)}
-        # For each endpoint, when it last failed, and when prefer_address last dialed it.
-        self._failure_times = [-math.inf] * len(addresses)
+        # By endpoint: when it last left a call unanswered, and when prefer_address last dialed it.
+        self._silence_times = [-math.inf] * len(addresses)
         self._dial_times = [-math.inf] * len(addresses)
 
     def prefer_address(self, address: str) -> None:
@@ -124,11 +140,11 @@ class GroupClient:
         if index == self._current_index:
             return
         now = asyncio.get_running_loop().time()
-        if now - self._failure_times[index] < _AVOIDANCE_SECONDS:
+        if now - self._silence_times[index] < _AVOIDANCE_SECONDS:
             return
         if self.endpoints[index].is_connected:
             self._current_index = index
-        elif now - self._dial_times[index] >= _AVOIDANCE_SECONDS:
+        elif now - self._dial_times[index] >= _PREFERRED_DIAL_INTERVAL_SECONDS:
             self._dial_times[index] = now
             self.endpoints[index].start_dial()
 
@@ -159,10 +175,13 @@ class GroupClient:
                     is_refusal = isinstance(error, OverloadedError) and is_only_attempt
                     if is_refusal or not isinstance(error, UnavailableError):
                         self._current_index = attempt_index
+                        for other_index in attempts.values():
+                            self.endpoints[other_index].abandon_dial()
                         return call.decode_reply(attempt.result())
                     cause = str(error)
                     failure_count += 1
-                self._failure_times[index] = loop.time()
+                if not done and self.endpoints[index].is_connected:
+                    self._silence_times[index] = loop.time()
                 if index == self._current_index:
                     self._current_index = (index + 1) % len(self.endpoints)
                 index = (index + 1) % len(self.endpoints)

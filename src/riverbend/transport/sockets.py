@@ -1,6 +1,7 @@
 """Listening and dialing with mutual TLS, directly or through an HTTP CONNECT proxy."""
 
 import asyncio
+import select
 import socket
 from collections.abc import Callable
 
@@ -26,6 +27,21 @@ def bind_socket(address: str, listen_host: str = "") -> socket.socket:
         raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
 
 
+class _AcceptedStream(TlsStream):
+    """Skips the handshake of a peer that has left while its connection was in the backlog.
+
+    Under load most do, because they have dialed every replica and another has answered first.
+    """
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if hasattr(select, "POLLRDHUP") and not transport.is_closing():
+            poller = select.poll()
+            poller.register(transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
+            if poller.poll(0):
+                self.abort()
+
+
 async def listen(
     listener: socket.socket, credentials: Credentials, on_open: Callable[[Connection], None]
 ) -> asyncio.Server:
@@ -37,7 +53,7 @@ async def listen(
 
     def create_stream() -> TlsStream:
         connection = Connection(check_peer)
-        return TlsStream(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
+        return _AcceptedStream(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
 
     loop = asyncio.get_running_loop()
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
