@@ -1,7 +1,7 @@
 """The safety properties of one group, checked after every step of every replica."""
 
 from riverbend.consensus import messages
-from riverbend.consensus.records import Position, Standing
+from riverbend.consensus.records import DiskStatus, Position
 
 _COUNTED_MESSAGES = {
     messages.AppendRejected: "append rejected",
@@ -33,7 +33,7 @@ class SafetyChecker:
         self._member_names = {}
 
     def observe_start(self, replica):
-        is_stale = replica.node.core.standing is Standing.STALE
+        is_stale = replica.node.core.disk_status is DiskStatus.STALE
         assert replica.has_lost_disk or not is_stale, f"the intact disk of {replica.name} is stale"
         self._commit_indexes[replica.name] = 0
         self._last_indexes[replica.name] = replica.node.core.log.last_index
@@ -69,7 +69,7 @@ class SafetyChecker:
     def _check_new_leader(self, core):
         assert core.term not in self._leaderships, f"two leaders in term {core.term}"
         self._leaderships[core.term] = core.leadership
-        is_active = core.standing is Standing.ACTIVE
+        is_active = core.disk_status is DiskStatus.ACTIVE
         self._path_counts["election" if is_active else "election of a recovering replica"] += 1
         entry = next((entry for entry, term in reversed(self.committed) if term < core.term), None)
         if entry and entry.index >= core.log.base.index:

@@ -74,7 +74,7 @@ CONSENSUS_BUGS = {
     "recovering voters forming a majority": (
         Election,
         "has_active_majority",
-        "self._count_grants(Standing.ACTIVE)",
+        "self._count_grants(DiskStatus.ACTIVE)",
         "len(self.grants)",
     ),
     "voting twice in a term": (RaftCore, "_handle_vote_request", "not self._vote and", ""),

@@ -4,7 +4,7 @@ import math
 import sqlite3
 
 from riverbend.consensus.node import ConsensusNode
-from riverbend.consensus.records import Standing
+from riverbend.consensus.records import DiskStatus
 from riverbend.protocol.errors import UnavailableError
 from tests.simulation.disk import Disk
 
@@ -87,8 +87,8 @@ class SimulatedReplica:
             simulation.random.random,
         )
         self.node.core.announces_commits = self._group.announces_commits
-        standing = self.node.core.standing.name.lower()
-        simulation.path_counts[f"start as {standing}"] += 1
+        disk_status = self.node.core.disk_status.name.lower()
+        simulation.path_counts[f"start as {disk_status}"] += 1
         self._is_flush_scheduled = self._is_fetching = False
         self._timer_time = self._reported_role = None
         self._group.checker.observe_start(self)
@@ -244,7 +244,7 @@ class SimulatedReplica:
         self.disk.sync()
         self.pass_crash_point("before the witness")
         self.witness = batch
-        if batch.hard_state.standing is Standing.ACTIVE and self.has_lost_disk:
+        if batch.hard_state.disk_status is DiskStatus.ACTIVE and self.has_lost_disk:
             self.has_lost_disk = False
             self._group.checker.observe_recovery(self)
         self.pass_crash_point("after the witness")

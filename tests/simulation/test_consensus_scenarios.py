@@ -9,7 +9,7 @@ import pytest
 
 from riverbend.consensus import leadership, messages
 from riverbend.consensus.core import DivergedError
-from riverbend.consensus.records import Standing
+from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import DEFERRED_APPEND_SECONDS
 from riverbend.protocol.errors import ConflictError
@@ -328,7 +328,7 @@ def test_vouching_for_old_disks_stops_the_replica_with_newer_commits():
         replica.replace_disk(backup)
         replica.start()
     scenario.run_for(5)
-    assert {replica.node.core.standing for replica in backups} == {Standing.STALE}
+    assert {replica.node.core.disk_status for replica in backups} == {DiskStatus.STALE}
     # The loss is deliberate, so the checker must not look for the lost entries.
     with mock.patch.object(scenario.group.checker, "observe_flush"):
         for replica in backups:

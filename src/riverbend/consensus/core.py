@@ -18,11 +18,11 @@ from riverbend.consensus.election import Election
 from riverbend.consensus.leadership import Leadership
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.records import (
+    DiskStatus,
     Entry,
     HardState,
     Position,
     SnapshotInfo,
-    Standing,
     WriteBatch,
 )
 from riverbend.protocol.config import Member
@@ -61,10 +61,12 @@ def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
     if stored.matches_witness and not stored.is_damaged:
         return state
     is_stale = (
-        stored.matches_witness is False or stored.is_damaged or state.standing is Standing.STALE
+        stored.matches_witness is False
+        or stored.is_damaged
+        or state.disk_status is DiskStatus.STALE
     )
-    standing = Standing.STALE if is_stale else Standing.RECOVERING
-    return HardState(state.term, state.vote, new_nonce, standing)
+    disk_status = DiskStatus.STALE if is_stale else DiskStatus.RECOVERING
+    return HardState(state.term, state.vote, new_nonce, disk_status)
 
 
 class RaftCore:
@@ -86,9 +88,9 @@ class RaftCore:
         state = choose_hard_state(stored, self.draw_id())
         self.term = state.term
         self.nonce = state.nonce
-        # The standing that is on disk. Only this one is reported to peers.
-        self.standing = state.standing
-        self._next_standing = state.standing
+        # The value that has been synced. Only this one is reported to peers.
+        self.disk_status = state.disk_status
+        self._next_disk_status = state.disk_status
         self._vote = state.vote
         self.commit_index = 0
         self.synced_index = self.log.last_index
@@ -100,8 +102,8 @@ class RaftCore:
         self.is_removed = False
         self.members: tuple[Member, ...] = ()
         self.member_names: tuple[str, ...] = ()
-        # The standing and the time of each peer's last message.
-        self.contacts: dict[str, tuple[Standing, float]] = {}
+        # The disk status and the time of each peer's last message.
+        self.contacts: dict[str, tuple[DiskStatus, float]] = {}
         self.outbox: list[tuple[str, messages.Message]] = []
         # The requests of a leader's own replica, and the responses to them.
         self.local_messages: deque[messages.Message] = deque()
@@ -132,7 +134,7 @@ class RaftCore:
         """Queue a message, stamped with this replica's state."""
         message.term = self.term
         message.nonce = self.nonce
-        message.standing = self.standing
+        message.disk_status = self.disk_status
         if receiver == self.name:
             self.local_messages.append(message)
         else:
@@ -164,7 +166,7 @@ class RaftCore:
         """Return all unwritten changes as one batch, unless a batch is still being synced."""
         if self._batch_in_flight or not self._is_dirty:
             return None
-        state = HardState(self.term, self._vote, self.nonce, self._next_standing)
+        state = HardState(self.term, self._vote, self.nonce, self._next_disk_status)
         self._batch_in_flight = WriteBatch(state, self._unwritten_reset, self._unwritten_entries)
         self._in_flight_index = self.log.last_index
         self._is_dirty = False
@@ -175,7 +177,7 @@ class RaftCore:
     def handle_synced(self) -> None:
         """Record that the last batch is durable, and release what waited for it."""
         assert self._batch_in_flight
-        self.standing = self._batch_in_flight.hard_state.standing
+        self.disk_status = self._batch_in_flight.hard_state.disk_status
         self.synced_index = self._in_flight_index
         self._batch_in_flight = None
         self.synced_batch_count += 1
@@ -212,8 +214,8 @@ class RaftCore:
 
     def activate(self) -> None:
         """End the recovery. The replica may have voted in this term before it lost its disk."""
-        if self._next_standing is not Standing.ACTIVE:
-            self._next_standing = Standing.ACTIVE
+        if self._next_disk_status is not DiskStatus.ACTIVE:
+            self._next_disk_status = DiskStatus.ACTIVE
             self._vote = self._vote or self.leader or self.name
             self._is_dirty = True
 
@@ -307,10 +309,12 @@ class RaftCore:
 
     def _count_own_vote(self, election: Election) -> None:
         if election is self.election:
-            self._count_vote(election, self.name, self.nonce, self.standing)
+            self._count_vote(election, self.name, self.nonce, self.disk_status)
 
-    def _count_vote(self, election: Election, name: str, nonce: int, standing: Standing) -> None:
-        election.grants[name] = (nonce, standing)
+    def _count_vote(
+        self, election: Election, name: str, nonce: int, disk_status: DiskStatus
+    ) -> None:
+        election.grants[name] = (nonce, disk_status)
         has_active_majority = election.has_active_majority()
         if not has_active_majority and not election.is_unanimous():
             return
@@ -359,7 +363,7 @@ class RaftCore:
         if not election or election.election_id != response.election_id:
             return
         if response.is_granted:
-            self._count_vote(election, sender, response.nonce, response.standing)
+            self._count_vote(election, sender, response.nonce, response.disk_status)
         elif response.is_removed:
             self.is_removed = True
         elif not election.is_pre_vote:
@@ -370,7 +374,7 @@ class RaftCore:
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
         """Handle a message from another replica, or a request to this one as leader."""
-        self.contacts[sender] = (message.standing, self.clock.now)
+        self.contacts[sender] = (message.disk_status, self.clock.now)
         if message.term > self.term:
             self._enter_term(message.term)
         if message.term < self.term:

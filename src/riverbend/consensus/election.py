@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from riverbend.consensus.records import Standing
+from riverbend.consensus.records import DiskStatus
 
 
 def get_majority(member_count: int) -> int:
@@ -18,8 +18,8 @@ class Election:
     is_pre_vote: bool
     candidate_name: str
     member_names: tuple[str, ...]
-    # The nonce and standing of each member that has granted its vote.
-    grants: dict[str, tuple[int, Standing]] = field(default_factory=dict)
+    # The nonce and disk status of each member that has granted its vote.
+    grants: dict[str, tuple[int, DiskStatus]] = field(default_factory=dict)
     # The nonces from the pre-vote, which all predate this election.
     prior_nonces: dict[str, int] = field(default_factory=dict)
 
@@ -27,15 +27,15 @@ class Election:
         """Return the nonce of each member that has granted its vote."""
         return {name: nonce for name, (nonce, _) in self.grants.items()}
 
-    def _count_grants(self, standing: Standing) -> int:
-        return sum(grant[1] is standing for grant in self.grants.values())
+    def _count_grants(self, disk_status: DiskStatus) -> int:
+        return sum(grant[1] is disk_status for grant in self.grants.values())
 
     def has_active_majority(self) -> bool:
         """Return whether an active candidate has the votes of a majority of active members."""
         own_grant = self.grants.get(self.candidate_name)
-        if own_grant is None or own_grant[1] is not Standing.ACTIVE:
+        if own_grant is None or own_grant[1] is not DiskStatus.ACTIVE:
             return False
-        return self._count_grants(Standing.ACTIVE) >= get_majority(len(self.member_names))
+        return self._count_grants(DiskStatus.ACTIVE) >= get_majority(len(self.member_names))
 
     def is_unanimous(self) -> bool:
         """Return whether the candidate may lead although no majority is active.
@@ -48,4 +48,4 @@ class Election:
             return False
         if not self.is_pre_vote and self.get_nonces() != self.prior_nonces:
             return False
-        return self._count_grants(Standing.STALE) < get_majority(len(self.member_names))
+        return self._count_grants(DiskStatus.STALE) < get_majority(len(self.member_names))

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
-from riverbend.consensus.records import Entry, Standing
+from riverbend.consensus.records import DiskStatus, Entry
 from riverbend.consensus.timing import (
     CONTACT_TIMEOUT_SECONDS,
     DEFERRED_APPEND_SECONDS,
@@ -122,7 +122,7 @@ class Leadership:
     def _find_majority_value(self, own_value: int, follower_values: list[int]) -> int:
         """Return the highest value that a majority has reached, counting active members only."""
         core = self._core
-        if core.standing is Standing.ACTIVE:
+        if core.disk_status is DiskStatus.ACTIVE:
             follower_values.append(own_value)
         majority = get_majority(len(core.member_names))
         return sorted(follower_values)[-majority] if len(follower_values) >= majority else 0
@@ -169,7 +169,7 @@ class Leadership:
             progress.nonce = message.nonce
             progress.is_active = progress.is_spare = False
             progress.match_index = progress.read_round = progress.rejoin_index = 0
-        if message.standing is Standing.ACTIVE:
+        if message.disk_status is DiskStatus.ACTIVE:
             progress.is_active = True
         elif not progress.is_active and not progress.rejoin_index:
             is_voter = self._unanimous_nonces.get(name) == message.nonce
@@ -217,7 +217,7 @@ class Leadership:
     def flush(self) -> None:
         """Act on all the events since the last call, so that they share messages."""
         core = self._core
-        if core.standing is not Standing.ACTIVE and core.synced_index >= self.first_index:
+        if core.disk_status is not DiskStatus.ACTIVE and core.synced_index >= self.first_index:
             core.activate()
         if core.commit_index < core.log.last_index:
             self._advance_commit_index()

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from riverbend.consensus.records import Entry, Position, Standing
+from riverbend.consensus.records import DiskStatus, Entry, Position
 from riverbend.protocol.config import Member
 
 
@@ -11,7 +11,7 @@ class Message(msgspec.Struct, array_like=True, kw_only=True, gc=False):
 
     term: int = 0
     nonce: int = 0
-    standing: Standing = Standing.RECOVERING
+    disk_status: DiskStatus = DiskStatus.RECOVERING
 
 
 class VoteRequest(Message, tag=1):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore, StoredState
-from riverbend.consensus.records import SnapshotInfo, Standing, WriteBatch
+from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import describe_problem
@@ -68,7 +68,7 @@ class ConsensusNode:
         """Whether this replica is a member that has recovered, and so may serve clients."""
         core = self.core
         is_member = core.name in core.member_names and not core.is_removed
-        return is_member and core.standing is Standing.ACTIVE
+        return is_member and core.disk_status is DiskStatus.ACTIVE
 
     @property
     def is_leader(self) -> bool:
@@ -118,7 +118,7 @@ class ConsensusNode:
     def check_vouch(self) -> None:
         """Raise ConflictError unless this replica depends on an operator to become active."""
         core = self.core
-        if core.standing is Standing.ACTIVE:
+        if core.disk_status is DiskStatus.ACTIVE:
             raise ConflictError(f"{core.name} has already recovered")
         if core.name not in core.member_names:
             raise ConflictError(f"{core.name} is not a member of its group")

@@ -9,7 +9,7 @@ from riverbend.protocol.config import Member
 _ENTRY_OVERHEAD_BYTES = 128
 
 
-class Standing(enum.IntEnum):
+class DiskStatus(enum.IntEnum):
     """How far a replica's disk is trusted."""
 
     # The disk holds all that this replica has acknowledged. Only these count toward a majority.
@@ -48,7 +48,7 @@ class HardState(msgspec.Struct, frozen=True, array_like=True):
     term: int = 0
     vote: str = ""
     nonce: int = 0
-    standing: Standing = Standing.RECOVERING
+    disk_status: DiskStatus = DiskStatus.RECOVERING
 
 
 class WriteBatch(msgspec.Struct, frozen=True, array_like=True):

@@ -15,7 +15,7 @@ from riverbend.consensus import messages
 from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import PeerHandlers, PeerNetwork, SnapshotRequest
-from riverbend.consensus.records import Standing
+from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.requests import Completion
 from riverbend.consensus.snapshots import SnapshotManager
 from riverbend.consensus.state_machine import StateMachine
@@ -217,7 +217,7 @@ class Replica:
         _logger.warning("an operator vouched for this disk", extra=fields)
         core.vouch()
         self._schedule_flush()
-        while self._is_running and core.standing is not Standing.ACTIVE:
+        while self._is_running and core.disk_status is not DiskStatus.ACTIVE:
             await asyncio.sleep(_POLL_SECONDS)
 
     def _submit(self, request: Callable[[Completion], None]) -> "asyncio.Future[object]":

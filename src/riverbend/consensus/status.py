@@ -4,14 +4,14 @@ from typing import Literal
 
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import get_majority
-from riverbend.consensus.records import Standing
+from riverbend.consensus.records import DiskStatus
 from riverbend.protocol.replica_status import MemberStatus, ReplicaRole, ReplicaStatus
 
 _MemberState = Literal["active", "recovering", "stale", "unreachable", "unknown"]
-_STATES: dict[Standing, _MemberState] = {
-    Standing.ACTIVE: "active",
-    Standing.RECOVERING: "recovering",
-    Standing.STALE: "stale",
+_STATES: dict[DiskStatus, _MemberState] = {
+    DiskStatus.ACTIVE: "active",
+    DiskStatus.RECOVERING: "recovering",
+    DiskStatus.STALE: "stale",
 }
 # Longer than the longest interval between two campaigns.
 _UNREACHABLE_SECONDS = 2.0
@@ -19,7 +19,7 @@ _UNREACHABLE_SECONDS = 2.0
 
 def _get_member_state(core: RaftCore, name: str) -> _MemberState:
     if name == core.name:
-        return _STATES[core.standing]
+        return _STATES[core.disk_status]
     if core.leader and core.leader not in (core.name, name):
         return "unknown"
     contact = core.contacts.get(name)
@@ -34,7 +34,7 @@ def get_role(core: RaftCore) -> ReplicaRole:
         return "removed"
     if core.name not in core.member_names:
         return "joining"
-    if core.standing is not Standing.ACTIVE:
+    if core.disk_status is not DiskStatus.ACTIVE:
         return "recovering"
     if core.leadership:
         return "leader"
