@@ -11,7 +11,7 @@ import json
 import riverbend
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.protocol import hub_calls
+from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.config import Profile, load_config, split_address
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
@@ -104,6 +104,8 @@ class ClusterFuzzer:
         """What the hub has stored must not break the clients of other members."""
         if isinstance(call, hub_calls.OpenSession):
             self._generator.session = reply.number
+        elif isinstance(call, owner_calls.StartChange):
+            self._generator.nonce = reply
         elif isinstance(call, hub_calls.SubmitRequest):
             request_id = compute_request_id(call.request.payload)
             show_request(await self._data_owner.get_request(request_id))

@@ -26,6 +26,7 @@ class CallGenerator:
 
     def __init__(self, cluster, request_id, credentials):
         self.session = 0
+        self.nonce = bytes(16)
         self._datasets = tuple(cluster.datasets)
         self._snapshot_id = cluster.get_snapshot_path(HOSPITAL).name
         self._request_id = request_id
@@ -94,7 +95,7 @@ class CallGenerator:
         ]
 
     def _list_owner_calls(self, rng, run):
-        nonce, kind = rng.randbytes(16), rng.choice(["approve", "reject", "revoke"])
+        nonce, kind = self.nonce, rng.choice(["approve", "reject", "revoke"])
         snapshot_id = rng.choice([self._snapshot_id, STAGED_SNAPSHOT_ID])
         data_owner_calls = [
             owner_calls.Decide(corpus.build_decision(self._pending_id, DATASET, kind)),
@@ -103,7 +104,7 @@ class CallGenerator:
             owner_calls.ListDebits(DATASET, "rika", self._request_id, None, 10),
             owner_calls.GetSpending(DATASET),
             owner_calls.GetLedgerHead(),
-            owner_calls.GetLedgerPosition(),
+            owner_calls.StartChange(rng.randbytes(16)),
             owner_calls.ReadLedger(1, 100),
         ]
         operator_calls = [

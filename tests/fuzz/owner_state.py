@@ -1,5 +1,7 @@
 """No command that an owner proposes raises in apply, or makes replicas diverge."""
 
+from msgspec.structs import replace
+
 from riverbend.owner import commands
 from riverbend.owner.state import OwnerState
 from riverbend.protocol import ledger
@@ -40,10 +42,14 @@ def generate_policy_changes(rng):
     return dict(rng.sample(sorted(changes.items()), rng.choice([1, 1, 2])))
 
 
+def build_start_nonce(state, position):
+    return build_nonce(position, state.ledger.find_record_hash(position))
+
+
 def generate_command(rng, state):
-    # One nonce in ten begins before every earlier change, and so is stale.
-    number, request = rng.randrange(500), rng.choice(REQUESTS)
-    nonce = build_nonce(2**62 if number % 10 else 0, number.to_bytes(8))
+    # One nonce in ten starts at an earlier record, and so is mostly stale.
+    position, request = state.ledger.position, rng.choice(REQUESTS)
+    nonce = build_start_nonce(state, position if rng.randrange(10) else rng.randint(1, position))
     request_id = rng.choice([REQUEST_IDS[0], *REQUEST_IDS])
     terms = commands.RunTerms(str(rng.randrange(40)), request_id, DATASET, "rika", 10**8)
     candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")
@@ -52,6 +58,7 @@ def generate_command(rng, state):
         for _ in range(6)
     ]
     weights_by_command = [
+        (commands.StartChange(NOW, ledger.ChangeStartEntry("operator", rng.randbytes(16))), 3),
         (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY), 1),
         (commands.PublishDataset(NOW, nonce, DATASET_ENTRY, rng.choice(AMOUNTS)), 1),
         (commands.SetPolicy(NOW, nonce, *DATA_OWNER, DATASET, generate_policy_changes(rng)), 5),
@@ -113,11 +120,14 @@ def run_case(rng):
     backups = []
     for command in (
         commands.OpenYear(NOW, 2027),
-        commands.SetDataOwner(NOW, b"\xff" * 16, DATA_OWNER_ENTRY),
-        commands.PublishDataset(NOW, b"\xfe" * 16, DATASET_ENTRY, rng.choice(AMOUNTS[3:])),
+        commands.SetDataOwner(NOW, bytes(16), DATA_OWNER_ENTRY),
+        commands.PublishDataset(NOW, bytes(16), DATASET_ENTRY, rng.choice(AMOUNTS[3:])),
         build_approval(REQUESTS[0]),
         build_integration(REQUESTS[0]),
     ):
+        if isinstance(command, commands.Change):
+            nonce = build_start_nonce(pair.state, pair.state.ledger.position)
+            command = replace(command, nonce=nonce)
         pair.apply_command(sign_documents(command))
         backups.append(pair.create_backup())
     apply_random_commands(pair, rng, COMMAND_COUNT // 3)

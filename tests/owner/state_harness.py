@@ -9,7 +9,12 @@ from riverbend.owner.state import OwnerState
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Outcome
-from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, IntegrationEntry
+from riverbend.protocol.ledger import (
+    ChangeStartEntry,
+    DataOwnerEntry,
+    DatasetEntry,
+    IntegrationEntry,
+)
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
@@ -50,7 +55,7 @@ class OwnerHarness:
         self.clock = 1000
         if database is None:
             self.apply(commands.OpenYear, 2027)
-            self.apply(commands.SetDataOwner, os.urandom(16), DataOwnerEntry("op", *DATA_OWNER, ()))
+            self.set_data_owner(*DATA_OWNER)
             self.publish_dataset("a")
 
     def copy(self):
@@ -65,11 +70,18 @@ class OwnerHarness:
 
     def publish_dataset(self, snapshot_id, budget=10 * UNIT):
         entry = DatasetEntry("op", DATASET, snapshot_id, load_default_schema())
-        return self.apply(commands.PublishDataset, os.urandom(16), entry, budget)
+        return self.apply(commands.PublishDataset, self.start_change(), entry, budget)
 
-    def set_policy(self, nonce=None, **changes):
+    def start_change(self):
+        return self.apply(commands.StartChange, ChangeStartEntry("op", os.urandom(16)))
+
+    def set_data_owner(self, name, public_key, nonce=None):
+        entry = DataOwnerEntry("op", name, public_key, ())
+        return self.apply(commands.SetDataOwner, nonce or self.start_change(), entry)
+
+    def set_policy(self, nonce=None, data_owner=DATA_OWNER, **changes):
         return self.apply(
-            commands.SetPolicy, nonce or os.urandom(16), *DATA_OWNER, DATASET, changes
+            commands.SetPolicy, nonce or self.start_change(), *data_owner, DATASET, changes
         )
 
     def decide(self, request_id, kind, data_owner=DATA_OWNER):

@@ -4,7 +4,7 @@ from riverbend import ConflictError, InvalidRequestError, PermissionDeniedError
 from riverbend.owner import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
 from riverbend.protocol.ledger import Policy, ReceiptDocument
-from riverbend.protocol.owner_calls import ListDebits, build_nonce
+from riverbend.protocol.owner_calls import ListDebits
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, wrap_document
 
 
@@ -135,22 +135,24 @@ def test_a_policy_cannot_undercut_what_is_spent(owner):
 
 
 def test_a_repeated_policy_change_does_not_undo_a_later_one(owner):
-    owner.set_policy(nonce=build_nonce(10**6, bytes(8)), budget=20 * UNIT)
+    nonce = owner.start_change()
+    owner.set_policy(nonce=nonce, budget=20 * UNIT)
     owner.set_policy(budget=5 * UNIT)
-    owner.set_policy(nonce=build_nonce(10**6, bytes(8)), budget=20 * UNIT)
+    owner.set_policy(nonce=nonce, budget=20 * UNIT)
     assert owner.get_budget().policy.budget == 5 * UNIT
 
 
 def test_a_delayed_copy_of_a_refused_policy_change_is_refused(owner):
+    nonce = owner.start_change()
     owner.hold("run", UNIT)
-    assert isinstance(owner.set_policy(nonce=build_nonce(10**6, bytes(8)), budget=1), ConflictError)
+    assert isinstance(owner.set_policy(nonce=nonce, budget=1), ConflictError)
     owner.answer_claims(Outcome.REFUSED)
-    assert isinstance(owner.set_policy(nonce=build_nonce(10**6, bytes(8)), budget=1), ConflictError)
+    assert isinstance(owner.set_policy(nonce=nonce, budget=1), ConflictError)
 
 
 def test_a_delayed_policy_change_does_not_undo_a_later_one(owner):
-    delayed_nonce = build_nonce(owner.state.ledger.position, b"delayed!")
-    later_nonce = build_nonce(owner.state.ledger.position, b"later!!!")
+    delayed_nonce = owner.start_change()
+    later_nonce = owner.start_change()
     assert owner.set_policy(nonce=later_nonce, budget=5 * UNIT) is None
     assert isinstance(owner.set_policy(nonce=delayed_nonce, budget=20 * UNIT), ConflictError)
     assert owner.get_budget().policy.budget == 5 * UNIT

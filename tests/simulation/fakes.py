@@ -237,6 +237,7 @@ def install_fakes(simulation):
     replacements = {
         "hub.node.ChildTemplate": FakeChildTemplate,
         "hub.node.bind_socket": lambda *_: None,
+        "client.changes.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.owner_api.time": clock,
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,

@@ -35,6 +35,7 @@ class LedgerModel:
         self.debits = {}
         self.superseded_holds = []
         self._policies = {}
+        self.listed_names = set()
         self.blocked_ids, self._approved_ids = set(), set()
         self._integrated_drafts = {}
 
@@ -81,6 +82,10 @@ class LedgerModel:
                 self._policies[entry.year] = policy = entry.policy
                 is_covered = self.sum_costs(entry.year) <= compute_limit(policy, policy.budget)
                 assert is_covered or record.is_recovered, "a budget was set below what is spent"
+            case ledger.DataOwnerEntry():
+                self.listed_names.discard(entry.name)
+                if entry.public_key:
+                    self.listed_names.add(entry.name)
             case ledger.YearEntry():
                 assert self.year in (0, entry.year - 1), f"{entry.year} opened after {self.year}"
                 self.year = entry.year

@@ -40,6 +40,7 @@ class NetworkFaultInjector:
             self._restore_owner: 1,
             self._restore_while_partitioned: 0.5,
             self._restore_with_report_in_flight: 0.5,
+            self._restore_uncommitted_entries: 1,
         }
         self._faults = list(base_weights)
         factors = [0.001, 1, 3]
@@ -186,6 +187,27 @@ class NetworkFaultInjector:
             self._simulation.network.blocked_links |= links
             self._simulation.schedule(0.3, self._restore_if_running, owner)
             self._simulation.schedule(2, self._unblock_session_links, owner)
+
+    def _restore_uncommitted_entries(self, owner):
+        """Back up an isolated leader's entries, and restore them after they have been replaced."""
+        group = self._deployment.groups[owner]
+        if leader := group.find_leader():
+            links = set(itertools.product([leader.name], group.replicas.keys() - {leader.name}))
+            blocked_links = self._simulation.network.blocked_links
+            blocked_links |= links
+            self._simulation.schedule(0.5, self._back_up_and_restore_later, owner)
+            self._simulation.schedule(1.5, blocked_links.difference_update, links)
+
+    def _back_up_and_restore_later(self, owner):
+        backup, group = self._deployment.create_backup(owner), self._deployment.groups[owner]
+
+        def restore_backup():
+            # Another restore replaces the group, and discards later backups such as this one.
+            if self._deployment.groups[owner] is group:
+                self._backups[owner] = [backup]
+                self._restore_if_running(owner)
+
+        self._simulation.schedule(self._random.uniform(0.7, 2.5), restore_backup)
 
     def _restore_if_running(self, owner):
         if self._is_running:

@@ -26,6 +26,7 @@ from riverbend.protocol.request_file import RequestDraft
 from riverbend.protocol.statistic import Statistic
 from riverbend.query.compiler import compile_statistic
 from riverbend.transport.group import GroupClient
+from tests.simulation.change_checker import DEPUTY_NAME
 from tests.simulation.fakes import SCHEMA, SNAPSHOT_ID, FakeCredentials
 
 _BUDGET = 10 * 10**9
@@ -42,6 +43,10 @@ def _compile_release():
 
 def _create_data_owner(owner):
     return FakeCredentials(f"{owner}-data-owner", "data_owner", owner)
+
+
+def _create_operator(owner):
+    return FakeCredentials(f"{owner}-operator", "operator", owner)
 
 
 class NetworkWorkload:
@@ -94,13 +99,14 @@ class NetworkWorkload:
         await self._integrate_request()
 
     async def _set_up_owner(self, owner):
-        operator = FakeCredentials(f"{owner}-operator", "operator", owner)
-        nonce, choose = self._random.randbytes, self._random.choice
-        for call in (
-            owner_calls.AddDataOwner(nonce(16), _create_data_owner(owner).certificate, ()),
-            owner_calls.PublishDataset(nonce(16), f"{owner}/visits", SNAPSHOT_ID, _BUDGET),
+        operator, choose = _create_operator(owner), self._random.choice
+        certificate, dataset = _create_data_owner(owner).certificate, f"{owner}/visits"
+        for build_call in (
+            lambda nonce: owner_calls.AddDataOwner(nonce, certificate, ()),
+            lambda nonce: owner_calls.PublishDataset(nonce, dataset, SNAPSHOT_ID, _BUDGET),
         ):
-            await self._call(operator, owner, call)
+            await make_change(functools.partial(self._call, operator, owner), build_call)
+        await self._list_deputy(owner, is_listed=True)
         changes = {
             "accountant": choose(["basic", "basic", "zcdp"]),
             "escrow_allowance": choose([None, None, 0, _BUDGET]),
@@ -119,7 +125,8 @@ class NetworkWorkload:
             self._race_decisions: 1.5,
             self._revoke_request: 0.3,
             self._read_any_request: 1.5,
-            self._change_policy: self._random.choice([0.2, 1.5]),
+            self._change_policy: self._random.choice([0.3, 2, 4]),
+            self._change_deputy: self._random.choice([0.1, 2]),
             self._read_budget: 1,
         }
         while self.is_running:
@@ -269,15 +276,48 @@ class NetworkWorkload:
 
     # Budgets
 
-    async def _set_policy(self, owner, changes):
-        def build_call(nonce):
-            # The client's random half is replaced, so that a seed repeats exactly.
-            seeded_nonce = nonce[:8] + self._random.randbytes(8)
-            return owner_calls.SetPolicy(seeded_nonce, f"{owner}/visits", changes)
+    async def _make_change(self, credentials, owner, values, build_call, may_time_out):
+        """Make a change of `values`. A call that times out is delivered once more, much later."""
 
-        await make_change(
-            lambda call: self._call(_create_data_owner(owner), owner, call), build_call
-        )
+        async def call_hospital(call):
+            if isinstance(call, owner_calls.StartChange) or not may_time_out:
+                return await self._call(credentials, owner, call)
+            try:
+                if self._simulation.draw_chance(0.3):
+                    raise UnavailableError("every copy of the call is delayed")
+                return await self._call(credentials, owner, call)
+            except UnavailableError:
+                self._start_operation(self._deliver_late(credentials, owner, call))
+                raise
+
+        with self._checker.changes.record_change(owner, values):
+            await make_change(call_hospital, build_call)
+
+    async def _deliver_late(self, credentials, owner, call):
+        await asyncio.sleep(self._random.uniform(0, 4))
+        with contextlib.suppress(ConflictError):
+            await self._call(credentials, owner, call)
+
+    async def _set_policy(self, owner, changes, may_time_out=False):
+        def build_call(nonce):
+            return owner_calls.SetPolicy(nonce, f"{owner}/visits", changes)
+
+        await self._make_change(_create_data_owner(owner), owner, changes, build_call, may_time_out)
+
+    async def _list_deputy(self, owner, is_listed, may_time_out=False):
+        deputy = FakeCredentials(DEPUTY_NAME, "data_owner", owner)
+
+        def build_call(nonce):
+            if is_listed:
+                return owner_calls.AddDataOwner(nonce, deputy.certificate, ())
+            return owner_calls.RemoveDataOwner(nonce, DEPUTY_NAME)
+
+        values = {DEPUTY_NAME: is_listed}
+        await self._make_change(_create_operator(owner), owner, values, build_call, may_time_out)
+
+    async def _change_deputy(self):
+        choose = self._random.choice
+        await self._list_deputy(choose(self._deployment.owners), choose([True, False]), True)
 
     async def _change_policy(self):
         choose = self._random.choice
@@ -288,7 +328,7 @@ class NetworkWorkload:
             {"accountant": choose(["basic", "zcdp"])},
         ]
         try:
-            await self._set_policy(choose(self._deployment.owners), choose(changes))
+            await self._set_policy(choose(self._deployment.owners), choose(changes), True)
         except ConflictError:
             self._simulation.path_counts["policy refused"] += 1
 

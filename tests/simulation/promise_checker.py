@@ -14,6 +14,8 @@ from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.errors import ConflictError, RiverbendError
+from riverbend.protocol.owner_calls import get_nonce_position
+from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.fakes import FakeVerifier
 from tests.simulation.ledger_model import LedgerModel, compute_limit
 
@@ -38,6 +40,7 @@ class PromiseChecker:
         self.drafts, self.signed_approvals = {}, set()
         # The (request id, owner) pairs with an acknowledged rejection or revocation.
         self.acknowledged_blocks = set()
+        self.changes = ChangeChecker(deployment.simulation)
         self.first_submission_times = {}
         # The hub's committed state: by request id, and by run id and then owner.
         self.request_states, self.answers = {}, {}
@@ -51,6 +54,12 @@ class PromiseChecker:
         self._sent_commitments = set()
         # (record hash, budget) of each committed change of a budget, by owner.
         self._budget_changes = collections.defaultdict(list)
+        # The hash of the record with which each such change started, by the hash of its own.
+        self._start_hashes = {}
+        # The escrow debits whose envelopes were sent, by owner and commitment: since the last
+        # recovery, and before it.
+        self._sent_holds = collections.defaultdict(dict)
+        self._earlier_sent_holds = collections.defaultdict(dict)
         # (owner, budget) of each change that a restored ledger could not compare with its debits.
         self._unverified_budgets = set()
         # The owner's restore count when each candidate was drawn, by commitment.
@@ -147,8 +156,8 @@ class PromiseChecker:
         self._applied_indexes[owner] = index
         model = self.ledgers[owner]
         previous_position = model.position
-        self.observe_owner_state(owner, state)
         command = decode_union(encoded_command, owner_commands.OwnerCommand)
+        self.observe_owner_state(owner, state, command)
         if model.position == previous_position:
             if isinstance(command, owner_commands.Hold):
                 self._path_counts[f"candidate dropped: {result}"] += 1
@@ -156,6 +165,23 @@ class PromiseChecker:
             self._observe_budget_change(owner, command.budget)
         elif isinstance(command, owner_commands.SetPolicy) and "budget" in command.changes:
             self._observe_budget_change(owner, command.changes["budget"])
+            start_position = get_nonce_position(command.nonce)
+            self._start_hashes[model.record_hash] = state.ledger.find_record_hash(start_position)
+
+    def _observe_recovered_policy(self, owner, entry, is_repetition):
+        changes = self._budget_changes[owner]
+        if not is_repetition:
+            # A change that started before this receipted one, and has no receipt, must not undo it.
+            changes[:] = [
+                (record_hash, budget)
+                for record_hash, budget in changes
+                if record_hash in self._receipted_hashes
+                or self._start_hashes.get(record_hash) not in self._receipted_hashes
+            ]
+        elif "budget" in entry.changed_fields:
+            # Receipts carry the repetition in place of the original.
+            assert entry.policy.budget in dict(changes).values(), "a recovery invented a budget"
+            changes.append((self.ledgers[owner].record_hash, entry.policy.budget))
 
     def _observe_budget_change(self, owner, budget):
         change = (self.ledgers[owner].record_hash, budget)
@@ -171,7 +197,7 @@ class PromiseChecker:
             for run_id, answers in self.answers.items()
         )
 
-    def observe_owner_state(self, owner, state):
+    def observe_owner_state(self, owner, state, command=None):
         model = self.ledgers[owner]
         if state.ledger.position <= model.position:
             return
@@ -180,6 +206,12 @@ class PromiseChecker:
             if record.is_recovered:
                 self._path_counts[f"recovered {type(record.entry).__name__}"] += 1
                 self.on_transition(owner)
+                if command and isinstance(record.entry, ledger.PolicyEntry):
+                    is_repetition = isinstance(command, owner_commands.FinishRecovery)
+                    self._observe_recovered_policy(owner, record.entry, is_repetition)
+            elif isinstance(record.entry, ledger.RecoveryEntry):
+                if command:
+                    self._earlier_sent_holds[owner] |= self._sent_holds.pop(owner, {})
             elif isinstance(record.entry, ledger.HoldEntry):
                 self._check_hold(owner, record.entry)
             elif isinstance(record.entry, ledger.SettlementEntry):
@@ -218,7 +250,25 @@ class PromiseChecker:
             if record_hash in model.record_hashes or record_hash in self._receipted_hashes
         ]
         assert policy.budget <= budgets[-1], "a restore undid the reduction of a budget"
+        self.changes.check_values(owner, policy, model.listed_names)
+        if hold.is_escrow:
+            self._check_lost_envelopes(owner, hold.year, policy)
         self.on_transition(owner)
+
+    def _check_lost_envelopes(self, owner, year, policy):
+        """After a recovery, the allowance also covers the envelopes that no receipt records."""
+        model = self.ledgers[owner]
+        lost_cost = sum(
+            hold.cost
+            for hold in self._earlier_sent_holds[owner].values()
+            if self._receipted_values.get((hold.run_id, owner)) != hold.commitment
+            and hold.year == year
+        )
+        if lost_cost:
+            self._path_counts["escrow hold after a lost envelope"] += 1
+            cost = model.sum_costs(year, lambda d: d.hold.is_escrow and d.state != "settled")
+            limit = compute_limit(policy, policy.get_escrow_allowance())
+            assert lost_cost + cost <= limit, "a lost envelope is outside the allowance"
 
     def _check_settlement(self, owner, settlement):
         model = self.ledgers[owner]
@@ -283,6 +333,8 @@ class PromiseChecker:
                 partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
                 assert partial.commitment == debit.hold.commitment, "a second value was sent"
                 self._sent_commitments.add(partial.commitment)
+                if debit.hold.is_escrow:
+                    self._sent_holds[owner][partial.commitment] = debit.hold
                 is_allowed = debit.hold.is_escrow or debit.state == "settled"
                 assert is_allowed, "a strict partial was sent before its settlement"
 
@@ -326,6 +378,7 @@ class PromiseChecker:
                 assert self.answers[run_id][owner] == "lost", "an excluded owner was charged"
             assert released.items() <= charged.items(), "a debit's value is not the released one"
             state = self._deployment.get_leader_state(owner)
+            self.changes.check_values(owner, model.get_policy(model.year), model.listed_names)
             for year in {debit.hold.year for debit in model.debits.values()}:
                 policy, spent = model.get_policy(year), model.sum_costs(year)
                 if (owner, policy.budget) not in self._unverified_budgets:

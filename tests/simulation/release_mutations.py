@@ -7,6 +7,7 @@ from riverbend.hub.state import HubState
 from riverbend.hub.user_api import UserApi
 from riverbend.owner import api, release
 from riverbend.owner.budgets import Budgets
+from riverbend.owner.changes import Changes
 from riverbend.owner.debits import Debits
 from riverbend.owner.holds import HoldQueue
 from riverbend.owner.release import ReleaseRule
@@ -115,6 +116,26 @@ RELEASE_BUGS = {
     "acknowledging a decision before the hub": (
         "omits an acknowledged|after an acknowledged",
         (api.OwnerApi, "_decide_request", "self._state.reported_position >= position", "True"),
+    ),
+    "acknowledging a change before the hub": (
+        "acknowledged change of .* was undone",
+        (api.OwnerApi, "_commit_change", "state.reported_position >=", "2**62 >="),
+    ),
+    "applying a delayed change over a recovered one": (
+        "acknowledged change of .* was undone",
+        (Restoration, "_mark_recovered", "self._changes.mark_changed(subject)", "pass"),
+    ),
+    "repeating a delayed change after a recovery": (
+        "acknowledged change of .* was undone",
+        (Restoration, "_is_stale", "return not started_after_receipts and", "return False and"),
+    ),
+    "applying a change that started in a lost history": (
+        "acknowledged change of .* was undone",
+        (Changes, "_is_stale", "self._has_start_record(command.nonce)", "True"),
+    ),
+    "keeping the escrow allowance in a recovery": (
+        "lost envelope is outside the allowance",
+        (Restoration, "finish_recovery", "self._forfeit_escrow(records)", "pass"),
     ),
     "rejecting an integrated request": (
         "outcome .* became rejected",

@@ -9,6 +9,7 @@ from riverbend.protocol.encoding import Count
 LEDGER_FORMAT = "riverbend-ledger"
 
 _ENTRY_NAMES: dict[type, str] = {
+    ledger.ChangeStartEntry: "change_start",
     ledger.DataOwnerEntry: "data_owner",
     ledger.DatasetEntry: "dataset",
     ledger.PolicyEntry: "policy",

@@ -16,11 +16,9 @@ async def make_change(
 ) -> Reply:
     """Make the call that build_call returns for a nonce, again after a concurrent change."""
     for _ in range(_MAX_ATTEMPT_COUNT):
-        position = await call_hospital(owner_calls.GetLedgerPosition())
+        nonce = await call_hospital(owner_calls.StartChange(os.urandom(16)))
         try:
-            reply: Reply = await call_hospital(
-                build_call(owner_calls.build_nonce(position, os.urandom(8)))
-            )
+            reply: Reply = await call_hospital(build_call(nonce))
         except ConflictError as error:
             if str(error) != owner_calls.STALE_CHANGE_MESSAGE:
                 raise

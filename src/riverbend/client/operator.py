@@ -87,8 +87,6 @@ class OperatorClient(BaseClient):
 
     async def remove_data_owner(self, name: str) -> None:
         """Remove a data owner. Her earlier decisions stand."""
-        if name not in [data_owner.name for data_owner in await self.list_data_owners()]:
-            raise NotFoundError(f"{self.group} lists no data owner {name!r}")
         await make_change(
             self.call_hospital, lambda nonce: owner_calls.RemoveDataOwner(nonce, name)
         )

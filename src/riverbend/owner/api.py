@@ -20,7 +20,7 @@ from riverbend.protocol.errors import (
     UnavailableError,
 )
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry
+from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, DatasetEntry
 from riverbend.protocol.request_file import check_dataset_name
 from riverbend.protocol.schema import validate_schema
 from riverbend.protocol.text import check_prose
@@ -44,7 +44,7 @@ class OwnerApi:
         register = node.service.register
         register(owner_calls.Decide, ["data_owner"], self._decide_request)
         register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
-        register(owner_calls.GetLedgerPosition, _STAFF_ROLES, self._get_ledger_position)
+        register(owner_calls.StartChange, _STAFF_ROLES, self._start_change)
         register(owner_calls.GetBudget, _STAFF_ROLES, self._get_budget)
         register(owner_calls.GetSpending, _STAFF_ROLES, self._get_spending)
         register(owner_calls.ListDebits, ["data_owner"], self._list_debits)
@@ -106,22 +106,38 @@ class OwnerApi:
             raise UnavailableError(
                 "the hospital has committed the decision, and the hub has not yet answered"
             )
+        if not self._state.ledger.is_reported(position):
+            raise UnavailableError("a recovery has annulled the approval; repeat it")
+
+    async def _start_change(self, caller: Identity, call: owner_calls.StartChange) -> object:
+        if caller.role == "data_owner":
+            await self._node.replica.read_barrier()
+            self._state.governance.check_data_owner(caller.name, caller.public_key, None)
+        entry = ChangeStartEntry(caller.name, call.salt)
+        return await self._node.commit_command(commands.StartChange(get_unix_milliseconds(), entry))
+
+    async def _commit_change(self, command: commands.Change) -> None:
+        """Put a change in force, and return once no restore can undo it."""
+        await self._node.commit_command(command)
+        state = self._state
+        if not await self._wait_until(
+            lambda: state.reported_position >= state.changes.find_position(command.nonce),
+            _REPORT_WAIT_SECONDS,
+        ):
+            raise UnavailableError(
+                "the change is in force, but the hub has no receipt of it yet, so a restore "
+                "could undo it; repeat it when the hub is reachable"
+            )
 
     async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
         self._check_dataset(caller, call.dataset)
         author = (caller.name, caller.public_key)
-        await self._node.commit_command(
+        await self._commit_change(
             commands.SetPolicy(
                 get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes
             )
         )
         return self._state.budgets.get_budget(call.dataset)
-
-    async def _get_ledger_position(
-        self, _caller: Identity, _call: owner_calls.GetLedgerPosition
-    ) -> int:
-        await self._node.replica.read_barrier()
-        return self._state.ledger.position
 
     async def _get_budget(self, caller: Identity, call: owner_calls.GetBudget) -> BudgetStatus:
         await self._begin_read(caller, call.dataset)
@@ -177,15 +193,14 @@ class OwnerApi:
         for dataset in call.datasets:
             self._check_dataset(caller, dataset)
         entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
-        await self._node.commit_command(
-            commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry)
-        )
+        await self._commit_change(commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry))
 
     async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
+        await self._node.replica.read_barrier()
+        if not self._state.governance.has_listed(call.name):
+            raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
         entry = DataOwnerEntry(caller.name, call.name, b"", ())
-        await self._node.commit_command(
-            commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry)
-        )
+        await self._commit_change(commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry))
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
         snapshots = self._node.snapshots

@@ -115,6 +115,18 @@ class Budgets:
                 PolicyEntry(entry.author, entry.dataset, self.year, policy, tuple(changes))
             )
 
+    def forfeit_escrow(self, dataset: str, policy: Policy) -> None:
+        """Count the whole escrow allowance of policy as voided in the open year."""
+        budget = self.get_budget(dataset)
+        policy = msgspec.structs.replace(policy, accountant=budget.policy.accountant)
+        cost = max(budget.escrow_voided, compute_share(policy, policy.get_escrow_allowance()))
+        self.save_budget(msgspec.structs.replace(budget, escrow_voided=cost))
+
+    def list_datasets(self) -> list[str]:
+        """Return the datasets that have a budget, whether or not they have a snapshot."""
+        query = "SELECT DISTINCT dataset FROM budgets WHERE year <= ? ORDER BY dataset"
+        return [dataset for (dataset,) in self._store.execute(query, (self.year,))]
+
     def get_spending(self, budget: BudgetStatus, scope: str, key: str) -> int:
         """Return the cost that one "request" or "researcher" has spent of a budget."""
         row = self._store.execute(

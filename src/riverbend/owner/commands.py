@@ -8,7 +8,12 @@ import msgspec
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import Outcome
-from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, IntegrationEntry
+from riverbend.protocol.ledger import (
+    ChangeStartEntry,
+    DataOwnerEntry,
+    DatasetEntry,
+    IntegrationEntry,
+)
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 from riverbend.protocol.statistic import EncodedParameters
 
@@ -17,6 +22,22 @@ class RecordedCommand(Command, frozen=True):
     """A command that may append to the ledger."""
 
     recorded_at: Count
+
+
+class StartChange(RecordedCommand, frozen=True):
+    """Record the start of a Change, and return its nonce."""
+
+    entry: ChangeStartEntry
+
+
+def get_data_owner_subject(name: str) -> str:
+    """Return the subject of the changes of a data owner's listing."""
+    return f"data_owner/{name}"
+
+
+def get_policy_subject(dataset: str) -> str:
+    """Return the subject of the changes of a dataset's policy."""
+    return f"policy/{dataset}"
 
 
 class Change(RecordedCommand, frozen=True):
@@ -35,7 +56,7 @@ class SetDataOwner(Change, frozen=True):
     entry: DataOwnerEntry
 
     def get_subject(self) -> str:
-        return f"data_owner/{self.entry.name}"
+        return get_data_owner_subject(self.entry.name)
 
 
 class PublishDataset(Change, frozen=True):
@@ -57,7 +78,7 @@ class SetPolicy(Change, frozen=True):
     changes: PolicyChanges
 
     def get_subject(self) -> str:
-        return f"policy/{self.dataset}"
+        return get_policy_subject(self.dataset)
 
 
 class OpenYear(RecordedCommand, frozen=True):
@@ -135,7 +156,8 @@ class FinishRecovery(RecordedCommand, frozen=True):
 
 
 OwnerCommand = (
-    SetDataOwner
+    StartChange
+    | SetDataOwner
     | PublishDataset
     | SetPolicy
     | OpenYear

@@ -66,6 +66,11 @@ class Governance:
         entries = [decode(entry, DataOwnerEntry) for (entry,) in rows]
         return [entry for entry in entries if entry.public_key]
 
+    def has_listed(self, name: str) -> bool:
+        """Tell whether name is a data owner, or was one until a removal."""
+        query = "SELECT 1 FROM data_owners WHERE name = ?"
+        return self._store.execute(query, (name,)).fetchone() is not None
+
     def check_data_owner(self, name: str, public_key: bytes, dataset: str | None) -> None:
         """Raise unless this key is listed under name, and for dataset if one is given."""
         row = self._store.execute(
@@ -134,7 +139,9 @@ class Governance:
         decision = decode(entry.decision.payload, DecisionDocument)
         standing = self.get_standing(decision.request_id, decision.dataset)
         is_approval = decision.kind == "approve"
-        if standing.block_position or (is_approval and standing.approval_position):
+        # A recovered approval replaces one that was made since the restore, and may be annulled.
+        is_repeated = is_approval and standing.approval_position and not self._ledger.is_recovering
+        if standing.block_position or is_repeated:
             return standing.block_position or standing.approval_position
         column = "approval_position" if is_approval else "block_position"
         position = self._ledger.append_entry(entry)
@@ -144,6 +151,17 @@ class Governance:
             (decision.request_id, decision.dataset, position),
         )
         return position
+
+    def annul_approval(self, entry: DecisionEntry, position: int) -> None:
+        """Undo the decision at position, which no receipt carries, if it is an approval."""
+        decision = decode(entry.decision.payload, DecisionDocument)
+        if decision.kind == "approve":
+            self._ledger.exclude_from_receipts(position)
+            self._store.execute(
+                "UPDATE requests SET approval_position = 0"
+                " WHERE id = ? AND dataset = ? AND approval_position = ?",
+                (decision.request_id, decision.dataset, position),
+            )
 
     def integrate_request(self, entry: IntegrationEntry, dataset: str) -> None:
         """Apply Integrate."""

@@ -7,6 +7,7 @@ from riverbend.protocol.ledger import (
     REPORTED_ENTRY_TYPES,
     LedgerEntry,
     LedgerRecord,
+    PolicyEntry,
     compute_record_hash,
 )
 
@@ -46,11 +47,31 @@ class Ledger:
         query = "SELECT record FROM ledger WHERE position = ?"
         return decode(self._store.execute(query, (position,)).fetchone()[0], LedgerRecord).entry
 
-    def has_record(self, position: int, record_hash: bytes) -> bool:
-        """Tell whether the record at position has the given hash."""
+    def find_record_hash(self, position: int) -> bytes:
+        """Return the hash of the record at position, or no bytes if there is none."""
         query = "SELECT record FROM ledger WHERE position = ?"
         row = self._store.execute(query, (position,)).fetchone()
-        return row is not None and compute_record_hash(row[0]) == record_hash
+        return compute_record_hash(row[0]) if row else b""
+
+    def has_record(self, position: int, record_hash: bytes) -> bool:
+        """Tell whether the record at position has the given hash."""
+        return bool(record_hash) and self.find_record_hash(position) == record_hash
+
+    def find_earlier_policy(self, dataset: str, position: int) -> PolicyEntry | None:
+        """Return the last policy of dataset that precedes position."""
+        rows = self._store.execute(
+            "SELECT record FROM ledger WHERE position < ? AND instr(record, ?)"
+            " ORDER BY position DESC",
+            (position, encode(PolicyEntry.__name__)),
+        )
+        entries = (decode(record, LedgerRecord).entry for (record,) in rows)
+        policies = (entry for entry in entries if isinstance(entry, PolicyEntry))
+        return next((entry for entry in policies if entry.dataset == dataset), None)
+
+    def is_reported(self, position: int) -> bool:
+        """Tell whether receipts carry the record at position."""
+        query = "SELECT 1 FROM ledger WHERE position = ? AND is_reported"
+        return self._store.execute(query, (position,)).fetchone() is not None
 
     def exclude_from_receipts(self, position: int) -> None:
         """Omit the record at position from later receipts. It stays in the chain."""

@@ -1,7 +1,8 @@
 """Applying the records that a restored ledger lacks. recovery.py fetches them from the hub.
 
 Recovered records are replayed in the order of their receipts. Changes that users made between the
-restore and the recovery are newer than all of them, so they are then repeated on top.
+restore and the recovery are newer than all of them, so they are then repeated on top. None of
+those has been acknowledged, so one that only the restore made possible is undone instead.
 """
 
 import contextlib
@@ -11,13 +12,15 @@ from msgspec.structs import replace
 
 from riverbend.node.store import Store
 from riverbend.owner.budgets import Budgets
-from riverbend.owner.commands import FinishRecovery
+from riverbend.owner.changes import Changes
+from riverbend.owner.commands import FinishRecovery, get_data_owner_subject, get_policy_subject
 from riverbend.owner.debits import Debits
 from riverbend.owner.governance import Governance
 from riverbend.owner.ledger import Ledger
 from riverbend.privacy.accountant import compute_cost
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.encoding import decode
+from riverbend.protocol.owner_calls import get_nonce_position
 
 TABLES = """
 CREATE TABLE recovered_receipts (record_hash BLOB PRIMARY KEY, resume_position INTEGER);
@@ -29,13 +32,21 @@ class Restoration:
     """recovered_records holds the hash of every record that a recovery has seen in a receipt."""
 
     def __init__(
-        self, store: Store, ledger: Ledger, governance: Governance, budgets: Budgets, debits: Debits
+        self,
+        store: Store,
+        ledger: Ledger,
+        governance: Governance,
+        budgets: Budgets,
+        debits: Debits,
+        changes: Changes,
     ) -> None:
+        self._store = store
         self._execute = store.execute
         self._ledger = ledger
         self._governance = governance
         self._budgets = budgets
         self._debits = debits
+        self._changes = changes
 
     def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
         """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
@@ -63,22 +74,102 @@ class Restoration:
         receipt = decode(command.receipt.payload, entries.ReceiptDocument)
         if self.find_resume_position(receipt) is not None:
             return
+        records = []
         for _, encoded in self._ledger.list_reported_records(command.resume_position, 2**62):
             record = decode(encoded, entries.LedgerRecord)
-            if record.is_recovered or not self._mark_seen(entries.compute_record_hash(encoded)):
-                continue
-            with self._append_as_recovered(record):
-                if isinstance(record.entry, entries.PolicyEntry):
-                    self._budgets.repeat_change(record.entry)
-                elif isinstance(record.entry, entries.DataOwnerEntry):
-                    self._governance.set_data_owner(record.entry)
-                elif isinstance(record.entry, entries.HoldEntry):
-                    self._debits.discard_partial(record.position)
+            if not record.is_recovered and self._mark_seen(entries.compute_record_hash(encoded)):
+                records.append(record)
+        self._forfeit_escrow(records)
+        self._reconcile_records(records)
         self._execute(
             "INSERT INTO recovered_receipts VALUES (?, ?)",
             (receipt.record_hash, command.resume_position),
         )
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
+
+    def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
+        """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
+        for dataset in self._budgets.list_datasets():
+            policy = self._budgets.get_budget(dataset).policy
+            for record in reversed(unreceipted):
+                # An allowance that was set since the restore did not govern those claims.
+                if earlier := self._find_replaced_policy(record, dataset):
+                    policy = earlier
+            self._budgets.forfeit_escrow(dataset, policy)
+
+    def _find_replaced_policy(
+        self, record: entries.LedgerRecord, dataset: str
+    ) -> entries.Policy | None:
+        """Return the policy of dataset that record replaced, unless a recovered one followed."""
+        if not isinstance(record.entry, entries.PolicyEntry) or record.entry.dataset != dataset:
+            return None
+        if self._is_recovered_after(get_policy_subject(dataset), record.position):
+            return None
+        earlier = self._ledger.find_earlier_policy(dataset, record.position)
+        return earlier.policy if earlier else None
+
+    def _reconcile_records(self, records: list[entries.LedgerRecord]) -> None:
+        """Repeat or undo each of the ledger's records that no receipt carries."""
+        positions = {record.position for record in records}
+        valid_changes: list[tuple[entries.LedgerRecord, bytes]] = []
+        stale_changes: list[tuple[entries.LedgerRecord, bytes]] = []
+        for record in records:
+            entry, position = record.entry, record.position
+            if isinstance(entry, entries.HoldEntry):
+                self._debits.discard_partial(position)
+            elif isinstance(entry, entries.DecisionEntry):
+                if self._is_recovered_after(get_data_owner_subject(entry.data_owner), position):
+                    self._governance.annul_approval(entry, position)
+            elif nonce := self._changes.find_nonce(position):
+                is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
+                (stale_changes if is_stale else valid_changes).append((record, nonce))
+                # Its policy has the backup's values in the fields that it did not set.
+                self._ledger.exclude_from_receipts(position)
+        for record, nonce in reversed(stale_changes):
+            self._undo_change(record)
+            self._changes.cancel_change(nonce)
+        for record, nonce in valid_changes:
+            self._repeat_change(record, nonce)
+
+    def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
+        """Tell whether a recovered record changed the listing of its author, or followed its start.
+
+        Receipts carry a prefix of the ledger. So a change whose start they lack started after all
+        recovered changes, and any other may have timed out before one of them.
+        """
+        entry, position = change.entry, change.position
+        if isinstance(entry, entries.DataOwnerEntry):
+            subject = get_data_owner_subject(entry.name)
+        else:
+            assert isinstance(entry, entries.PolicyEntry)
+            if self._is_recovered_after(get_data_owner_subject(entry.author), position):
+                return True
+            subject = get_policy_subject(entry.dataset)
+        return not started_after_receipts and self._is_recovered_after(subject, position)
+
+    def _undo_change(self, record: entries.LedgerRecord) -> None:
+        """Restore the fields that a change set, unless a recovered policy has replaced them."""
+        entry = record.entry
+        if isinstance(entry, entries.PolicyEntry) and (
+            policy := self._find_replaced_policy(record, entry.dataset)
+        ):
+            previous_position = self._ledger.position
+            with self._append_as_recovered(record):
+                self._budgets.repeat_change(replace(entry, author="recovery", policy=policy))
+            if self._ledger.position > previous_position:
+                self._ledger.exclude_from_receipts(self._ledger.position)
+
+    def _repeat_change(self, record: entries.LedgerRecord, nonce: bytes) -> None:
+        previous_position = self._ledger.position
+        with self._append_as_recovered(record):
+            if isinstance(record.entry, entries.PolicyEntry):
+                self._budgets.repeat_change(record.entry)
+            elif isinstance(record.entry, entries.DataOwnerEntry):
+                self._governance.set_data_owner(record.entry)
+        if self._ledger.position > previous_position:
+            self._changes.move_change(nonce, self._ledger.position)
+        else:
+            self._changes.cancel_change(nonce)
 
     def _mark_seen(self, record_hash: bytes) -> bool:
         """Remember a record, and tell whether it is new."""
@@ -105,8 +196,19 @@ class Restoration:
                 self._budgets.open_year(entry.year)
             case entries.PolicyEntry():
                 self._budgets.record_policy(entry)
+                self._mark_recovered(get_policy_subject(entry.dataset))
             case entries.DataOwnerEntry():
                 self._governance.set_data_owner(entry)
+                self._mark_recovered(get_data_owner_subject(entry.name))
+
+    def _mark_recovered(self, subject: str) -> None:
+        # A receipt that ended with an early copy would undo the later changes in the next recovery.
+        self._ledger.exclude_from_receipts(self._ledger.position)
+        self._changes.mark_changed(subject)
+        self._store.set_setting(f"recovered_at/{subject}", self._ledger.position)
+
+    def _is_recovered_after(self, subject: str, position: int) -> bool:
+        return self._store.get_setting(f"recovered_at/{subject}") > position
 
     def _restore_accountant(self, hold: entries.HoldEntry) -> None:
         """Undo a change of accountant that was possible only because the restore hid this debit."""
@@ -116,3 +218,4 @@ class Restoration:
             self._budgets.record_policy(
                 entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
             )
+            self._ledger.exclude_from_receipts(self._ledger.position)

@@ -34,6 +34,13 @@ class _Entry(msgspec.Struct, frozen=True, tag=True, array_like=True):
     pass
 
 
+class ChangeStartEntry(_Entry, frozen=True):
+    """author started a change of a policy, a data owner or a dataset. salt is random."""
+
+    author: Name
+    salt: bytes
+
+
 class DataOwnerEntry(_Entry, frozen=True):
     """An operator listed a data owner's key, or removed it (public_key is empty)."""
 
@@ -120,7 +127,8 @@ class RecoveryEntry(_Entry, frozen=True):
 
 
 LedgerEntry = (
-    DataOwnerEntry
+    ChangeStartEntry
+    | DataOwnerEntry
     | DatasetEntry
     | PolicyEntry
     | YearEntry
@@ -132,7 +140,14 @@ LedgerEntry = (
     | RecoveryEntry
 )
 # Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
-REPORTED_ENTRY_TYPES = (DataOwnerEntry, PolicyEntry, YearEntry, DecisionEntry, HoldEntry)
+REPORTED_ENTRY_TYPES = (
+    ChangeStartEntry,
+    DataOwnerEntry,
+    PolicyEntry,
+    YearEntry,
+    DecisionEntry,
+    HoldEntry,
+)
 
 
 class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -1,7 +1,8 @@
 """The calls that data owners and operators make to their hospital, and their replies.
 
-A nonce identifies one change, and starts with the ledger position at which its caller began. So
-neither a repeated call nor a delayed one can undo a later change.
+A nonce identifies one change, and names the ledger record with which it started. So neither a
+repeated call nor a delayed one can undo a later change. The reply to a change of a policy or a data
+owner waits until the hub has its receipt, so that no restore can undo it.
 """
 
 from typing import Annotated, Literal
@@ -32,9 +33,9 @@ class Decide(Call[None], frozen=True):
 STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"
 
 
-def build_nonce(ledger_position: int, random_bytes: bytes) -> bytes:
-    """Return the nonce of a change that begins at ledger_position, from 8 random bytes."""
-    return ledger_position.to_bytes(8) + random_bytes
+def build_nonce(position: int, record_hash: bytes) -> bytes:
+    """Return the nonce of the change that starts with the ledger record at position."""
+    return position.to_bytes(8) + record_hash[:8]
 
 
 def get_nonce_position(nonce: bytes) -> int:
@@ -42,8 +43,10 @@ def get_nonce_position(nonce: bytes) -> int:
     return int.from_bytes(nonce[:8])
 
 
-class GetLedgerPosition(Call[Count], frozen=True):
-    """Read the position of the last ledger record, for build_nonce."""
+class StartChange(Call[Nonce], frozen=True):
+    """Record the start of a change, and return its nonce. salt is random."""
+
+    salt: Nonce
 
 
 class GetBudget(Call[BudgetStatus], frozen=True):

@@ -1,0 +1,104 @@
+"""Changes and approvals that meet a restore of all of a hospital's disks."""
+
+import pytest
+
+from riverbend.owner import commands
+from riverbend.protocol.errors import ConflictError
+from riverbend.protocol.ledger import Policy, ReceiptDocument, compute_record_hash
+from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, OwnerHarness, wrap_document
+
+DEPUTY = ("deputy", b"deputy-key")
+
+
+@pytest.fixture
+def owner():
+    owner = OwnerHarness()
+    owner.integrate()
+    owner.set_data_owner(*DEPUTY)
+    return owner
+
+
+def copy_owner(owner):
+    copy = owner.copy()
+    copy.request_id = owner.request_id
+    return copy
+
+
+def list_records(owner, position):
+    return owner.state.ledger.list_reported_records(position, 1000)
+
+
+def recover_ledger(restored, receipted, position):
+    """Recover the (position, record) pairs of receipted, which follow position."""
+    records = [record for _, record in receipted]
+    record_hash = compute_record_hash(records[-1])
+    receipt = ReceiptDocument(position=receipted[-1][0], record_hash=record_hash, records=records)
+    assert restored.apply(commands.RecoverRecords, records) is None
+    assert restored.apply(commands.FinishRecovery, wrap_document(receipt), position) is None
+
+
+@pytest.mark.parametrize("starts_before_backup", [True, False])
+@pytest.mark.parametrize("arrives_before_recovery", [True, False])
+def test_delayed_changes_do_not_undo_later_ones(
+    owner, starts_before_backup, arrives_before_recovery
+):
+    early_backup = copy_owner(owner)
+    policy_nonce, listing_nonce = owner.start_change(), owner.start_change()
+    restored = copy_owner(owner) if starts_before_backup else early_backup
+    position = restored.state.ledger.position
+    owner.set_policy(budget=2 * UNIT)
+    owner.set_data_owner(DEPUTY[0], b"")
+    if not arrives_before_recovery:
+        recover_ledger(restored, list_records(owner, position), position)
+    restored.set_policy(policy_nonce, budget=20 * UNIT)
+    restored.set_data_owner(*DEPUTY, listing_nonce)
+    if arrives_before_recovery:
+        recover_ledger(restored, list_records(owner, position), position)
+    assert restored.get_budget().policy.budget == 2 * UNIT
+    assert [entry.name for entry in restored.state.governance.list_data_owners()] == [DATA_OWNER[0]]
+    for nonce in (policy_nonce, listing_nonce):
+        with pytest.raises(ConflictError):
+            restored.state.changes.find_position(nonce)
+
+
+def test_a_removed_data_owner_achieves_nothing_before_the_recovery(owner):
+    restored, position = copy_owner(owner), owner.state.ledger.position
+    owner.set_data_owner(DEPUTY[0], b"")
+    owner.decide("approved", "approve")
+    assert restored.set_policy(data_owner=DEPUTY, budget=50 * UNIT, request_cap=1) is None
+    assert restored.set_policy(researcher_cap=UNIT) is None
+    positions = [restored.decide(name, "approve", DEPUTY) for name in ("pending", "approved")]
+    recover_ledger(restored, list_records(owner, position), position)
+    assert restored.get_budget().policy == Policy(researcher_cap=UNIT)
+    assert not restored.state.governance.get_standing("pending", DATASET).approval_position
+    assert restored.state.governance.get_standing("approved", DATASET).approval_position
+    assert not set(positions) & dict(list_records(restored, position)).keys()
+
+
+def test_no_prefix_of_the_receipts_after_a_recovery_undoes_a_change(owner):
+    backup, position = copy_owner(owner), owner.state.ledger.position
+    for budget in (5 * UNIT, 2 * UNIT):
+        owner.set_policy(budget=budget)
+    restored, receipted = copy_owner(backup), list_records(owner, position)
+    restored.set_policy(request_cap=UNIT)
+    recover_ledger(restored, receipted, position)
+    later_records = list_records(restored, position)
+    for count in range(1, len(later_records) + 1):
+        second = copy_owner(backup)
+        recover_ledger(second, receipted + later_records[:count], position)
+        assert second.get_budget().policy.budget == 2 * UNIT
+    assert second.get_budget().policy.request_cap == UNIT
+
+
+def test_a_recovery_uses_up_the_escrow_allowance_until_it_is_raised(owner):
+    restored, position = copy_owner(owner), owner.state.ledger.position
+    owner.hold("receipted")
+    restored.set_policy(escrow_allowance=0)
+    recover_ledger(restored, list_records(owner, position), position)
+    restored.answer_claims()
+    for allowance, is_escrow in ((UNIT, False), (2 * UNIT, True)):
+        restored.set_policy(escrow_allowance=allowance)
+        assert restored.hold(f"run-{allowance}") == "held"
+        assert (
+            restored.state.ledger.read_entry(restored.state.ledger.position).is_escrow == is_escrow
+        )
