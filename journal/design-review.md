@@ -68,10 +68,8 @@ that has such a patient. Synthetic patients have at most 1,500 rows.
 pairs and a limit of 450 MB, semi joins, anti joins and correlated means did stream. An `EXISTS` under `OR`
 ran out of memory, so it counts as a join.
 
-**What remains.** The limit counts rows, not bytes, so a join that carries long computed texts can still
-exhaust memory. A limit in bytes would charge 256 for each stored text and leave out ordinary patients.
-A streamed join also stays slow (12 s for that mean). The manual lists memory and time as outside the
-guarantee. A dry run does not count the patients that are left out.
+**What remained.** The limit counted rows, not bytes; `memory-bound.md` closes that. A streamed join stays slow
+(12 s for that mean). A dry run does not count the patients that are left out.
 
 ## Logic that was written twice
 

@@ -50,6 +50,8 @@ lowering stamped by a slow clock was skipped, and changing a cap after the resto
 higher budget with it. Now recovered records replay in receipt order, and then only the fields that were
 changed since the restore are applied again.
 
+`restores.md` has what a later review changed about this.
+
 **A refusal must outlast delayed copies.** A soak found 3 runs in 40,000 that were refused as "the request is
 pending" and then admitted: the client had repeated the call at a second replica, and the first copy applied
 after integration. A refusal that time can reverse is unsafe once a copy is in flight. The client now sends a

@@ -81,6 +81,14 @@ def test_check_and_dry_run_spend_and_submit_nothing(cli, study):
     assert study.get_spent() == spent
 
 
+def test_submitting_asks_to_check_the_names_of_collaborators(cli, study):
+    path = study.write_request()
+    assert "Collaborators" not in cli.run("request", "submit", path, study.rika).stdout
+    path.write_text('collaborators = ["not-yet-certified"]' + path.read_text())
+    output = cli.run("request", "submit", path, study.rika).stdout
+    assert "Collaborators: not-yet-certified. Check" in output
+
+
 def test_study_from_request_to_ledger(cli, study, monkeypatch):
     request_id, spent = study.submit_request(hospitals=(1, 2)), study.get_spent()
     submit = ("run", "submit", request_id[:10], "--param", "age=0", study.rika)

@@ -46,7 +46,7 @@ class Machines:
         # Other sites know the hub by hosts on which nothing listens. Only the proxy routes them.
         self.proxy_routes = {
             self.get_host(f"public-{name}"): self.get_host(name)
-            for name in ("hub-1", "hub-2", "hub-3")
+            for name in ("hub-1", "hub-2", "hub-3", "hub-4")
         }
 
     def get_host(self, name):
@@ -60,6 +60,16 @@ class Machines:
     def get_data_directory(self, machine):
         return self.root / machine / "data"
 
+    def get_bin_directory(self, machine):
+        """Return the directory of the machine's own installation, or else of this one."""
+        directory = self.root / machine / "opt" / "bin"
+        return directory if directory.exists() else BIN_DIRECTORY
+
+    def get_import_path(self, machine):
+        """Return the environment that makes a machine without an installation run this source."""
+        is_installed = self.get_bin_directory(machine) != BIN_DIRECTORY
+        return {"PYTHONPATH": "" if is_installed else str(DOCS_DIRECTORY.parent / "src")}
+
     def run_script(self, script, replacements=None):
         """Run each part on the machines that its comment names. Return all of the output."""
         for old, new in (replacements or {}).items():
@@ -70,7 +80,12 @@ class Machines:
             if comment.startswith("# On "):
                 for machine in comment.removeprefix("# On ").split(", "):
                     output += self.run_commands(machine, commands)
+            else:
+                self.run_as_root(commands)
         return output
+
+    def run_as_root(self, commands):
+        """Skip commands that install software. test_upgrade.py runs them."""
 
     def run_commands(self, machine, commands):
         output = ""
@@ -100,10 +115,11 @@ class Machines:
         exports = self._exports.setdefault(machine, [])
         script = "\n".join(["set -euo pipefail", SCP_FUNCTION, *exports, text])
         exports += re.findall(r"^export .*", text, re.MULTILINE)
+        search_path = f"{self.get_bin_directory(machine)}:{os.environ['PATH']}"
         return subprocess.run(
             ["bash", "-c", script],
             cwd=self.get_home(machine),
-            env={"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}", "MACHINES": str(self.root)},
+            env={"PATH": search_path, "MACHINES": str(self.root), **self.get_import_path(machine)},
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
@@ -118,10 +134,13 @@ class Machines:
         if action in ("start", "restart"):
             unit = self.run_shell(machine, "riverbend node unit").stdout
             command = re.search(r"^ExecStart=(.*)", unit, re.MULTILINE)[1]
-            command = command.replace("/opt/riverbend/bin", str(BIN_DIRECTORY))
+            command = command.replace("/opt/riverbend/bin", str(self.get_bin_directory(machine)))
             command = command.replace("/etc/riverbend", str(self.get_home(machine)))
             # The node dies with pytest.
-            service.start(["setpriv", "--pdeathsig", "KILL", *shlex.split(command)], {})
+            service.start(
+                ["setpriv", "--pdeathsig", "KILL", *shlex.split(command)],
+                self.get_import_path(machine),
+            )
 
     def get_pid(self, machine):
         return self._services[machine].get_pid()
@@ -129,5 +148,8 @@ class Machines:
     def shut_down(self):
         stop_processes(self._services.values(), force=True)
         for machine in self._services:
-            config = load_config(self.get_home(machine) / "node.toml", NodeConfig)
-            shutil.rmtree(config.witness_directory, ignore_errors=True)
+            self.delete_witness(machine)
+
+    def delete_witness(self, machine):
+        config = load_config(self.get_home(machine) / "node.toml", NodeConfig)
+        shutil.rmtree(config.witness_directory, ignore_errors=True)

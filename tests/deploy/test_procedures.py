@@ -1,111 +1,32 @@
 """Follows docs/deployment.md and then docs/operations.md. The tests share one network, in order."""
 
-import concurrent.futures
-import contextlib
 import datetime
-import itertools
-import json
 import re
 import shutil
-import threading
-from decimal import Decimal
+from pathlib import Path
 
-import pyarrow
-import pyarrow.csv
 import pytest
 
 import riverbend
-from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.schema import load_default_schema
-from tests.deploy.machines import DOCS_DIRECTORY, Machines, read_sections
-from tests.deploy.proxy import run_proxy
+from tests.deploy.machines import DOCS_DIRECTORY
+from tests.deploy.network import (
+    DATASET,
+    DEPLOYMENT,
+    EPSILON,
+    OPERATIONS,
+    OPERATOR,
+    VISITS,
+    Network,
+    deploy_network,
+)
 from tests.deploy.waiting import wait_until
-
-DEPLOYMENT = read_sections("deployment.md")
-OPERATIONS = read_sections("operations.md")
-OPERATOR = "hospital-01-operator"
-DATASET = "hospital-01/visits"
-EPSILON = Decimal("0.0001")
-VISITS = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 20_000, seed=1))
-
-
-class Network(Machines):
-    revisions = itertools.count()
-
-    def connect(self, name):
-        return riverbend.connect(self.get_home(name) / "profile.toml")
-
-    def run_operation(self, heading, replacements=None):
-        return self.run_script(OPERATIONS[heading], replacements)
-
-    def get_group(self, machine=OPERATOR):
-        output = self.run_commands(machine, "riverbend group status --format json")
-        return {row["name"]: row for row in json.loads(output)}
-
-    def create_request(self, hospitals):
-        with self.connect("rika") as rika:
-            request = rika.submit_request(
-                {
-                    "title": "Visits",
-                    "purpose": "Load during maintenance",
-                    "datasets": [f"{hospital}/visits" for hospital in hospitals],
-                    "epsilon": EPSILON,
-                    "max_runs": 100_000,
-                    "revision": next(self.revisions),
-                    "max_rows_per_patient": 1,
-                    "sql": "SELECT COUNT(*) AS visits FROM visits",
-                }
-            )
-        for hospital in hospitals:
-            with self.connect(f"{hospital}-owner-1") as data_owner:
-                data_owner.approve_request(request.id)
-        return request.id
-
-    def run_request(self, request_id):
-        with self.connect("rika") as rika:
-            return rika.wait_for_result(rika.submit_run(request_id).id)
-
-    def get_spent(self):
-        with self.connect("hospital-01-owner-1") as data_owner:
-            return data_owner.get_budget(DATASET).spent
-
-    @contextlib.contextmanager
-    def expect_no_failed_run(self):
-        """Submit runs throughout the block. Each must complete and be charged exactly once."""
-        request_id, spent = self.create_request(["hospital-01"]), self.get_spent()
-        finished = threading.Event()
-
-        def submit_runs():
-            states = []
-            with self.connect("rika") as rika:
-                while not finished.wait(0.05):
-                    states.append(rika.wait_for_result(rika.submit_run(request_id).id).state)
-            return states
-
-        with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            future = executor.submit(submit_runs)
-            try:
-                yield
-            finally:
-                finished.set()
-        states = [*future.result(), self.run_request(request_id).state]
-        assert len(states) > 1
-        assert set(states) == {"complete"}
-        assert self.get_spent() == spent + EPSILON * len(states)
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    network = Network(tmp_path_factory.mktemp("machines"))
-    for operator in (OPERATOR, "hospital-02-operator"):
-        pyarrow.csv.write_csv(VISITS, network.get_home(operator) / "visits.csv")
-    with run_proxy((network.get_host("proxy"), 3128), network.proxy_routes) as network.proxy:
-        try:
-            network.outputs = {name: network.run_script(text) for name, text in DEPLOYMENT.items()}
-            yield network
-        finally:
-            network.shut_down()
+    with deploy_network(Network(tmp_path_factory.mktemp("machines"))) as network:
+        yield network
 
 
 def test_deployment_ends_in_a_correct_run_through_the_proxy(network):
@@ -125,8 +46,8 @@ def test_every_configuration_key_is_documented():
 
 
 def test_every_operation_has_a_test():
-    with open(__file__) as source:
-        assert set(re.findall(r'run_operation\(\s*"(.+?)"', source.read())) == set(OPERATIONS)
+    source = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*.py"))
+    assert set(re.findall(r'run_operation\(\s*"(.+?)"', source)) == set(OPERATIONS)
 
 
 def test_health_checks_pass_and_every_metric_is_documented(network):
@@ -198,6 +119,53 @@ def test_restoring_every_replica_gives_back_no_budget_and_no_approval(network):
     assert (budget.spent, budget.limit) == (spent, 9)
 
 
+def test_rebooted_machines_are_restored_without_vouching(network):
+    request_id, names = network.create_request(["hospital-01"]), list(network.get_group())
+    assert network.run_request(request_id).state == "complete"
+    spent = network.get_spent()
+    network.reboot_machines(*names)
+    vouch_commands = {f"riverbend node vouch hospital-01-{number} --yes": "" for number in (1, 2)}
+    network.run_operation("Restore", vouch_commands)
+    assert network.run_request(request_id).state == "complete"
+    assert network.get_spent() == spent + EPSILON
+
+
+def test_rebooted_majority_waits_for_a_new_machine_with_the_lost_name(network):
+    request_id, spent = network.create_request(["hospital-01"]), network.get_spent()
+    network.reboot_machines("hospital-01-1", "hospital-01-2", "hospital-01-4")
+    for name in ("hospital-01-1", "hospital-01-2"):
+        network.control_service(name, "start")
+    wait_until(lambda: "hospital-01-4" in str(network.get_group()["hospital-01-1"]))
+    assert network.run_shell(OPERATOR, "riverbend group wait --timeout 1").returncode == 7
+    shutil.rmtree(network.get_data_directory("hospital-01-4"))
+    network.control_service("hospital-01-4", "start")
+    network.run_commands(OPERATOR, "riverbend group wait")
+    assert network.run_request(request_id).state == "complete"
+    assert network.get_spent() == spent + EPSILON
+
+
+def test_a_person_keeps_her_role_with_a_renewed_certificate(network):
+    for name in ("rika", "hospital-01-owner-1"):
+        path = network.get_home(name) / f"{name}.pem"
+        certificate = path.read_bytes()
+        replacements = {"hospital-01-1": name, "systemctl reload riverbend": ""}
+        network.run_operation("Renew a certificate", replacements)
+        assert path.read_bytes() != certificate
+    assert network.run_request(network.create_request(["hospital-01"])).state == "complete"
+
+
+def test_a_new_key_of_a_data_owner_decides_once_it_is_listed(network):
+    name, request_id = "hospital-01-owner-1", network.create_request(["hospital-01"])
+    replacements = {"hospital-01-2": name, "--role owner": "--role data_owner"}
+    network.run_operation("Replace a key", replacements | {"systemctl restart riverbend": ""})
+    with pytest.raises(riverbend.PermissionDeniedError, match="not a listed data owner"):
+        network.get_spent()
+    network.run_commands(name, f"scp {name}.pem {OPERATOR}:")
+    network.run_commands(OPERATOR, f"riverbend data-owner add {name}.pem")
+    for integrated_id in (request_id, network.create_request(["hospital-01"])):
+        assert network.run_request(integrated_id).state == "complete"
+
+
 def test_renewed_certificate_is_served_without_a_restart(network):
     pid = network.get_pid("hospital-01-1")
     expected_expiry = str(datetime.date.today() + datetime.timedelta(days=998))
@@ -247,6 +215,10 @@ def test_hospital_joins_and_leaves_a_running_network(network):
             network.run_script(DEPLOYMENT[heading], {"hospital-01": "hospital-02"})
     request_id = network.create_request(["hospital-01", "hospital-02"])
     assert network.run_request(request_id).contributors == ["hospital-01", "hospital-02"]
+    network.run_commands("admin", "riverbend hospital remove hospital-02")
+    assert network.run_request(request_id).excluded == {"hospital-02": "removed"}
+    network.run_commands("admin", "riverbend hospital admit hospital-02")
+    assert network.run_request(request_id).state == "complete"
     network.run_operation("Remove a hospital")
     result = network.run_request(request_id)
     assert result.contributors == ["hospital-01"]

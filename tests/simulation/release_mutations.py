@@ -35,7 +35,7 @@ RELEASE_BUGS = {
             "self._node.replica.propose(",
             "from riverbend.protocol.hub_calls import Answer, Report; "
             "answer = Answer(hold.terms.run_id, partial=hold.candidate.partial); "
-            "report = Report(self._session._reports._session, answers=[answer]); "
+            "report = Report(self._session._reports.session, answers=[answer]); "
             "self._session.start_task(self._session.call_hub(report)); "
             "self._node.replica.propose(",
         ),

@@ -34,6 +34,7 @@ from riverbend.cli.output import (
 from riverbend.cli.request_views import (
     describe_request,
     print_check,
+    print_collaborator_note,
     print_dry_run,
     print_request,
     print_request_state,
@@ -104,6 +105,8 @@ def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> No
     with connect(profile) as client, show_progress("Submitting the request"):
         request = client.submit_request(path)
     print_request_state(request, output_format)
+    if output_format == "table":
+        print_collaborator_note(request)
 
 
 @command.command("list")

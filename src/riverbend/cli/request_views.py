@@ -25,6 +25,8 @@ from riverbend.protocol.text import escape_for_terminal
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
+_MAX_NOTED_NAME_COUNT = 10
+
 
 def describe_request(request: Request) -> dict[str, object]:
     """Return a request's fields, with amounts as epsilon."""
@@ -53,6 +55,17 @@ def print_request_state(request: Request, output_format: OutputFormat) -> None:
         if decision.state in ("rejected", "revoked"):
             reason = f": {escape_for_terminal(decision.reason)}" if decision.reason else "."
             print_text(f"{dataset} was {decision.state} by {decision.data_owner}{reason}")
+
+
+def print_collaborator_note(request: Request) -> None:
+    """Ask the author to check the collaborators' names while no approval depends on them."""
+    names = request.document.draft.collaborators
+    if names and request.state == "pending":
+        suffix = ", ..." if len(names) > _MAX_NOTED_NAME_COUNT else ""
+        print_text(
+            f"Collaborators: {', '.join(names[:_MAX_NOTED_NAME_COUNT])}{suffix}. Check that "
+            "their certificates have these names. The hub cannot, and a change is a new request."
+        )
 
 
 def print_request(request: Request, datasets: list[Dataset], output_format: OutputFormat) -> None:

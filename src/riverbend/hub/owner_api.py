@@ -61,10 +61,20 @@ class OwnerApi:
             for run in reversed(new_runs[-_MAX_RUNS_PER_PULL:])
         ]
 
+    def _has_cursor(self, owner: str, call: hub_calls.PullWork) -> bool:
+        state = self._node.state
+        return state.has_progress(owner, call.session, call.confirmed_position) and (
+            call.last_run_id is None or state.runs.has_run(call.run_sequence, call.last_run_id)
+        )
+
     async def _pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
         node, owner = self._node, caller.group
         loop = asyncio.get_running_loop()
         started_at = self._pull_times[owner] = loop.time()
+        if not self._has_cursor(owner, call):
+            await node.replica.read_barrier()
+            if not self._has_cursor(owner, call):
+                raise ConflictError(f"the hub has lost or ended session {call.session} of {owner}")
         runs = self._list_open_runs(owner, call.run_sequence) if node.replica.is_active else []
         if not runs:
             # Idle pulls expire at the same instants, so they share a wake-up and a barrier.

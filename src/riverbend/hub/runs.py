@@ -125,6 +125,13 @@ class RunTable:
         row = self._store.execute(f"{_SELECT_RUNS} WHERE id = ?", (run_id,)).fetchone()
         return _decode_run(row) if row else None
 
+    def has_run(self, sequence: int, run_id: str) -> bool:
+        """Return whether the run with this sequence number has run_id."""
+        if run := self.running.get(run_id):
+            return run.sequence == sequence
+        query = "SELECT 1 FROM runs WHERE sequence = ? AND id = ?"
+        return self._store.execute(query, (sequence, run_id)).fetchone() is not None
+
     def get_status(self, run: Run) -> RunStatus:
         """Return what the researcher may see. Only accepted partials are ever stored."""
         partials: list[bytes | None] = []

@@ -92,6 +92,12 @@ class HubState:
         """Return the number of owners that have ever opened a session."""
         return len(self._sessions)
 
+    def has_progress(self, owner: str, session: int, confirmed_position: int) -> bool:
+        """Return whether this state has a session and its receipt. A restore can lose both."""
+        if confirmed_position:
+            return self._receipt_positions.get(owner, (0, 0)) >= (session, confirmed_position)
+        return self._sessions.get(owner, 0) >= session
+
     def list_receipts(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Signed]]:
         """Return up to limit of an owner's receipts, from last_sequence backward."""
         receipts: list[tuple[int, Signed]] = []
@@ -138,6 +144,8 @@ class HubState:
     def _apply_report(self, owner: str, report: Report) -> list[Outcome]:
         if self._sessions.get(owner) != report.session or owner in self._removed_owners:
             raise ConflictError(f"session {report.session} is not the latest of {owner}")
+        if not self.has_progress(owner, report.session, report.confirmed_position):
+            raise ConflictError(f"the hub has lost a receipt of session {report.session}")
         for endorsement in report.endorsements:
             requests.decode_endorsement(endorsement)
         if report.schemas and any(get_owner(name) != owner for name in report.schemas):

@@ -38,9 +38,11 @@ class ReportBuilder:
     ) -> None:
         self._state = state
         self._sign = sign
-        self._session = session
+        self.session = session
         # The hub has every reported record up to this position.
         self._position = position
+        # The position of this session's last receipt that the hub has answered, or 0.
+        self.confirmed_position = self._receipt_position = 0
         self._declines: dict[str, str] = {}
         self._claims: dict[int, Answer] = {}
         # Debits whose verdict is being committed, and need no further claim unless that fails.
@@ -75,11 +77,19 @@ class ReportBuilder:
         if not (receipt or answers or schemas or budgets or self._needs_settle):
             return None
         return Report(
-            self._session, receipt, self._position, endorsements, answers, schemas, budgets
+            self.session,
+            receipt,
+            self._position,
+            endorsements,
+            answers,
+            schemas,
+            budgets,
+            self.confirmed_position,
         )
 
     def build_settlement(self, outcomes: list[Outcome], recorded_at: int) -> Settle | None:
         """Return the command that records the hub's reply to the last report, if one is needed."""
+        self.confirmed_position = self._receipt_position
         verdicts = [
             (position, outcome, bool(claim.partial or claim.decline_reason))
             for (position, claim), outcome in zip(self._claims.items(), outcomes, strict=False)
@@ -113,6 +123,7 @@ class ReportBuilder:
                 break
         if not records:
             return None, []
+        self._receipt_position = self._position
         receipt = ReceiptDocument(
             position=self._position, record_hash=compute_record_hash(records[-1]), records=records
         )

@@ -33,13 +33,13 @@ class Scheduler:
         self._pull_times: dict[str, float] = {}
         self._integrations: dict[str, asyncio.Task[bool | None]] = {}
 
-    def add_run(self, signed: Signed, deadline: float) -> None:
-        """Start serving a run. deadline is on the event loop's clock."""
+    def add_run(self, signed: Signed, deadline: float) -> str | None:
+        """Start serving a run, and return its id. deadline is on the event loop's clock."""
         try:
             run = decode(signed.payload, RunDocument)
         except InvalidRequestError:
             _logger.error("the hub sent a malformed run")
-            return
+            return None
         group = self._node.config.group
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == group]
         run_id = run.compute_id()
@@ -50,6 +50,7 @@ class Scheduler:
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon
             )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
+        return run_id
 
     def get_oldest_age_seconds(self) -> float:
         """Return how long the oldest run without a hold has been here."""

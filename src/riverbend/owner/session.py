@@ -107,6 +107,7 @@ class HubSession:
     async def _pull_work(self) -> None:
         node = self.node
         run_sequence = integration_sequence = 0
+        last_run_id = None
         active_at = self._loop.time()
         while True:
             revocation_number = node.state.store.revocations.number
@@ -116,7 +117,13 @@ class HubSession:
             is_idle = sent_at - active_at > _IDLE_SECONDS
             wait_seconds = _IDLE_PULL_WAIT_SECONDS if is_idle else _PULL_WAIT_SECONDS
             pull = hub_calls.PullWork(
-                run_sequence, integration_sequence, revocation_number, wait_seconds
+                run_sequence,
+                integration_sequence,
+                revocation_number,
+                wait_seconds,
+                self._reports.session,
+                self._reports.confirmed_position,
+                last_run_id,
             )
             try:
                 hedge_seconds = wait_seconds + _PULL_HEDGE_SECONDS
@@ -136,7 +143,9 @@ class HubSession:
             self._check_year(work.clock)
             for open_run in work.runs:
                 run_sequence = open_run.sequence
-                self._scheduler.add_run(open_run.run, answered_at + open_run.remaining_seconds)
+                last_run_id = self._scheduler.add_run(
+                    open_run.run, answered_at + open_run.remaining_seconds
+                )
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
             if work.runs:

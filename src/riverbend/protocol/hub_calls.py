@@ -245,7 +245,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PullWork(Call[Work], frozen=True):
-    """Wait for the owner's open runs after a sequence number. A new session starts from 0."""
+    """Wait for the owner's open runs after a sequence number. A new session starts from 0.
+
+    A hub that has lost the session, its confirmed receipt or the last run raises ConflictError.
+    """
 
     run_sequence: Count
     integration_sequence: Count
@@ -254,6 +257,10 @@ class PullWork(Call[Work], frozen=True):
     wait_seconds: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_WAIT_SECONDS)] = (
         DEFAULT_PULL_WAIT_SECONDS
     )
+    session: Count = 0
+    confirmed_position: Count = 0
+    # The id of the run at run_sequence.
+    last_run_id: Name | None = None
 
 
 class Integration(msgspec.Struct, frozen=True):
@@ -301,3 +308,6 @@ class Report(Call[list[Outcome]], frozen=True):
     answers: list[Answer] = []
     schemas: dict[Name, Schema] = {}
     budgets: list[BudgetStatus] = []
+    # The position of this session's last receipt that the hub has confirmed, or 0. A hub that has
+    # lost that receipt raises ConflictError.
+    confirmed_position: Count = 0

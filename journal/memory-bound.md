@@ -1,0 +1,60 @@
+# A bound on a run's memory
+
+## Problem
+
+A run that exhausts a worker's memory shows as `failed` and is not charged. If one patient's rows decide that, it is a
+free and exact bit. The limit of 2^24 rows per operator closed this for narrow joins only. Reading the executors
+showed five other ways to the same failure:
+
+- Wide rows. A row may carry 50,000 terms and texts of 16 KB, through a join, a union, a constant table or a window.
+- Many heavy patients in one DuckDB statement. Its in-memory database had no limit, and DuckDB's limit omits some
+  allocations, such as a quantile's values.
+- The first block of the kernels, whose size is guessed before anything is measured.
+- Lookup tables over a dictionary, to which one patient can add 100,000 texts.
+- One patient under the 450 MB limit of a DuckDB cache file.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Catch the failure and skip the patient | Whether she fits depends on dictionaries and code widths, and so on other patients |
+| A static bound for both executors | The kernels' blocks would shrink to about 9,000 rows for a selective self-join (on paper), and every change to an operator would have to update the model |
+| A counter in the kernels' allocator | It misses NumPy's arrays, Python's strings and the tables |
+| **An enforced limit for the kernels, and a static bound for DuckDB** | Chosen |
+
+The kernels may fail freely, because DuckDB gives the same result. They run under `RLIMIT_DATA`, 2 GiB above what the
+process has when an execution starts, which costs one read of `/proc` and three system calls. An absolute limit
+would not work: the size of the data segment does not shrink after DuckDB has run. A failed execution starts again
+with smaller blocks rather than continuing, so no total can be half updated.
+
+Only DuckDB must never fail. The compiler adds up what each of its operators stores, as a polynomial in the
+patient's row count. The polynomial gives the largest patient who is included, and the patients of each statement.
+A stored text counts as 256 bytes, which an earlier entry expected to leave out ordinary patients. It does not,
+because only operators that store rows are charged, and only for the columns that are read above them: the limit is
+unchanged for all 65 request files in the repository.
+
+## Measured
+
+One patient with the most rows that the bound admits, and codes of 256 bytes. Growth of resident memory in MiB, one
+run each on a shared machine.
+
+| Statistic | Rows admitted, before and after | Bound | DuckDB | Kernels, with their fallback |
+|---|--:|--:|--:|--:|
+| Self-join | 4,096; 4,096 | 2,560 | 1,343 | 129 |
+| 3 long texts of pairs, through a window | 4,096; 172 | 4,077 | 3,287 | 41 |
+| 12 long texts, no join | all; 7,452 | 4,095 | 2,712 | 1,516 |
+| 200 columns of pairs | 4,096; 906 | 4,095 | 2,936 | 3,369 |
+| 30 medians of pairs | 4,096; 2,442 | 4,095 | 2,907 | 2,932 |
+| Long texts in groups of pairs | 4,096; 210 | 4,084 | 2,209 | 18 |
+| 100 columns of a union of 50 | all; 9,232 | 4,095 | 861 | 386 |
+
+**Wrong guesses.** The first model counted an expression's vectors once. DuckDB copies them for each branch of a
+union below it, and the test found 213 MiB against a bound of 144. The first limit applied to each attempt of the
+kernels, and memory that the allocator kept raised the base of the next.
+
+## What remains
+
+The factors are measured on 16 statistics, not proved, so the test has to pass on each new DuckDB. They omit the
+caches of regular expressions. The bound is for one worker, and a machine with less memory than its workers' bounds
+can still run out. Time remains outside the guarantee, and a missed deadline is not charged either. DuckDB's
+statements are now smaller for self-joins, which may make it slower as a baseline; that was not measured.

@@ -1,0 +1,79 @@
+# What a restore may undo
+
+## Problem
+
+After a restore of all of a hospital's disks, three things could go wrong: an acknowledged change of a policy or a
+data owner was undone, a change that had timed out applied over a later one, and a claim in flight left an
+envelope outside the escrow allowance.
+
+## Acknowledged changes
+
+A change is now acknowledged once the hub has its receipt, as a decision is. It takes effect at the local commit, so
+a hospital that is cut off can still lower a budget or remove a data owner; the caller gets `UnavailableError` with
+that explanation. Removing a removed data owner now succeeds, so that the call can be repeated. Publishing a dataset
+does not wait: no receipt carries it, and a restore is followed by an import.
+
+Two more holes of this kind appeared on paper:
+
+- Between the restore and the recovery, a removed data owner is listed again. The recovery repeated her changes on
+  top, and forwarded her approvals. It now undoes both. Refusing all changes until the hub has answered was
+  rejected, because a hospital cannot tell a restore from a restart and would always need the hub.
+- A recovery reported its copies of old policies again. A receipt that ended between two copies made a second
+  recovery end with the older one. Receipts now carry only the repeated changes.
+
+## Delayed changes
+
+A nonce held the ledger position at which its caller began. That cannot work across a restore: a change that began at
+the backup's last position before the loss looks the same as one that began there afterward. The first must lose
+against the recovered changes, and the second must win.
+
+| Option | Verdict |
+|---|---|
+| Let the recovered change always win | A budget lowered after the restore would be raised again |
+| Keep the stricter value | A delayed lowering still overrides a later raise, and an accountant has no stricter value |
+| Take a token from the hub | No change would be possible without the hub |
+| **Start each change with a ledger record** | Chosen. It costs one more commit for a rare operation |
+
+Receipts carry a prefix of the ledger. If a later change was receipted, so was this one's start. If the start has no
+receipt, it follows every recovered change. The nonce is the record's position and hash, so a start in a lost history
+matches nothing. One case cannot be decided: restoring an old backup, making a change, and then restoring a newer
+backup that holds an unreceipted change. The disks and the hub are then as they would be had that change been made last.
+
+## Claims in flight
+
+Take two histories. In one, the hospital commits a hold, sends its envelope, and is restored before the hub commits
+the report. In the other it loses power just before the hold. If the backup has every receipted record, the disks and
+the hub's log are equal in both. So no rule can treat them differently, and there are three choices:
+
+| Choice | Cost |
+|---|---|
+| Send the envelope only after the hub has committed its receipt | One more round trip and hub commit in every run. This is strict release, which `escrow_allowance = 0` already gives |
+| Decline every open run and forfeit the allowance after any reboot | A power loss would exclude the hospital from its runs and end escrow for the year |
+| Derive the noise from the run id and a secret | The noise would have a seed, and a new snapshot would reuse it on other data |
+
+None was taken, so such a run can still be noised twice, and only the second partial is ever handed over. What matters
+for privacy is the first envelope, also when its run has closed. Whenever receipts show that a restore took place,
+the recovery now counts the whole allowance as used, which bounds what can have been in flight. Asking the hub for the
+runs that the hospital had not answered would forfeit less, but the allowance exists to limit trust in the hub.
+
+## Checks
+
+The simulation records every change with its start and end, and requires at each new debit that no field has a value
+whose write ended before an acknowledged write started. Calls that time out are delivered again up to 4 s later. It also
+adds the envelopes that no receipt records to the allowance, and restores backups of uncommitted entries. Each fix has a
+deliberate bug that the seeds must catch.
+
+One older check changed. It required the last committed budget to hold, even that of a delayed change which the
+recovery now undoes. It now skips a change whose start is receipted and which a receipted policy followed.
+
+## A restored hub
+
+Following the hub's procedures for the first time showed that a hospital did not notice a restore of the hub, if the
+backup held its session. Its cursor was ahead of the hub's runs, so it missed as many runs as the hub had lost. It also
+never sent the lost receipts and decisions again, so a later restore of the hospital would have given budget back.
+
+Each pull and report now names the last receipt that the hub confirmed, and each pull its last run. A hub that lacks
+either refuses, and the new session starts from the hub's latest receipt. Ending all sessions when a hub process
+starts would be simpler, but misses a vouch with a survivor that lags and has never restarted.
+
+A restored hub also forgets certificate revocations and removed hospitals. The procedure now repeats both.
