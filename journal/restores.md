@@ -59,7 +59,7 @@ runs that the hospital had not answered would forfeit less, but the allowance ex
 ## Checks
 
 The simulation records every change with its start and end, and requires at each new debit that no field has a value
-whose write ended before an acknowledged write started. Calls that time out are delivered again up to 4 s later. It also
+whose write ended before an acknowledged write started. Calls that time out are delivered again later, often just after a restore. It also
 adds the envelopes that no receipt records to the allowance, and restores backups of uncommitted entries. Each fix has a
 deliberate bug that the seeds must catch.
 

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -28,11 +29,13 @@ class ChangeChecker:
 
     def __init__(self, simulation):
         self._simulation = simulation
+        # A logical clock, since one call can end and the next start at the same simulated time.
+        self._clock = itertools.count()
         self._writes = collections.defaultdict(list)
 
     @contextlib.contextmanager
     def record_change(self, owner, values):
-        writes = {name: Write(value, self._simulation.now) for name, value in values.items()}
+        writes = {name: Write(value, next(self._clock)) for name, value in values.items()}
         for name, write in writes.items():
             self._writes[owner, name].append(write)
         is_acknowledged = False
@@ -44,7 +47,7 @@ class ChangeChecker:
             raise
         finally:
             for write in writes.values():
-                write.end_time, write.is_acknowledged = self._simulation.now, is_acknowledged
+                write.end_time, write.is_acknowledged = next(self._clock), is_acknowledged
 
     def check_values(self, owner, policy, listed_names):
         """Check the state of a hospital that is not awaiting a recovery."""

@@ -49,6 +49,7 @@ class NetworkFaultInjector:
     def start(self):
         self._is_running = True
         self._checker.on_transition = self._react_to_transition
+        self._checker.on_change_delayed = self._react_to_delayed_change
         self._checker.on_session_opened = self._unblock_session_links
         if self._simulation.draw_chance(0.6):
             randomize_network(self._simulation)
@@ -91,6 +92,14 @@ class NetworkFaultInjector:
         if self._simulation.draw_chance(self._reaction_probability):
             delay_seconds = self._random.expovariate(self._random.choice([50, 1000]))
             self._simulation.schedule(delay_seconds, self._apply_random_fault, owner)
+
+    def _react_to_delayed_change(self, owner):
+        """Restore a backup from before or after the start of a change whose call is delayed."""
+        if self._is_running and self._simulation.draw_chance(0.6):
+            if self._simulation.draw_chance(0.6):
+                self._back_up_and_restore_later(owner)
+            else:
+                self._simulation.schedule(1.5, self._restore_if_running, owner)
 
     def _apply_random_fault(self, owner):
         if self._is_running:

@@ -125,11 +125,13 @@ class NetworkWorkload:
             self._race_decisions: 1.5,
             self._revoke_request: 0.3,
             self._read_any_request: 1.5,
-            self._change_policy: self._random.choice([0.3, 2, 4]),
-            self._change_deputy: self._random.choice([0.1, 2]),
+            self._change_policy: self._random.choice([0.2, 1.5]),
             self._read_budget: 1,
         }
+        deputy_probability = self._random.choice([0, 0.05, 0.3])
         while self.is_running:
+            if self._simulation.draw_chance(deputy_probability):
+                self._start_operation(self._change_deputy())
             [operation] = self._random.choices(list(operations), list(operations.values()))
             self._start_operation(operation())
             await asyncio.sleep(self._random.expovariate(3))
@@ -283,7 +285,7 @@ class NetworkWorkload:
             if isinstance(call, owner_calls.StartChange) or not may_time_out:
                 return await self._call(credentials, owner, call)
             try:
-                if self._simulation.draw_chance(0.3):
+                if self._simulation.draw_chance(0.4):
                     raise UnavailableError("every copy of the call is delayed")
                 return await self._call(credentials, owner, call)
             except UnavailableError:
@@ -294,7 +296,15 @@ class NetworkWorkload:
             await make_change(call_hospital, build_call)
 
     async def _deliver_late(self, credentials, owner, call):
-        await asyncio.sleep(self._random.uniform(0, 4))
+        """Deliver call after a random delay, or else soon after the hospital's next restore."""
+        checker = self._checker
+        restore_count, expires_at = checker.restore_counts[owner], self._simulation.now + 4
+        checker.on_change_delayed(owner)
+        while checker.restore_counts[owner] == restore_count and self._simulation.now < expires_at:
+            if self._simulation.draw_chance(0.02):
+                break
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(self._random.choice([0, 0, 1.5]))
         with contextlib.suppress(ConflictError):
             await self._call(credentials, owner, call)
 
@@ -317,7 +327,11 @@ class NetworkWorkload:
 
     async def _change_deputy(self):
         choose = self._random.choice
-        await self._list_deputy(choose(self._deployment.owners), choose([True, False]), True)
+        owner, is_listed = choose(self._deployment.owners), choose([True, False])
+        try:
+            await self._list_deputy(owner, is_listed, may_time_out=True)
+        except UnavailableError:
+            await self._list_deputy(owner, not is_listed)
 
     async def _change_policy(self):
         choose = self._random.choice
@@ -328,7 +342,9 @@ class NetworkWorkload:
             {"accountant": choose(["basic", "zcdp"])},
         ]
         try:
-            await self._set_policy(choose(self._deployment.owners), choose(changes), True)
+            await self._set_policy(
+                choose(self._deployment.owners), choose(changes), may_time_out=True
+            )
         except ConflictError:
             self._simulation.path_counts["policy refused"] += 1
 

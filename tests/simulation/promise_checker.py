@@ -32,6 +32,7 @@ class PromiseChecker:
         self.ledgers = {owner: LedgerModel() for owner in deployment.owners}
         # Called with an owner at the start of a short window that deserves a fault.
         self.on_transition = lambda owner: None
+        self.on_change_delayed = lambda owner: None
         self.on_session_opened = lambda owner: None
         # The bounds on a run's duration hold only while the hub and its clocks are healthy.
         self.is_hub_healthy = self.are_clocks_accurate = True
