@@ -103,8 +103,9 @@ class HoldQueue:
             if self._queue:
                 self._schedule_proposal(min(queued.strict_time for queued in self._queue))
         self.is_blocked = bool(self._queue)
-        # A waiting settlement shares the commit, and makes room in escrow.
-        self._session.commit_settlements()
+        # Waiting settlements share the commit, and make room in escrow.
+        if self.is_blocked or self._session.are_settlements_due():
+            self._session.commit_settlements()
 
     def _propose_hold(self, queued: _QueuedHold, cost: int, allows_strict: bool) -> None:
         def finish_proposal(proposal: "asyncio.Future[object]") -> None:

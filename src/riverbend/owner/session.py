@@ -69,6 +69,7 @@ class HubSession:
         self._scheduler = Scheduler(self)
         self.holds = HoldQueue(self)
         self._settlements: list[commands.Settle] = []
+        self._settlements_queued_at = 0.0
         self._settlement_timer: asyncio.TimerHandle | None = None
         self._is_opening_year = False
 
@@ -191,9 +192,14 @@ class HubSession:
                 if is_strict or report.endorsements or self.holds.is_blocked:
                     self.commit_settlements()
                 elif len(self._settlements) == 1:
+                    self._settlements_queued_at = self._loop.time()
                     self._settlement_timer = self._loop.call_later(
                         _SETTLEMENT_DELAY_SECONDS, self.commit_settlements
                     )
+
+    def are_settlements_due(self) -> bool:
+        """Tell whether settlements should join this commit. Applying them delays its holds."""
+        return self._loop.time() - self._settlements_queued_at > _SETTLEMENT_DELAY_SECONDS / 2
 
     def commit_settlements(self) -> None:
         """Propose the settlements that have waited to share a commit."""
