@@ -54,3 +54,10 @@ every test passed. Only a fresh clone shows that, so it is the last step before 
 - `group remove` can shrink a group to two replicas without a warning.
 - A `Result` cannot be pickled. Export it, or open it again by its id.
 - A refusal by a node names the internal call, as in `ListDebits requires data_owner`.
+
+## Names of collaborators
+
+A misspelled collaborator is accepted, and correcting her makes a new request that every hospital must approve again.
+The hub has no list of researchers to check against: a certificate alone admits one. Refusing or flagging the names that
+it has not seen would hit exactly the new colleague who has not connected yet, and would let anybody probe for members.
+So names stay unchecked, and `request submit` repeats them with that warning while nothing is approved.
