@@ -118,7 +118,9 @@ class PreparedStatistic:
         for index, aggregations in enumerate(
             zip(*map(self._bind_aggregations, batch), strict=True)
         ):
-            scans = [self._scan_ranges(item, index, ranges) for item in aggregations]
+            scans = [
+                self._scan_ranges(item, index, ranges, len(batch) > 1) for item in aggregations
+            ]
             # Merging advances the scan that is furthest behind, so it finds its rows in the cache.
             collections.deque(heapq.merge(*scans), maxlen=0)
             for run_values, aggregation in zip(values, aggregations, strict=True):
@@ -126,7 +128,11 @@ class PreparedStatistic:
         return list(map(np.concatenate, values))
 
     def _scan_ranges(
-        self, aggregation: Aggregation, index: int, ranges: list[tuple[SegmentVectors, int, int]]
+        self,
+        aggregation: Aggregation,
+        index: int,
+        ranges: list[tuple[SegmentVectors, int, int]],
+        is_shared: bool,
     ) -> Iterator[tuple[int, int]]:
         """Add all ranges to the aggregation at index. Yield each block's position before it."""
         row_count = self._block_row_counts[index]
@@ -139,7 +145,7 @@ class PreparedStatistic:
             while first < end:
                 yield range_index, first
                 first, block_row_count = _add_block(
-                    aggregation, segment, first, end, block_row_count
+                    aggregation, segment, first, end, block_row_count, is_shared
                 )
                 if is_first:
                     row_count, is_first = block_row_count, False
@@ -160,11 +166,17 @@ def _create_sample_parameters(plan: Plan) -> Parameters:
 
 
 def _add_block(
-    aggregation: Aggregation, segment: SegmentVectors, first: int, end: int, row_count: int
+    aggregation: Aggregation,
+    segment: SegmentVectors,
+    first: int,
+    end: int,
+    row_count: int,
+    is_shared: bool,
 ) -> tuple[int, int]:
     """Add a block of about row_count rows from the start of a range of patients.
 
-    Return the next patient, and the row count that would have suited the block.
+    Return the next patient, and the row count that would have suited the block. If is_shared,
+    other runs read the same rows next, so the stored arrays have to fit the cache too.
     """
     offsets = segment.integers["offsets"]
     while True:
@@ -177,14 +189,16 @@ def _add_block(
         last = bisect.bisect_right(offsets, row_limit, first + 2, end + 1) - 1
         length = offsets[last] - offsets[first]
         kernels.reset_peak_bytes()
+        block = Block(segment, first, last)
         try:
-            aggregation.add_block(Block(segment, first, last))
+            aggregation.add_block(block)
         except BlockTooLargeError:
             if last == first + 1:
                 raise UnsupportedError("one patient has too many pairs of rows") from None
             row_count = max(length // 4, 1)
             continue
-        suitable_count = length * TARGET_BLOCK_BYTES // max(kernels.reset_peak_bytes(), 1)
+        byte_count = kernels.reset_peak_bytes() + is_shared * block.stored_byte_count // 2
+        suitable_count = length * TARGET_BLOCK_BYTES // max(byte_count, 1)
         return last, max(min(suitable_count, 8 * max(row_count, length)), 1)
 
 

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.binder import StaticCache
+from riverbend.engine.scalars.operands import Operand
+from riverbend.engine.scalars.tables import Table
 
 MAX_EXECUTION_BYTES = 2 << 30
 # The total for all statistics of a process.
@@ -52,6 +54,12 @@ def limit_static_cache(statistic: object, cache: StaticCache) -> None:
 def _count_bytes(table: object) -> int:
     if isinstance(table, tuple):
         return sum(map(_count_bytes, table))
+    # A static array has its own entry, but a kept term can hold one that is not static.
+    if isinstance(table, Table) and not table.array.is_static:
+        return _count_bytes(table.array)
+    if isinstance(table, Operand) and table.encoding.dictionary is not None:
+        domain = table.encoding.get_domain()
+        return 0 if domain.is_static else _count_bytes(domain)
     if not isinstance(table, Array):
         return sys.getsizeof(table)
     texts = table.values.tolist() if table.values.dtype == object else ()

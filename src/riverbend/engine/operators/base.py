@@ -1,6 +1,5 @@
 """The base class of the operators, which are bound for one run, and the filter."""
 
-import copy
 from collections.abc import Sequence
 from typing import Self
 
@@ -54,7 +53,9 @@ class Operator:
 
     def clone(self) -> Self:
         """Return a shallow copy."""
-        return copy.copy(self)
+        operator = object.__new__(type(self))
+        operator.__dict__.update(self.__dict__)
+        return operator
 
     def is_patient_level(self, operand: Operand) -> bool:
         """Return whether operand is constant within a patient."""

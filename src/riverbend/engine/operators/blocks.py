@@ -40,6 +40,8 @@ class Block(Rows):
         self.patient_count = end_patient - first_patient
         self.first_row = offsets[first_patient]
         self.length = offsets[end_patient] - self.first_row
+        # The size of the stored arrays that have been read so far.
+        self.stored_byte_count = 0
 
     @cached_property
     def starts(self) -> Vector:
@@ -54,12 +56,18 @@ class Block(Rows):
 
     def read_array(self, name: str) -> Vector:
         """Return the block's part of an array that has an element per row of the segment."""
-        return kernels.slice_vector(self.segment.vectors[name], self.first_row, self.length, 0)
+        return self.read_range(name, self.first_row, self.length)
+
+    def read_range(self, name: str, first: int, length: int) -> Vector:
+        """Return `length` elements of one of the segment's arrays."""
+        vector = self.segment.vectors[name]
+        self.stored_byte_count += length * vector.bit_width >> 3
+        return kernels.slice_vector(vector, first, length, 0)
 
     def read_patient_array(self, name: str, first: int = 0, shift: int = 0) -> Vector:
         """Return the element at index + shift for each of the block's patients from `first` on."""
         start, length = self.first_patient + first + shift, self.patient_count - first
-        return kernels.slice_vector(self.segment.vectors[name], start, length, 0)
+        return self.read_range(name, start, length)
 
     def count_small_patients(self, max_row_count: int) -> int:
         """Return how many patients have at most max_row_count rows. They precede the others."""
@@ -122,17 +130,24 @@ class PatientRanges(GroupSubset):
         self._block = block
 
     @cached_property
-    def _lows(self) -> Vector:
-        return kernels.compress_vector(self._block.read_patient_array("offsets"), self.groups)
-
-    @cached_property
-    def _highs(self) -> Vector:
-        limits = self._block.read_patient_array("offsets", shift=1)
-        return kernels.compress_vector(limits, self.groups)
+    def _ends(self) -> tuple[Vector, Vector]:
+        """The first row of each patient, and the row past the last. The offsets are read once."""
+        length = self.groups.length + 1
+        is_first, is_last = (
+            kernels.slice_vector(self.groups, -shift, length, 0) for shift in (0, 1)
+        )
+        is_end = kernels.combine_bits(OR, is_first, is_last)
+        offsets = self._block.read_range("offsets", self._block.first_patient, length)
+        ends = kernels.compress_vector(offsets, is_end)
+        lows, highs = (
+            kernels.compress_vector(ends, kernels.compress_vector(item, is_end))
+            for item in (is_first, is_last)
+        )
+        return lows, highs
 
     @cached_property
     def starts(self) -> Vector:
-        return kernels.copy_ranges(self._block.segment.vectors["starts"], self._lows, self._highs)
+        return kernels.copy_ranges(self._block.segment.vectors["starts"], *self._ends)
 
     @cached_property
     def length(self) -> int:
@@ -145,16 +160,18 @@ class PatientRanges(GroupSubset):
         if operand.compute:
             return operand.compute(self)
         if operand.stored_name == ROW_NAME:
-            shifts = kernels.broadcast_runs(add_vectors(self._lows, self.offsets, -1), self.starts)
+            shifts = kernels.broadcast_runs(
+                add_vectors(self._ends[0], self.offsets, -1), self.starts
+            )
             return add_vectors(shifts, 0, step=1)
         stored = self._block.segment.vectors[operand.stored_name]
-        return kernels.copy_ranges(stored, self._lows, self._highs)
+        return kernels.copy_ranges(stored, *self._ends)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         is_last = mask is self.__dict__.get("ends")
         if column.planes or column in self.vectors or not (is_last or mask is self.starts):
             return Rows.load_selected(self, column, mask)
-        row_numbers = add_vectors(self._highs, -1) if is_last else self._lows
+        row_numbers = add_vectors(self._ends[1], -1) if is_last else self._ends[0]
         return self._block.gather_column(column, row_numbers)
 
     def is_stored(self, operand: Operand | None) -> bool:
@@ -186,8 +203,7 @@ class ProjectionRows(Rows):
         return self._read_array(ROW_NAME)
 
     def _read_array(self, name: str) -> Vector:
-        vector = self._block.segment.vectors[self._prefix + name]
-        return kernels.slice_vector(vector, self._first, self.length, 0)
+        return self._block.read_range(self._prefix + name, self._first, self.length)
 
     def _find_groups_of(self, entries: Vector) -> Vector:
         patients = self._block.find_patients(kernels.compress_vector(self._row_numbers, entries))

@@ -1,6 +1,9 @@
 """GROUP BY and DISTINCT. Each aggregate is computed when it is read, for the groups that remain."""
 
 from collections.abc import Sequence
+from functools import partial
+from operator import attrgetter
+from typing import NamedTuple
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -23,7 +26,7 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
 )
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
+from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, merge_tokens
 from riverbend.engine.scalars.tables import Term, to_operand
 from riverbend.engine.vectors import (
     add_vectors,
@@ -33,18 +36,54 @@ from riverbend.engine.vectors import (
     match_equal,
 )
 from riverbend.protocol import relations
+from riverbend.protocol.expressions import Expression
 
 _FIRST_ROW = Reduction("first", (), ROW.encoding, ROW)
 
 
+class Grouping(NamedTuple):
+    """What binding a group yields, apart from its operator."""
+
+    keys: list[Operand]
+    # The term of each aggregate and then of each key.
+    outputs: list[Term]
+    # Empty if the result is a selection of the rows.
+    reductions: dict[Operand, Reduction]
+    tokens: Tokens = NO_TOKENS
+    patient_tokens: Tokens = NO_TOKENS
+    sorted_operands: frozenset[Operand] = frozenset()
+
+
 def bind_group(binder: Binder, group: relations.Group, source: Operator) -> Operator:
     """Return the operator of group, and define its columns."""
-    terms = [binder.bind_term(key.expression) for key in group.keys]
+    expressions: list[Expression | None] = [key.expression for key in group.keys]
+    for aggregate in group.aggregates:
+        expressions += aggregate.argument, aggregate.condition
+        expressions += (key.expression for key in aggregate.order_by)
+    grouping = binder.reuse_binding(
+        id(group),
+        binder.bind_terms(expressions),
+        partial(_bind_grouping, binder, group, source),
+        attrgetter("outputs"),
+        (source.max_row_count, source.patient_tokens, source.sorted_operands),
+    )
+    for item, term in zip([*group.aggregates, *group.keys], grouping.outputs, strict=True):
+        binder.define_column(item.output, term)  # type: ignore[attr-defined]
+    keys, reductions = grouping.keys, grouping.reductions
+    if not reductions:
+        return Distinct(source, keys)
+    operator = KeyGroup(source, keys, reductions) if keys else PatientGroup(source, reductions)
+    operator.selectivity, operator.cost = source.selectivity, source.cost
+    operator.tokens, operator.patient_tokens = grouping.tokens, grouping.patient_tokens
+    operator.sorted_operands = grouping.sorted_operands
+    return operator
+
+
+def _bind_grouping(binder: Binder, group: relations.Group, source: Operator) -> Grouping:
+    terms = binder.bind_terms(key.expression for key in group.keys)
     keys = find_varying_keys([to_operand(term) for term in terms], source)
     if keys and not group.aggregates:
-        for key, term in zip(group.keys, terms, strict=True):
-            binder.define_column(key.output, term)
-        return Distinct(source, keys)
+        return Grouping(keys, terms, {})
     aggregates = ReductionBinder(binder, source, may_be_empty=False)
     outputs: list[Term] = [aggregates.bind_aggregate(item) for item in group.aggregates]
     sorted_columns, patient_columns = [], []
@@ -54,15 +93,14 @@ def bind_group(binder: Binder, group: relations.Group, source: Operator) -> Oper
             sorted_columns.append(column)
         if source.is_patient_level(operand):
             patient_columns.append(column)
-    for item, term in zip([*group.aggregates, *group.keys], outputs, strict=True):
-        binder.define_column(item.output, term)  # type: ignore[attr-defined]
-    reductions = {**aggregates.reductions, ROW: _FIRST_ROW}
-    operator = KeyGroup(source, keys, reductions) if keys else PatientGroup(source, reductions)
-    operator.selectivity, operator.cost = source.selectivity, source.cost
-    operator.tokens = aggregates.tokens
-    operator.patient_tokens = merge_tokens(patient_columns) if keys else operator.tokens
-    operator.sorted_operands = frozenset(sorted_columns)
-    return operator
+    return Grouping(
+        keys,
+        outputs,
+        {**aggregates.reductions, ROW: _FIRST_ROW},
+        aggregates.tokens,
+        merge_tokens(patient_columns) if keys else aggregates.tokens,
+        frozenset(sorted_columns),
+    )
 
 
 def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand]:

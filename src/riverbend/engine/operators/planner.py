@@ -1,5 +1,8 @@
 """Turns a plan's relations into operators for one run's parameters."""
 
+from functools import partial
+from operator import attrgetter
+
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.constants import bind_constant_join
 from riverbend.engine.operators.groups import bind_group
@@ -43,10 +46,17 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
 
 
 def _bind_scan(binder: Binder, storage: Storage, scan: relations.Scan) -> Operator:
-    operands = [storage.create_operand(name) for name in scan.sources]
-    operator = Scan(storage, operands)
-    for column, name, operand in zip(scan.columns, scan.sources, operands, strict=True):
+    operator: Scan = binder.reuse_binding(
+        id(scan), (), partial(_create_scan, storage, scan), attrgetter("columns")
+    )
+    for column, operand in zip(scan.columns, operator.columns, strict=True):
         binder.define_column(column, operand)
+    return operator
+
+
+def _create_scan(storage: Storage, scan: relations.Scan) -> Scan:
+    operator = Scan(storage, [storage.create_operand(name) for name in scan.sources])
+    for name, operand in zip(scan.sources, operator.columns, strict=True):
         if storage.columns[name].is_unique or storage.columns[name].is_increasing:
             operand.determined_tokens = operator.tokens
     return operator

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
@@ -42,9 +40,8 @@ class Access(NamedTuple):
 class Scan(Operator):
     """The stored rows on which all conjuncts hold."""
 
-    def __init__(
-        self, storage: Storage, columns: Sequence[Operand], conjuncts: Sequence[Predicate] = ()
-    ) -> None:
+    def __init__(self, storage: Storage, columns: Sequence[Operand]) -> None:
+        self.columns = columns
         self.tokens = merge_tokens(columns)
         self.max_row_count = storage.max_patient_row_count
         sorted_names = (ROW_NAME, storage.order_column)
@@ -52,9 +49,11 @@ class Scan(Operator):
             item for item in columns if item.stored_name in sorted_names
         )
         self._storage = storage
-        self._columns = columns
+        self._plan_access(())
+
+    def _plan_access(self, conjuncts: Sequence[Predicate]) -> None:
         self._conjuncts = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
-        accesses = filter(None, (_find_access(storage, item) for item in self._conjuncts))
+        accesses = filter(None, (_find_access(self._storage, item) for item in self._conjuncts))
         self._access = access = min(accesses, key=lambda item: item.share, default=None)
         self._residual = [
             item
@@ -65,7 +64,9 @@ class Scan(Operator):
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
-        return Scan(self._storage, self._columns, [*self._conjuncts, *conjuncts])
+        scan = self.clone()
+        scan._plan_access([*self._conjuncts, *conjuncts])
+        return scan
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         access, conjuncts, mask = self._access, self._residual, None
@@ -114,17 +115,12 @@ def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
     index = storage.projections.get(predicate.source.stored_name) if predicate.source else None
     if index is None or predicate.truth_table is None:
         return None
-    partitions = sorted(set(index.partition_of_code[predicate.truth_table].tolist()))
+    code_partitions = index.partition_of_code[predicate.truth_table].tolist()
+    partitions = sorted(set(code_partitions))
     if partitions[-1] == len(index.partitions):
         return None
-    share = int(index.row_counts[partitions].sum()) / max(storage.row_count, 1)
+    share = sum(map(index.row_counts.__getitem__, partitions)) / max(storage.row_count, 1)
     if len(partitions) > 1 and (share > MAX_MERGED_SHARE or len(partitions) > MAX_MERGED_COUNT):
         return None
     code_count = sum(index.partitions[item][1] - index.partitions[item][0] for item in partitions)
-    return Access(
-        share,
-        index.prefix,
-        partitions,
-        predicate,
-        code_count == np.count_nonzero(predicate.truth_table),
-    )
+    return Access(share, index.prefix, partitions, predicate, code_count == len(code_partitions))

@@ -24,7 +24,8 @@ from riverbend.engine.vectors import from_numpy, to_numpy
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
-_MAX_ALIGNMENT_WORD_COUNT = 400
+_MAX_ALIGNMENT_WORD_COUNT = 200
+_LOW_BITS = bytes(value & 1 for value in range(256))
 
 
 class SegmentVectors:
@@ -68,10 +69,11 @@ class SegmentVectors:
 
         The bitmaps of a block between two such rows are read in place.
         """
-        for word in range(row // 64, max(min_row // 64, row // 64 - _MAX_ALIGNMENT_WORD_COUNT), -1):
-            if self._start_bytes[8 * word] & 1:
-                return 64 * word
-        return row
+        first = max(min_row // 64 + 1, row // 64 - _MAX_ALIGNMENT_WORD_COUNT)
+        index = (
+            self._start_bytes[8 * first : row // 8 + 1 : 8].tobytes().translate(_LOW_BITS).rfind(1)
+        )
+        return row if index < 0 else 64 * (first + index)
 
 
 class ProjectionIndex:
@@ -86,9 +88,10 @@ class ProjectionIndex:
         self.partition_of_code = np.full(code_count, len(projection.partitions))
         for index, (low, high) in enumerate(projection.partitions):
             self.partition_of_code[low:high] = index
-        self.row_counts = np.zeros(len(projection.partitions), np.int64)
+        row_counts = np.zeros(len(projection.partitions), np.int64)
         for segment in segments:
-            self.row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
+            row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
+        self.row_counts: list[int] = row_counts.tolist()
 
 
 class Storage:

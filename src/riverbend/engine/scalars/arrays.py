@@ -38,6 +38,10 @@ class Array:
         self.is_sorted = False
         self.derived: dict[object, Any] = {}
 
+    def has_nulls(self) -> bool:
+        """Return whether any element is NULL."""
+        return self.nulls is not NO_NULLS and b"\1" in self.nulls.tobytes()
+
     def match_truth(self, expected: bool) -> Values:
         """Return where this Boolean array is `expected`, and so not NULL."""
         matches = self.values.astype(np.bool_, copy=False)
@@ -66,6 +70,9 @@ def create_array(values: Sequence[Value], value_type: ValueType) -> Array:
 
 def evaluate_operation(operation: Operation, arguments: Sequence[Array]) -> Array:
     """Return the result of `operation` on `arguments`, which replace its own."""
+    if compare := _COMPARISONS.get(operation.operator):
+        a, b = arguments
+        return Array(compare(a.values, b.values), _merge_nulls(a.nulls, b.nulls))
     with np.errstate(all="ignore"):
         if function := _NULL_AWARE_FUNCTIONS.get(operation.operator):
             return function(arguments)
@@ -249,14 +256,16 @@ _NULL_AWARE_FUNCTIONS: dict[str, Callable[[Sequence[Array]], Array]] = {
     "least": partial(_choose_extreme, np.less_equal),
     "greatest": partial(_choose_extreme, np.greater_equal),
 }
-_EXACT_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
-    "not": np.logical_not,
+_COMPARISONS: dict[str, Callable[[Values, Values], Values]] = {
     "equal": np.equal,
     "not_equal": np.not_equal,
     "less": np.less,
     "less_equal": np.less_equal,
     "greater": np.greater,
     "greater_equal": np.greater_equal,
+}
+_EXACT_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
+    "not": np.logical_not,
     "add": _add,
     "subtract": _subtract,
     "multiply": _multiply,

@@ -1,7 +1,7 @@
 """Binds expressions for one run: as a lookup table if possible, else to kernels, else to NumPy."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial, reduce
 from typing import Any, TypeVar
 
@@ -59,13 +59,14 @@ from riverbend.protocol.expressions import (
 
 Parameters = Mapping[str, Any]
 Function = Operation | Call
-# The static arrays of one statistic: its constants, and its functions over columns' domains.
+# What no parameter affects in one statistic: its constants, its functions over columns' domains,
+# and the terms that are bound from those. A term is static if it is a key.
 StaticCache = dict[object, Any]
 
 Result = TypeVar("Result")
 
 MAX_JOINT_SIZE = 2**20
-_MAX_CACHE_SIZE = 2048
+_MAX_CACHE_SIZE = 6144
 _INFINITY = 2**65
 # The range of a - b for which each comparison holds, and whether to take its inside.
 _COMPARISONS = {
@@ -101,12 +102,7 @@ class Binder:
         if isinstance(expression, Column):
             return self.columns[expression.name]
         if isinstance(expression, Constant):
-            if expression not in self._static_cache:
-                array = self._static_cache[expression] = create_array(
-                    [expression.value], expression.type
-                )
-                array.is_static = True
-            return Table(None, self._static_cache[expression])
+            return self._reuse_term(expression, (), partial(_bind_constant, expression))
         if isinstance(expression, Parameter):
             value = self.parameters[expression.name]
             items = value if isinstance(value, tuple) else (value,)
@@ -119,8 +115,40 @@ class Binder:
         term = self._terms.get(expression)
         if term is None:
             arguments = [self.bind_term(argument) for argument in expression.arguments]
-            term = self._terms[expression] = self.apply_function(expression, arguments)
+            term = self._terms[expression] = self._reuse_term(
+                expression, arguments, partial(self.apply_function, expression, arguments)
+            )
         return term
+
+    def _reuse_term(self, name: object, inputs: Sequence[Term], bind: Callable[[], Term]) -> Term:
+        return self.reuse_binding(name, inputs, bind, _list_term)
+
+    def reuse_binding(
+        self,
+        name: object,
+        inputs: Sequence[Term],
+        bind: Callable[[], Result],
+        list_outputs: Callable[[Result], Sequence[Term]] | None = None,
+        facts: object = None,
+    ) -> Result:
+        """Return bind(), a function of name, inputs and facts. Keep it if the inputs are static.
+
+        Only the result for the first facts is kept. Its outputs are then static too.
+        """
+        cache, key = self._static_cache, (name, tuple(inputs))
+        entry: tuple[object, Result] | None = cache.get(key)
+        if entry is not None:
+            return entry[1] if entry[0] == facts else bind()
+        result = bind()
+        if all(map(cache.__contains__, inputs)):
+            cache[key] = facts, result
+            if list_outputs:
+                cache.update(dict.fromkeys(list_outputs(result)))
+        return result
+
+    def bind_terms(self, expressions: Iterable[Expression | None]) -> list[Term]:
+        """Return the term of each expression that is present."""
+        return [self.bind_term(item) for item in expressions if item is not None]
 
     def bind_operand(self, expression: Expression) -> Operand:
         """Return `expression` as an operand."""
@@ -178,7 +206,7 @@ class Binder:
             combine = match_all if value == (operator == "and") else match_any
             return combine([to_condition(part, value) for part in parts])
 
-        return create_boolean(match_value, any(part.array.nulls.any() for part in parts))
+        return create_boolean(match_value, any(part.array.has_nulls() for part in parts))
 
     def memoize(
         self, name: object, arrays: Sequence[Array], compute: Callable[[], Result]
@@ -228,6 +256,16 @@ class Binder:
         return _create_table(
             combine_codes(sources), self.memoize(name, [item.array for item in tables], evaluate)
         )
+
+
+def _list_term(term: Term) -> list[Term]:
+    return [term]
+
+
+def _bind_constant(constant: Constant) -> Term:
+    array = create_array([constant.value], constant.type)
+    array.is_static = True
+    return Table(None, array)
 
 
 def _create_table(source: Operand | None, array: Array) -> Table:

@@ -1,5 +1,6 @@
 """Operands and predicates: expressions that are bound to kernel calls for one run's parameters."""
 
+import weakref
 from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
@@ -52,6 +53,9 @@ class Operand:
     determined_tokens = NO_TOKENS
     # Computes the values without encoding them.
     compute_array: Callable[[RowSource], Array] | None = None
+    # The predicates on this operand by their truth table, so that each is computed once per block.
+    # The references are weak, because an operand can outlive the run that a predicate belongs to.
+    matches: "dict[bytes, weakref.ref[Predicate]] | None" = None
 
     def __init__(
         self, encoding: Encoding, tokens: Tokens, compute: Callable[[RowSource], Vector] | None
@@ -60,8 +64,6 @@ class Operand:
         self.tokens = tokens
         # None for a column, which the rows load themselves.
         self.compute = compute
-        # Equal derivations of this operand, so that each is computed once per block.
-        self.derived: dict[object, Operand] = {}
 
     def get_array(self, rows: RowSource) -> Array:
         """Return the values for rows."""
@@ -96,7 +98,7 @@ def create_column(encoding: Encoding, is_bitmap: bool = False) -> Operand:
 
 def merge_tokens(operands: Iterable[Operand]) -> Tokens:
     """Return the tokens of all columns that operands read."""
-    return NO_TOKENS.union(*(operand.tokens for operand in operands))
+    return NO_TOKENS.union(*[operand.tokens for operand in operands])
 
 
 def create_plane_operand(planes: Sequence[Operand], encoding: Encoding) -> Operand:
@@ -145,9 +147,12 @@ NEVER = create_predicate(NO_TOKENS, lambda rows: kernels.fill_vector(rows.length
 
 def list_conjuncts(predicates: Iterable[Predicate]) -> list[Predicate]:
     """Return the distinct predicates of which `predicates` are the conjunction."""
-    parts = (part for predicate in predicates for part in predicate.conjuncts or [predicate])
-    conjuncts = [part for part in dict.fromkeys(parts) if part is not ALWAYS]
-    return [NEVER] if NEVER in conjuncts else conjuncts
+    conjuncts: dict[Predicate, None] = {}
+    for predicate in predicates:
+        for part in predicate.conjuncts or (predicate,):
+            conjuncts[part] = None
+    conjuncts.pop(ALWAYS, None)
+    return [NEVER] if NEVER in conjuncts else list(conjuncts)
 
 
 def match_all(predicates: Iterable[Predicate]) -> Predicate:

@@ -5,7 +5,9 @@ of bit planes, a clamp, or a lookup, and on a coarser operand where that suffice
 """
 
 import math
+import weakref
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
@@ -39,12 +41,14 @@ _REGISTER_TABLE_SIZE = 256
 class Table:
     """array[code] for each code of source. Without a source it is a constant."""
 
-    __slots__ = ("array", "operand", "source")
+    __slots__ = ("array", "condition", "operand", "source")
 
     def __init__(self, source: Operand | None, array: Array) -> None:
         self.source = source
         self.array = array
         self.operand: Operand | None = None
+        # Where the array is TRUE.
+        self.condition: Predicate | None = None
 
 
 Term = Operand | Table
@@ -89,14 +93,27 @@ def to_operand(term: Term) -> Operand:
 
 def to_condition(term: Term, expected: bool = True) -> Predicate:
     """Return where the Boolean term is `expected`, and so not NULL."""
+    if expected and isinstance(term, Predicate):
+        return term
     table = to_table(term)
     assert table is not None
-    return match_table(table.source, table.array.match_truth(expected))
+    if not expected:
+        return match_table(table.source, table.array.match_truth(False))
+    if table.condition is None:
+        table.condition = match_table(table.source, table.array.match_truth(True))
+    return table.condition
 
 
-def _coarsen_table(source: Operand, entries: Values) -> tuple[Operand, Values] | None:
-    """Return the same function as a table over a coarser form of source, if there is one."""
+def _coarsen_table(
+    source: Operand, entries: Values, edges: Sequence[int] = ()
+) -> tuple[Operand, Values] | None:
+    """Return the same function as a table over a coarser form of source, if there is one.
+
+    edges are some codes whose entry differs from the one before, which rule out most forms at once.
+    """
     for create_operand, coarse_codes in source.coarse_forms:
+        if any(coarse_codes[edge] == coarse_codes[edge - 1] for edge in edges):
+            continue
         coarse_entries = np.zeros(coarse_codes.max() + 1, entries.dtype)
         coarse_entries[coarse_codes] = entries
         if (coarse_entries[coarse_codes] == entries).all():
@@ -166,22 +183,32 @@ def _create_lookup(source: Operand, codes: Values, encoding: Encoding) -> Operan
 
 def match_table(source: Operand | None, truth_table: Values) -> Predicate:
     """Return where truth_table[code of source] is true."""
-    true_count = np.count_nonzero(truth_table)
-    if source is None or true_count in (0, len(truth_table)):
-        return ALWAYS if true_count else NEVER
     key = truth_table.tobytes()
-    predicate = source.derived.get(key)
-    if not isinstance(predicate, Predicate):
-        predicate = source.derived[key] = _create_match(source, truth_table)
+    if b"\1" not in key:
+        return NEVER
+    if source is None or b"\0" not in key:
+        return ALWAYS
+    matches = source.matches = {} if source.matches is None else source.matches
+    predicate = matches[key]() if key in matches else None
+    if predicate is None:
+        predicate = _create_match(source, truth_table, _find_edges(key))
+        matches[key] = weakref.ref(predicate, partial(matches.pop, key))
     return predicate
 
 
-def _create_match(source: Operand, truth_table: Values) -> Predicate:
+def _find_edges(truth_table: bytes) -> list[int]:
+    """Return the first three codes at which the result differs from that of the code before."""
+    edges: list[int] = []
+    code = 0
+    while len(edges) < 3 and (code := truth_table.find(1 - truth_table[code], code)) > 0:
+        edges.append(code)
+    return edges
+
+
+def _create_match(source: Operand, truth_table: Values, edges: list[int]) -> Predicate:
     if isinstance(source, Predicate) and truth_table[1]:
         return source
     encoding = source.encoding
-    # The codes at which the result differs from that of the code before.
-    edges = (np.flatnonzero(truth_table[1:] != truth_table[:-1]) + 1).tolist()
     if source.is_bitmap:
         predicate = to_predicate(source) if truth_table[1] else negate_predicate(source)
     elif source.planes:
@@ -201,7 +228,7 @@ def _create_match(source: Operand, truth_table: Values) -> Predicate:
         if validity.source is not source:
             return negate_predicate(validity)
         predicate = match_codes(source, encoding.count, encoding.count)
-    elif coarse := _coarsen_table(source, truth_table):
+    elif coarse := _coarsen_table(source, truth_table, edges):
         return match_table(*coarse)
     elif len(edges) <= 2:
         bounds = [0, *edges] if truth_table[0] and len(edges) == 1 else [*edges, encoding.size]

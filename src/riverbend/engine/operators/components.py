@@ -1,0 +1,146 @@
+"""Binds the components of a release as linear combinations of a few totals."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from riverbend.engine.scalars.arithmetic import clamp_operand
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    create_view,
+    get_validity,
+    list_conjuncts,
+)
+from riverbend.engine.scalars.tables import Table, Term, combine_codes, match_table, to_operand
+from riverbend.protocol.expressions import INTEGER, Column, Constant, Expression, Operation
+from riverbend.protocol.expressions import Operator as OperatorName
+from riverbend.protocol.release import Component
+from riverbend.query import plan
+
+Conjuncts = tuple[Predicate, ...]
+_MAX_FLAG_TABLE_SIZE = 8
+_CLAMPED = Column(" clamped value", INTEGER)
+
+
+class Total(NamedTuple):
+    """A sum by `cell` over the rows that satisfy conjuncts: of `value`'s codes, or else of 1."""
+
+    conjuncts: Conjuncts
+    cell: Operand | None
+    value: Operand | None = None
+    # Whether a patient adds at most 1 to each cell.
+    counts_patients: bool = False
+
+
+class Output(NamedTuple):
+    """A component is the sum of each total times its factor, from bin first_bin on."""
+
+    terms: Sequence[tuple[Total, int]]
+    first_bin: int = 0
+
+
+def bind_outputs(
+    binder: Binder, aggregation: plan.Aggregation, cell: Operand | None
+) -> list[Output]:
+    """Return the output of each component, for rows whose cell number is `cell`."""
+    values: dict[object, Operand] = {}
+    pairs = zip(aggregation.table.components, aggregation.contributions, strict=True)
+    return [_bind_component(binder, *pair, cell, values) for pair in pairs]
+
+
+def _bind_component(
+    binder: Binder,
+    component: Component,
+    contribution: plan.Contribution,
+    cell: Operand | None,
+    clamped_values: dict[object, Operand],
+) -> Output:
+    condition = binder.bind_condition(contribution.condition)
+    if contribution.value is None:
+        conjuncts = tuple(list_conjuncts([condition]))
+        return Output([(Total(conjuncts, cell, None, component.kind == "patient_count"), 1)])
+    term = binder.bind_term(contribution.value)
+    if output := _bind_flag_sum(term, condition, component, cell):
+        return output
+    operand = to_operand(term)
+    conjuncts = tuple(list_conjuncts([condition, *get_validity(operand)]))
+    key = contribution.value, component.lower, component.upper
+    if key not in clamped_values:
+        clamped_values[key] = clamp_operand(
+            _assume_valid(operand), component.lower, component.upper
+        )
+    value = clamped_values[key]
+    factor, constant = 1, 0
+    if component.kind == "centered_sum":
+        factor, constant = 2, -component.lower - component.upper
+    elif component.kind != "sum":
+        binder.define_column(_CLAMPED, value)
+        value = _assume_valid(binder.bind_operand(_describe_quotient(component)))
+        constant = -((component.upper - component.lower) ** 2 // component.divisor // 2)
+    if component.kind == "histogram":
+        value = clamp_operand(value, 0, component.bin_count - 1)
+        total = Total(conjuncts, combine_codes([cell, value]) if cell else value)
+        return Output([(total, 1)], value.encoding.base)
+    terms = [(Total(conjuncts, cell, value), factor)]
+    if constant := constant + factor * value.encoding.base:
+        terms.append((Total(conjuncts, cell), constant))
+    return Output(terms)
+
+
+def _bind_flag_sum(
+    term: Term, condition: Predicate, component: Component, cell: Operand | None
+) -> Output | None:
+    """Bind the sum of a term that has two values as two counts."""
+    if (
+        component.kind not in ("sum", "centered_sum")
+        or not isinstance(term, Table)
+        or len(term.array.values) > _MAX_FLAG_TABLE_SIZE
+    ):
+        return None
+    lower, upper = component.lower, component.upper
+    values = [
+        None if item is None else min(max(int(item), lower), upper) for item in term.array.to_list()
+    ]
+    present = sorted({item for item in values if item is not None})
+    if len(present) != 2:
+        return None
+    low, high = present
+    factor, constant = (1, 0) if component.kind == "sum" else (2, -lower - upper)
+    terms = []
+    for truth_table, weight in (
+        ([item == high for item in values], factor * (high - low)),
+        ([item is not None for item in values], factor * low + constant),
+    ):
+        if weight:
+            test = match_table(term.source, np.array(truth_table))
+            terms.append((Total(tuple(list_conjuncts([condition, test])), cell), weight))
+    return Output(terms)
+
+
+def _assume_valid(operand: Operand) -> Operand:
+    """Return operand for rows on which it is known not to be NULL."""
+    operand = operand.when_valid or operand
+    return (
+        create_view(operand, operand.encoding.with_nullable(False))
+        if operand.encoding.nullable
+        else operand
+    )
+
+
+def _describe_quotient(component: Component) -> Expression:
+    """Return the bin of a histogram, or y*y // divisor of a centered square."""
+
+    def combine(operator: OperatorName, a: Expression, b: Expression | int) -> Expression:
+        return Operation(operator, (a, Constant(b, INTEGER) if isinstance(b, int) else b), INTEGER)
+
+    if component.kind == "histogram":
+        dividend = combine("subtract", _CLAMPED, component.lower)
+    else:
+        centered = combine(
+            "subtract", combine("multiply", _CLAMPED, 2), component.lower + component.upper
+        )
+        dividend = combine("multiply", centered, centered)
+    return combine("integer_divide", dividend, component.divisor)
