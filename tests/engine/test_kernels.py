@@ -203,6 +203,11 @@ def test_functions_of_runs(width):
         for number, operator in enumerate(operators):
             expected = [operator.accumulate(run, dtype=values.dtype) for run in runs]
             assert_equal(kernels.scan_runs(number, vector, bitmap), np.concatenate(expected))
+            ends = np.append(starts, True)[1:]
+            assert_equal(
+                kernels.reduce_runs(number, width, vector, bitmap, from_numpy(ends)),
+                np.concatenate(expected)[ends],
+            )
         numbers = np.cumsum(starts) - 1
         assert_equal(
             kernels.broadcast_runs(from_numpy(values[starts]), bitmap), values[starts][numbers]
@@ -223,6 +228,16 @@ def test_functions_of_runs(width):
         assert_equal(
             kernels.mark_distinct(from_numpy(keys), bitmap, 50),
             np.isin(np.arange(length), first_indexes),
+        )
+
+
+def test_a_merge_is_stable():
+    for generator, length, mask, _ in list_cases(4100):
+        values = draw_values(generator, length, 32, 300)
+        a, b = np.sort(values[~mask]), np.sort(values[mask])
+        assert_equal(
+            kernels.mark_merge(from_numpy(a), from_numpy(b)),
+            np.argsort(np.concatenate([a, b]), kind="stable") >= len(a),
         )
 
 
@@ -306,12 +321,14 @@ SIGNATURES = {
     "gather_values": "vv",
     "mark_changes": "vb",
     "mark_distinct": "4bn",
+    "mark_merge": "44",
     "match_planes": "nbbbb",
     "match_range": "wvvnnb",
     "match_set": "vb",
     "merge_planes": "bbb",
     "multiply_values": "wvv",
     "rank_bits": "b44",
+    "reduce_runs": "nwvbb",
     "scan_bits": "bbn",
     "scan_runs": "nvb",
     "scatter_values": "v4",

@@ -118,6 +118,11 @@ def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:
 def scan_runs(operator: int, values: Vector, starts: Vector, /) -> Vector:
     """Return the running sum (0), minimum (1), maximum (2) or OR (3) within each run."""
 
+def reduce_runs(
+    operator: int, bit_width: int, values: Vector, starts: Vector, ends: Vector, /
+) -> Vector:
+    """Return the elements of scan_runs, computed in bit_width bits, where ends is set."""
+
 def broadcast_runs(values: Vector, starts: Vector, /) -> Vector:
     """Repeat values[i] over run i."""
 
@@ -129,6 +134,9 @@ def search_ranges(keys: Vector, targets: Vector, lows: Vector, highs: Vector, /)
 
 def mark_distinct(keys: Vector, starts: Vector, key_count: int, /) -> Vector:
     """Return the first occurrence of each key within each run."""
+
+def mark_merge(a: Vector, b: Vector, /) -> Vector:
+    """Return which elements of the stable merge of two sorted vectors come from b."""
 
 def mark_changes(values: Vector, starts: Vector, /) -> Vector:
     """Return starts, and each element that differs from the one before, or from 0 if first."""

@@ -48,15 +48,6 @@ def call_math_function(name: str, *arguments: NDArray[Any]) -> NDArray[Any]:
     return to_numpy(kernels.compute_doubles(_MATH_FUNCTIONS.index(name), *vectors)).view(np.float64)
 
 
-def concatenate_vectors(vectors: Sequence[Vector]) -> Vector:
-    """Return the elements of all vectors, in the width of the widest."""
-    return (
-        vectors[0]
-        if len(vectors) == 1 and vectors[0].bit_width > 1
-        else from_numpy(np.concatenate([to_numpy(item) for item in vectors]))
-    )
-
-
 def convert_vector(vector: Vector, bit_width: int) -> Vector:
     """Return vector with elements of bit_width bits, which is at least 8."""
     if vector.bit_width == bit_width:

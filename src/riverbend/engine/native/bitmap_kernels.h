@@ -346,6 +346,27 @@ KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_
     }
 }
 
+/* output is all zero. */
+KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length) {
+    size_t left = 0, right = 0;
+    while (left < a_length && right < b_length) {
+        size_t position = left + right;
+        size_t count = MIN(64 - position % 64, MIN(a_length - left, b_length - right));
+        u64 bits = 0;
+        for (size_t index = 0; index < count; index++) {
+            u64 is_right = b[right] < a[left];
+            bits |= is_right << index;
+            right += is_right;
+            left += 1 - is_right;
+        }
+        output[position / 64] |= bits << position % 64;
+    }
+    if (left < a_length) return;
+    for (size_t position = left + right; position < a_length + b_length;
+         position = (position | 63) + 1)
+        output[position / 64] |= ~0ull << position % 64;
+}
+
 #include "plane_kernels.h"
 #include "range_kernels.h"
 
@@ -378,6 +399,7 @@ const Kernels KERNELS = {
     .split_bytes = split_bytes,
     .match_set = match_set,
     .mark_distinct = mark_distinct,
+    .mark_merge = mark_merge,
     .gather_bits = gather_bits,
     .sum_range_lengths = sum_range_lengths,
     .copy_byte_ranges = copy_byte_ranges,

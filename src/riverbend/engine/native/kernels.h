@@ -11,6 +11,7 @@
 #include <stdint.h>
 
 #define PADDING 512
+#define TILE_LENGTH 1024
 #define MAX_TRANSLATED_LENGTH 2560
 #define WORD_COUNT(length) (((length) + 63) / 64)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -52,7 +53,11 @@ typedef struct {
     void (*compress)(void *output, const void *input, const u64 *mask, size_t length);
     void (*expand)(void *output, const void *input, const u64 *mask, size_t length, u64 fill);
     void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
-    void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator);
+    void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator,
+                 u64 total);
+    /* Continues from total over 1 to TILE_LENGTH elements, and returns the end of the output. */
+    void *(*reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
+                    size_t length, int operator, u64 * total);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
     /* bytes[b] holds byte b of each entry of a table, padded to whole pages of 256 entries. */
     void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t entry_count,
@@ -93,6 +98,7 @@ typedef struct {
     /* stamps has last + 1 elements, all zero. */
     void (*mark_distinct)(u64 *output, const u32 *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last);
+    void (*mark_merge)(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length);
     void (*gather_bits)(u64 *output, const u64 *table, u32 last, const u32 *indexes, size_t length);
     u64 (*sum_range_lengths)(const u32 *lows, const u32 *highs, size_t range_count, u32 length);
     void (*copy_byte_ranges)(u8 *output, const u8 *input, u32 length, size_t element_size,

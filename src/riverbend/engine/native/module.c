@@ -4,7 +4,6 @@
 
 #include <math.h>
 
-#define TILE_LENGTH 1024
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
 #define MAX_REPLICATED_CELL_COUNT 1024
 
@@ -223,6 +222,8 @@ static PyMethodDef methods[] = {
     METHOD(sort_runs),
     METHOD(search_ranges),
     METHOD(mark_distinct),
+    METHOD(reduce_runs),
+    METHOD(mark_merge),
     METHOD(mark_changes),
     METHOD(bound_runs),
     METHOD(copy_ranges),

@@ -14,7 +14,25 @@ FUNCTION(scan_runs) {
     REQUIRE(arguments[0].number <= SCAN_OR && input.bit_width > 1 && has_first_start(starts));
     COMPUTE(length, input.bit_width,
             get_typed(input.bit_width)
-                ->scan(result->data, input.data, starts.data, length, arguments[0].number));
+                ->scan(result->data, input.data, starts.data, length, arguments[0].number, 0));
+    return (PyObject *)result;
+}
+
+FUNCTION(reduce_runs) {
+    PARSE("nwVBB");
+    Argument starts = arguments[3], ends = arguments[4];
+    int width = arguments[1].number;
+    REQUIRE(arguments[0].number <= SCAN_OR && has_first_start(starts));
+    Tile tile;
+    u64 total = 0;
+    COMPUTE(count_set_bits(ends.vector), width, {
+        void *output = result->data;
+        FOR_EACH_TILE()
+            output = get_typed(width)->reduce(
+                output, read_tile(arguments[2], first, size, width, &tile),
+                get_address(starts.data, first, 1), get_address(ends.data, first, 1), size,
+                arguments[0].number, &total);
+    });
     return (PyObject *)result;
 }
 
@@ -71,6 +89,16 @@ FUNCTION(mark_distinct) {
         memset(scratch->data, 0, key_count * sizeof(u32));
         kernels->mark_distinct(result->data, arguments[0].data, arguments[1].data, length,
                                scratch->data, key_count - 1);
+    });
+    return (PyObject *)result;
+}
+
+FUNCTION(mark_merge) {
+    PARSE("ii");
+    Argument a = arguments[0], b = arguments[1];
+    COMPUTE(a.length + b.length, 1, {
+        memset(result->data, 0, get_byte_count(result->length, 1));
+        kernels->mark_merge(result->data, a.data, a.length, b.data, b.length);
     });
     return (PyObject *)result;
 }

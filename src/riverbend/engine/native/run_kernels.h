@@ -38,12 +38,14 @@ KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operator) {
 }
 #endif
 
-KERNEL __attribute__((always_inline)) void
-TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, int operator) {
+/* total is the result so far of a run that starts before input. */
+KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *input,
+                                                            const u64 *starts, size_t length,
+                                                            int operator, T total) {
 #ifdef AVX512
     const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
     const u64 first_lanes = ~0ull / ALL_LANES;
-    __m512i carry = _mm512_setzero_si512();
+    __m512i carry = SIMD(set1)(total);
     for (size_t first = 0; first < length; first += 64) {
         /* Bit i of masks[step] says that element i - 2**step is in the same run and register. */
         u64 masks[6], continues = ~starts[first / 64];
@@ -65,7 +67,7 @@ TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, in
     }
 #elif defined(AVX2) && BITS <= 32
     const __m256i lanes = _mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0);
-    __m256i carry = _mm256_setzero_si256();
+    __m256i carry = _mm256_set1_epi32(total);
     for (size_t first = 0; first < length; first += 64) {
         u32 wide[64];
         for (int index = 0; index < 64; index++) wide[index] = input[first + index];
@@ -86,7 +88,6 @@ TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, in
         for (int index = 0; index < 64; index++) output[first + index] = wide[index];
     }
 #else
-    T total = 0;
     for (size_t first = 0; first < length; first += 64) {
         u64 bits = starts[first / 64];
         for (size_t index = first; index < first + 64; index++, bits >>= 1) {
@@ -103,11 +104,22 @@ TYPED(scan_with)(T *output, const T *input, const u64 *starts, size_t length, in
 }
 
 KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size_t length,
-                        int operator) {
-    if (operator== SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM);
-    if (operator== SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN);
-    if (operator== SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX);
-    if (operator== SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR);
+                        int operator, u64 total) {
+    if (operator== SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM, total);
+    if (operator== SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN, total);
+    if (operator== SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX, total);
+    if (operator== SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR, total);
+}
+
+KERNEL void *TYPED(reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
+                           size_t length, int operator, u64 * total) {
+    _Alignas(64) T running[TILE_LENGTH + 1];
+    TYPED(scan)(running, input, starts, length, operator, * total);
+    *total = running[length - 1];
+    for (size_t piece = 0; piece < PIECE_COUNT(length); piece++)
+        output = TYPED(compress_piece)(output, running + piece * PIECE_LENGTH,
+                                       ((const TYPED(Piece) *)ends)[piece]);
+    return output;
 }
 
 #ifdef AVX2
@@ -132,9 +144,11 @@ KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, con
         u32 high = MIN(highs[index], key_count), low = MIN(lows[index], high), count = high - low;
         T target = ((const T *)targets)[index];
 #ifdef AVX2
-        for (; count > LANE_COUNT; count -= count / 2)
+        for (; count > MIN(2 * LANE_COUNT, 64); count -= count / 2)
             low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
         u64 less = TYPED(match_less)(keys + low, target);
+        if (LANE_COUNT < 64)
+            less |= TYPED(match_less)(keys + low + LANE_COUNT, target) << LANE_COUNT % 64;
         output[index] = low + POPCOUNT(_bzhi_u64(less, count));
 #else
         for (; count > 1; count -= count / 2)

@@ -286,6 +286,7 @@ static const TypedKernels TYPED(kernels) = {
     .expand = TYPED(expand),
     .broadcast = TYPED(broadcast),
     .scan = TYPED(scan),
+    .reduce = TYPED(reduce),
     .gather = TYPED(gather),
     .translate = TYPED(translate),
     .scatter = TYPED(scatter),

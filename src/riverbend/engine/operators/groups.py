@@ -13,6 +13,7 @@ from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import (
     mark_key_changes,
     pack_keys,
+    remove_determined_keys,
     select_distinct,
     sort_rows,
 )
@@ -105,11 +106,9 @@ def _bind_grouping(binder: Binder, group: relations.Group, source: Operator) -> 
 
 def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand]:
     """Return the keys that split a patient's rows further than the others do."""
-    varying = [key for key in dict.fromkeys(keys) if not source.is_patient_level(key)]
-    for key in list(varying):
-        if any(other is not key and key.tokens <= other.determined_tokens for other in varying):
-            varying.remove(key)
-    return varying
+    return remove_determined_keys(
+        [key for key in dict.fromkeys(keys) if not source.is_patient_level(key)]
+    )
 
 
 class Distinct(Operator):

@@ -20,6 +20,7 @@ from riverbend.engine.vectors import (
     add_vectors,
     convert_vector,
     create_sequence,
+    find_ends,
     from_numpy,
     is_ascending,
     is_full,
@@ -80,7 +81,14 @@ def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
 
 def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Operand]:
     """Return the keys that a stable sort of the rows of source needs, which may be none."""
-    keys = [create_sort_key(term) for term in terms if not source.is_patient_level(term.operand)]
+    keys = []
+    for term in terms:
+        operand = term.operand
+        if not source.is_patient_level(operand):
+            keys.append(create_sort_key(term))
+            is_reversed = term.descending and (term.nulls_first or not operand.encoding.nullable)
+            if is_reversed and source.is_sorted(operand):
+                keys[-1].reversed_operand = operand
     while keys and source.is_sorted(keys[-1]):
         keys.pop()
     return keys
@@ -121,22 +129,44 @@ def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vec
     return starts
 
 
-def reduce_runs(operator: int, values: Vector, rows: Rows) -> Vector:
-    """Return the sum, minimum or maximum of values over each run."""
-    return kernels.compress_vector(
-        kernels.scan_runs(operator, widen_vector(values), rows.starts), rows.ends
-    )
+def reduce_runs(operator: int, values: Vector, rows: Rows, bit_width: int = 0) -> Vector:
+    """Return the sum, minimum or maximum of values over each run, by default in their width."""
+    width = bit_width or max(values.bit_width, 8)
+    return kernels.reduce_runs(operator, width, values, rows.starts, rows.ends)
 
 
 def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
     """Return the row of each run that a stable sort by keys would put first."""
-    for key in keys:
+    for index, key in enumerate(keys):
         if rows.length == rows.count_runs():
             return rows
+        operands = [item.reversed_operand for item in keys[index:] if item.reversed_operand]
+        if len(operands) == len(keys) - index:
+            return select_rows(rows, _mark_last_ties(rows, operands))
+        if key.reversed_operand:
+            first_ties = _mark_last_ties(rows, [key.reversed_operand])
+            rows = select_rows(rows, kernels.scan_bits(first_ties, rows.starts, False))
+            continue
         codes = widen_vector(rows.get_vector(key))
         least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
         rows = select_rows(rows, match_equal(codes, least))
     return select_rows(rows, rows.starts)
+
+
+def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
+    """Return the first of each run's last rows that are equal in keys."""
+    changes = mark_key_changes(rows, remove_determined_keys(keys), rows.starts)
+    last_changes = find_ends(kernels.compress_vector(rows.starts, changes))
+    return kernels.expand_vector(last_changes, changes, 0)
+
+
+def remove_determined_keys(keys: Sequence[Operand]) -> list[Operand]:
+    """Return keys without those in which rows are equal whenever they are in another."""
+    remaining = list(keys)
+    for key in keys:
+        if any(other is not key and key.tokens <= other.determined_tokens for other in remaining):
+            remaining.remove(key)
+    return remaining
 
 
 def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Rows:

@@ -258,7 +258,9 @@ def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
     if function == "last" or (function == "max" and reduction.is_sorted):
         return select_rows(rows, rows.ends).get_vector(argument)
     if function == "sum":
-        totals = reduce_runs(SCAN_SUM, read_addends(reduction, rows), rows)
+        is_plain = not argument.encoding.base and reduction.encoding is not ANY_INTEGER
+        addends = rows.get_vector(argument) if is_plain else read_addends(reduction, rows)
+        totals = reduce_runs(SCAN_SUM, addends, rows, reduction.encoding.bit_width)
         return add_constant(totals, -reduction.encoding.base, totals.bit_width)
     if function in ("min", "max"):
         return reduce_runs(

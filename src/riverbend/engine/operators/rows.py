@@ -11,6 +11,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.storage import ROW_NAME
+from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Predicate, Tokens, create_column
 from riverbend.engine.vectors import (
@@ -52,6 +53,11 @@ class Rows:
     def groups(self) -> Vector:
         """The groups that have a run."""
         raise NotImplementedError
+
+    @cached_property
+    def arrays(self) -> dict[Operand, Array]:
+        """The values of the operands that NumPy has read."""
+        return {}
 
     @cached_property
     def ends(self) -> Vector:

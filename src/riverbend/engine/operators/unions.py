@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from functools import partial, reduce
 
-import numpy as np
-
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
@@ -14,18 +12,22 @@ from riverbend.engine.operators.rows import ROW, Rows
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import unify_terms
 from riverbend.engine.scalars.operands import Operand, create_column, merge_tokens
-from riverbend.engine.vectors import OR, concatenate_vectors, from_numpy, to_numpy
+from riverbend.engine.vectors import (
+    OR,
+    convert_vector,
+    create_ones,
+    find_bits,
+    invert_bits,
+    widen_vector,
+)
 from riverbend.protocol import relations
 
 
 class UnionRows(Rows):
     """The rows of all branches. sources[column][i] is that column in branches[i]."""
 
-    def __init__(
-        self, block: Block, branches: Sequence[Rows], sources: dict[Operand, list[Operand]]
-    ) -> None:
+    def __init__(self, branches: Sequence[Rows], sources: dict[Operand, list[Operand]]) -> None:
         super().__init__()
-        self._block = block
         self._branches = branches
         self._sources = sources
 
@@ -41,24 +43,49 @@ class UnionRows(Rows):
 
     @cached_property
     def starts(self) -> Vector:
-        only_first = kernels.slice_vector(kernels.fill_vector(1, 1, 1), 0, self.length, 0)
-        return kernels.mark_changes(self._block.find_patients(self.get_vector(ROW)), only_first)
+        patients = self._interleave(
+            [kernels.broadcast_runs(find_bits(item.groups), item.starts) for item in self._branches]
+        )
+        return kernels.mark_changes(
+            patients, kernels.slice_vector(create_ones(1), 0, self.length, 0)
+        )
 
     @cached_property
-    def _order(self) -> Vector:
-        # NumPy's stable sort merges the ascending runs that it finds.
-        order = np.argsort(to_numpy(self._concatenate(ROW)), kind="stable")
-        return from_numpy(order.astype(np.uint32))
+    def _masks(self) -> list[Vector]:
+        """For each later branch, its rows in the merge with all the branches before it."""
+        keys, *others = (convert_vector(item, 32) for item in self._read_branches(ROW))
+        masks = []
+        for other in others:
+            masks.append(kernels.mark_merge(keys, other))
+            if len(masks) < len(others):
+                keys = _interleave_pair(keys, other, masks[-1])
+        return masks
 
     def count_runs(self) -> int:
         return kernels.count_bits(self.groups)
 
-    def _concatenate(self, column: Operand) -> Vector:
+    def _read_branches(self, column: Operand) -> list[Vector]:
         pairs = zip(self._branches, self._sources[column], strict=True)
-        return concatenate_vectors([branch.get_vector(source) for branch, source in pairs])
+        return [branch.get_vector(source) for branch, source in pairs]
+
+    def _interleave(self, vectors: Sequence[Vector]) -> Vector:
+        result = widen_vector(vectors[0])
+        for vector, mask in zip(vectors[1:], self._masks, strict=True):
+            result = _interleave_pair(result, vector, mask)
+        return result
 
     def load_column(self, column: Operand) -> Vector:
-        return kernels.gather_values(self._concatenate(column), self._order)
+        return self._interleave(self._read_branches(column))
+
+
+def _interleave_pair(a: Vector, b: Vector, mask: Vector) -> Vector:
+    """Return the elements of b where mask is set, and those of a elsewhere."""
+    return kernels.blend_values(
+        max(a.bit_width, b.bit_width),
+        mask,
+        kernels.expand_vector(b, mask, 0),
+        kernels.expand_vector(a, invert_bits(mask), 0),
+    )
 
 
 class Union(Operator):
@@ -85,5 +112,5 @@ class Union(Operator):
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         return UnionRows(
-            block, [branch.execute(block, candidates) for branch in self._branches], self._sources
+            [branch.execute(block, candidates) for branch in self._branches], self._sources
         )

@@ -7,9 +7,10 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars import arithmetic
-from riverbend.engine.scalars.arrays import Array, create_array, evaluate_operation
+from riverbend.engine.scalars.arrays import NO_NULLS, Array, create_array, evaluate_operation
 from riverbend.engine.scalars.calls import evaluate_call
 from riverbend.engine.scalars.choices import (
     choose_term,
@@ -24,6 +25,7 @@ from riverbend.engine.scalars.encodings import (
     get_integer_encoding,
 )
 from riverbend.engine.scalars.operands import (
+    NEVER,
     NO_TOKENS,
     Operand,
     Predicate,
@@ -39,6 +41,7 @@ from riverbend.engine.scalars.tables import (
     Term,
     combine_codes,
     get_tokens,
+    match_table,
     to_condition,
     to_operand,
     to_table,
@@ -375,19 +378,33 @@ def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> En
     return ANY_INTEGER
 
 
-def _read_array(term: Term, rows: RowSource) -> Array:
+def _create_reader(term: Term) -> Callable[[RowSource], Array]:
+    """Return a function that gives the values of term for some rows."""
     if isinstance(term, Operand):
-        return term.get_array(rows)
-    return (
-        term.array.take_rows(to_numpy(rows.get_vector(term.source))) if term.source else term.array
-    )
+        return term.get_array
+    source, array = term.source, term.array
+    if source is None:
+        return lambda _: array
+    if array.values.dtype.kind not in "if":
+        return lambda rows: array.take_rows(to_numpy(rows.get_vector(source)))
+    # The kernels look up numbers several times faster than NumPy.
+    table = from_numpy(array.values.view(f"u{array.values.itemsize}"))
+    is_null = match_table(source, array.nulls)
+
+    def read_numbers(rows: RowSource) -> Array:
+        values = to_numpy(kernels.gather_values(table, rows.get_vector(source)))
+        nulls = NO_NULLS if is_null is NEVER else to_numpy(rows.get_vector(is_null)).view(np.bool_)
+        return Array(values.view(array.values.dtype), nulls)
+
+    return read_numbers
 
 
 def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
     tokens = NO_TOKENS.union(*map(get_tokens, arguments))
+    readers = list(map(_create_reader, arguments))
 
     def compute_array(rows: RowSource) -> Array:
-        return _evaluate_function(function, [_read_array(item, rows) for item in arguments])
+        return _evaluate_function(function, [read_array(rows) for read_array in readers])
 
     def compute_bitmap(expected: bool, rows: RowSource) -> Vector:
         return from_numpy(np.broadcast_to(compute_array(rows).match_truth(expected), rows.length))

@@ -91,7 +91,7 @@ class Encoding:
             return Array(self.dictionary.take(codes.astype(np.intp), mode="clip"), nulls)
         if self.is_double:
             codes = codes.astype(np.uint64, copy=False)
-            bits = np.where(codes >= _SIGN_BIT, codes ^ _SIGN_BIT, ~codes)
+            bits = codes ^ _get_flipped_bits(~codes)
             return Array(bits.view(np.float64), nulls)
         values = codes.astype(np.int64)
         if self.base:
@@ -109,7 +109,7 @@ class Encoding:
             codes = np.searchsorted(self.dictionary, array.values)
         elif self.is_double:
             bits = (array.values + 0.0).view(np.uint64)
-            codes = np.where(bits >= _SIGN_BIT, ~bits, bits ^ _SIGN_BIT)
+            codes = bits ^ _get_flipped_bits(bits)
         else:
             if self.count == MAX_CODE_COUNT and ((array.values < self.base) & ~array.nulls).any():
                 raise UnsupportedError(f"the integer {MIN_INTEGER} has no code")
@@ -124,6 +124,12 @@ class Encoding:
         """Return the codes of array as a vector of the given length."""
         codes = self.encode_array(array)
         return from_numpy(codes if len(codes) == length else np.broadcast_to(codes, length))
+
+
+def _get_flipped_bits(bits: Values) -> Values:
+    """Return where a double and its code differ: all bits if it is negative, else the sign."""
+    flipped: Values = (bits.view(np.int64) >> 63).view(np.uint64) | _SIGN_BIT
+    return flipped
 
 
 @functools.lru_cache(maxsize=128)

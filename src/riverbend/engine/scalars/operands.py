@@ -20,6 +20,10 @@ class RowSource(Protocol):
     """The rows on which an operand is computed."""
 
     @property
+    def arrays(self) -> "dict[Operand, Array]":
+        """The values of the operands that NumPy has read."""
+
+    @property
     def length(self) -> int:
         """The number of rows."""
 
@@ -49,6 +53,8 @@ class Operand:
     when_valid: "Operand | None" = None
     # An operand of whose codes these codes are a non-decreasing function.
     order_source: "Operand | None" = None
+    # For a sort key: a sorted operand of whose codes these codes are a decreasing function.
+    reversed_operand: "Operand | None" = None
     # Within a patient, rows that are equal in this operand are equal in these columns.
     determined_tokens = NO_TOKENS
     # Computes the values without encoding them.
@@ -67,9 +73,14 @@ class Operand:
 
     def get_array(self, rows: RowSource) -> Array:
         """Return the values for rows."""
-        if self.compute_array:
-            return self.compute_array(rows)
-        return self.encoding.decode_vector(rows.get_vector(self))
+        array = rows.arrays.get(self)
+        if array is None:
+            array = rows.arrays[self] = (
+                self.compute_array(rows)
+                if self.compute_array
+                else self.encoding.decode_vector(rows.get_vector(self))
+            )
+        return array
 
 
 class Predicate(Operand):
