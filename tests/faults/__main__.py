@@ -159,6 +159,9 @@ def run_soaks(
         float, typer.Option(help="Of all hospitals, with --bursts.")
     ] = _BURST_ROW_COUNT,
     researchers: Annotated[int, typer.Option(help="With --bursts.")] = 2000,
+    restores: Annotated[
+        bool, typer.Option(help="With --bursts, also restore whole hospitals from backups.")
+    ] = False,
     data_directory: Annotated[
         Path | None, typer.Option(help="The benchmark's snapshots, on the file system of TMPDIR.")
     ] = None,
@@ -171,7 +174,7 @@ def run_soaks(
     fields = {"replica_count": replicas, "hub_replica_count": hub_replicas}
     if bursts:
         options = _build_burst_options(rows, hospitals or 40, burst_runs, burst_interval)
-        fields |= {"options": options, "data_directory": data_directory}
+        fields |= {"options": options, "data_directory": data_directory, "has_restores": restores}
         fields["researcher_count"] = researchers - 1
     else:
         fields["hospital_count"] = hospitals or 3

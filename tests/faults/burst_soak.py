@@ -39,9 +39,12 @@ _SAMPLE_PAGE_SIZE = 20
 
 
 class BurstFaults:
-    """Chooses the faults of each burst. A group has one fault at a time."""
+    """Chooses the faults of each burst. A group has one fault at a time.
 
-    def __init__(self, scenario, seed):
+    has_restores also restores each hospital once from backups, which is beyond the fault model.
+    """
+
+    def __init__(self, scenario, seed, has_restores):
         self._faults, self._workload = scenario.faults, scenario.workload
         self._random = random.Random(seed)
         self._row_counts = {get_owner(name): n for name, n in self._workload.row_counts.items()}
@@ -50,6 +53,8 @@ class BurstFaults:
             for group, row_count in {HUB_GROUP: 0, **self._row_counts}.items()
         }
         self._tasks = {}
+        self._unrestored_hospitals = list(self._row_counts) * has_restores
+        self._random.shuffle(self._unrestored_hospitals)
 
     async def wait_for_repairs(self):
         await asyncio.gather(*self._tasks.values())
@@ -66,6 +71,9 @@ class BurstFaults:
             return
         start_time = self._workload.start_burst(index)
         hospitals, weights = list(self._row_counts), list(self._row_counts.values())
+        if self._unrestored_hospitals:
+            hospital = self._unrestored_hospitals.pop()
+            self._start_fault(hospital, GroupFaults.run_restore, start_time + ACTIVE_SECONDS)
         count = max(1, len(hospitals) // _HOSPITALS_PER_FAULT // 2)
         outage_ranges = [_OUTAGE_SECONDS] * (index % _BURSTS_PER_OUTAGE == 1)
         outage_ranges += [_SHORT_OUTAGE_SECONDS] * (count + 1) * has_short_deadline(index)
@@ -120,7 +128,14 @@ async def _record_value_check(scenario):
 
 
 async def run_burst_soak(
-    directory, seed, duration_seconds, runs_per_second, options, data_directory, **fields
+    directory,
+    seed,
+    duration_seconds,
+    runs_per_second,
+    options,
+    data_directory,
+    has_restores=False,
+    **fields,
 ):
     """Return the report. data_directory has the benchmark's snapshots, or else is None.
 
@@ -142,7 +157,7 @@ async def run_burst_soak(
         budget=settings.budget,
         **fields,
     ) as scenario:
-        workload, faults = scenario.workload, BurstFaults(scenario, seed)
+        workload, faults = scenario.workload, BurstFaults(scenario, seed, has_restores)
         await workload.prepare_bursts()
         async with workload.generate_load(runs_per_second, has_races=True):
             print(f"{time.strftime('%X')} bursts and faults for {duration_seconds:g} s", flush=True)

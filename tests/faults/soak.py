@@ -63,6 +63,21 @@ class GroupFaults:
             await asyncio.sleep(duration_seconds)
             faults.heal_links(links)
 
+    async def run_restore(self, start_time):
+        """Back up every replica now, and roll all of them back at the monotonic start_time."""
+        faults = self._faults
+        await faults.wait_until_ready(*self._names)
+        backup_paths = await asyncio.gather(*map(faults.create_backup, self._names))
+        await asyncio.sleep(max(0, start_time - time.monotonic()))
+        await faults.kill(*self._names)
+        faults.record_fault("restore_group", [self._group])
+        for name, path in zip(self._names, backup_paths, strict=True):
+            await asyncio.to_thread(faults.restore_backup, name, path)
+            path.unlink()
+        faults.delete_witnesses(*self._names)
+        faults.start(*self._names)
+        await faults.wait_until_ready(*self._names)
+
     async def _hold_fault(self):
         await asyncio.sleep(self._random.uniform(*_FAULT_SECONDS))
 
