@@ -6,6 +6,7 @@ import pytest
 import uvloop
 from OpenSSL import SSL
 
+from riverbend import OverloadedError, UnavailableError
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.calls import Vouch
@@ -124,3 +125,25 @@ def test_a_dial_that_lost_the_race_is_cancelled_and_gets_no_handshake(identities
         client.close()
 
     uvloop.run(check())
+
+
+@pytest.mark.parametrize("is_first_refused", [True, False])
+def test_an_overload_is_reported_only_if_every_attempt_was_refused(start_group, is_first_refused):
+    async def check():
+        async with start_group() as (client, current, other):
+            current.is_answering = other.is_answering = False
+            call = asyncio.create_task(client.call(Vouch(), 30, HEDGE_SECONDS))
+            while not other.calls:
+                await asyncio.sleep(0.001)
+            current.is_answering = other.is_answering = True
+            errors = [OverloadedError("busy"), OverloadedError("busy")]
+            if not is_first_refused:
+                errors[1] = UnavailableError("unknown")
+            for replica, error in zip((other, current), errors, strict=True):
+                connection, call_id = replica.calls[0]
+                connection.reply_error(call_id, error)
+                await asyncio.sleep(0.01)
+            return await asyncio.gather(call, return_exceptions=True)
+
+    (outcome,) = asyncio.run(check())
+    assert isinstance(outcome, OverloadedError) if is_first_refused else outcome is None

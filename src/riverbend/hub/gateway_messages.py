@@ -23,7 +23,7 @@ class SetRevocations(msgspec.Struct, tag=True):
 
 
 class AnnounceProgress(msgspec.Struct, tag=True):
-    """The replica has just committed a command of its own, so it is not cut off."""
+    """The replica has just completed a proposal or a read barrier, so it is not cut off."""
 
 
 NodeMessage = ReloadCertificate | SetRevocations | AnnounceProgress

@@ -90,11 +90,15 @@ class HubNode(Node):
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
         result = await super().commit_command(command)
+        self.announce_progress()
+        return result
+
+    def announce_progress(self) -> None:
+        """Tell the gateways that a proposal or a read barrier of this replica has completed."""
         now = asyncio.get_running_loop().time()
         if now - self._progress_time >= _PROGRESS_INTERVAL_SECONDS:
             self._progress_time = now
             self._notify_gateways(gateway_messages.AnnounceProgress())
-        return result
 
     def _notify_gateways(self, message: gateway_messages.NodeMessage) -> None:
         for gateway in self._gateways:

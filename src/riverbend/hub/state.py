@@ -1,5 +1,6 @@
 """The hub's replicated state machine. It reads no clock, and a refusal changes nothing."""
 
+import collections
 import sqlite3
 from collections.abc import Callable
 
@@ -34,6 +35,8 @@ class HubState:
         self.on_run_change: Callable[[Run], None] = lambda _: None
         # Called with the id of a request that may have changed.
         self.on_request_change: Callable[[str], None] = lambda _: None
+        # The runs that each owner has answered since this process started. It decides nothing here.
+        self.answer_counts: collections.Counter[str] = collections.Counter()
 
     def open(self, database: sqlite3.Connection) -> None:
         """Attach to the database."""
@@ -171,7 +174,11 @@ class HubState:
             self.on_request_change(requests.apply_decision(self.store, owner, endorsement))
         if report.endorsements:
             self._load_last_integration_sequence()
-        return self.runs.apply_answers(owner, report.answers)
+        inbox = self.runs.inboxes[owner]
+        open_run_count = len(inbox)
+        outcomes = self.runs.apply_answers(owner, report.answers)
+        self.answer_counts[owner] += open_run_count - len(inbox)
+        return outcomes
 
     def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
         if is_removed:

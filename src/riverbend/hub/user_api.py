@@ -1,17 +1,23 @@
 """The calls that users make to the hub. The gateway has verified their signatures."""
 
-import collections
+import asyncio
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from riverbend.hub import commands
+from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.runs import Run
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import NotFoundError, OverloadedError, PermissionDeniedError
+from riverbend.protocol.errors import (
+    NotFoundError,
+    OverloadedError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from riverbend.protocol.text import quote_value
 from riverbend.transport.identity import Identity, Role
 
@@ -21,6 +27,10 @@ if TYPE_CHECKING:
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
 # With no more open runs than this, researchers are sent to the leader, which saves them three hops.
 _MAX_RUNS_AT_LEADER = 4
+# Other replicas do not see this one's proposals, so this bounds how far a limit can be exceeded.
+_MAX_PROPOSED_ADMISSIONS = 128
+_MAX_ADMISSION_SECONDS = 15
+_REASSESSMENT_SECONDS = 0.3
 
 
 class UserApi:
@@ -30,8 +40,8 @@ class UserApi:
         self._node = node
         self._catalog = node.catalog
         self._read_barrier = node.replica.read_barrier
-        # Proposed but not yet applied admissions: by researcher, and in all under None.
-        self._admission_counts: collections.Counter[str | None] = collections.Counter()
+        self._admission = AdmissionControl(node.config, node.state)
+        self._admission_slots = asyncio.Semaphore(_MAX_PROPOSED_ADMISSIONS)
         self.overload_count = 0
         register = node.service.register
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
@@ -105,22 +115,13 @@ class UserApi:
         if not self._catalog.find_request_state(document.request_id):
             await self._find_request(caller, document.request_id)
         self._catalog.load_run_limits(document.request_id).check_run(document)
-        if self._find_overload(document):
-            # A refusal takes a linearizable read: this replica may lack the run, or closures.
-            await self._read_barrier()
-            cause = self._find_overload(document)
-            if cause and not self._node.state.runs.find_run(document.compute_id()):
-                self.overload_count += 1
-                raise OverloadedError(f"{cause}; submit the run again in 1 s", 1.0)
-        counts = self._admission_counts
-        counts[caller.name] += 1
-        counts[None] += 1
         try:
-            command = commands.AdmitRun(call.run, get_unix_milliseconds())
-            run: Run = await self._node.commit_command(command)
-        finally:
-            counts[caller.name] -= 1
-            counts[None] -= 1
+            async with asyncio.timeout(_MAX_ADMISSION_SECONDS):
+                run = await self._admit_run(call.run, document)
+        except TimeoutError:
+            raise UnavailableError(
+                f"{self._node.config.name} did not admit the run within {_MAX_ADMISSION_SECONDS} s"
+            ) from None
         # The run may have changed since its admission was applied.
         runs = self._node.state.runs
         status = runs.get_status(runs.find_run(run.id) or run)
@@ -128,17 +129,36 @@ class UserApi:
             return status
         return msgspec.structs.replace(status, preferred_address=self._node.leader_address)
 
-    def _find_overload(self, run: RunDocument) -> str | None:
-        config, runs = self._node.config, self._node.state.runs
-        own_count = runs.running_counts[run.researcher] + self._admission_counts[run.researcher]
-        if own_count >= config.max_open_runs_per_researcher:
-            return f"{run.researcher} has {own_count} open runs, the limit"
-        capacity = config.max_open_runs_per_owner - self._admission_counts[None]
-        if len(runs.running) >= capacity:
-            for owner in map(get_owner, run.datasets):
-                if len(runs.inboxes[owner]) >= capacity:
-                    return f"{owner} has {config.max_open_runs_per_owner} open runs, the limit"
-        return None
+    async def _admit_run(self, signed: Signed, document: RunDocument) -> Run:
+        node, loop = self._node, asyncio.get_running_loop()
+        while True:
+            if not self._admission.assess_run(document, loop.time()):
+                async with self._admission_slots:
+                    if not self._admission.assess_run(document, loop.time()):
+                        return await self._commit_admission(signed, document.researcher)
+            # A refusal takes a linearizable read: this replica may lack the run, or closures.
+            await self._read_barrier()
+            node.announce_progress()
+            verdict = self._admission.assess_run(document, loop.time())
+            if verdict and node.state.runs.find_run(document.compute_id()):
+                return await self._commit_admission(signed, document.researcher)
+            if isinstance(verdict, OverloadedError):
+                self.overload_count += 1
+                raise verdict
+            if verdict:
+                await asyncio.sleep(_REASSESSMENT_SECONDS)
+
+    async def _commit_admission(self, signed: Signed, researcher: str) -> Run:
+        counts = self._admission.proposal_counts
+        counts[researcher] += 1
+        counts[None] += 1
+        try:
+            command = commands.AdmitRun(signed, get_unix_milliseconds())
+            run: Run = await self._node.commit_command(command)
+            return run
+        finally:
+            counts[researcher] -= 1
+            counts[None] -= 1
 
     async def _get_run_status(
         self, caller: Identity, call: hub_calls.GetRunStatus

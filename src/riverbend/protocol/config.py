@@ -60,6 +60,7 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
     # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
+    # It refuses earlier if an owner's measured speed would make the run late.
     max_open_runs_per_owner: int = 2000
     max_open_runs_per_researcher: int = 1000
 

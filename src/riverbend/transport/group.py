@@ -160,26 +160,30 @@ class GroupClient:
         body = encode(call)
         attempts: dict[asyncio.Future[bytes], int] = {}
         index = self._current_index
-        failure_count = 0
+        failure_count = refusal_count = 0
+        is_refused = False
         cause = "no reply"
         try:
             while loop.time() < expires_at:
-                if index not in attempts.values():
+                # After a refusal, the outstanding attempts get the chance to be refused too.
+                if index not in attempts.values() and not (is_refused and attempts):
                     attempts[self.endpoints[index].send_call(body)] = index
                 done = await self._wait_for_attempts(attempts, hedge_seconds, expires_at)
+                is_refused = False
                 for attempt in done:
                     attempt_index = attempts.pop(attempt)
                     error = attempt.exception()
                     # OverloadedError promises no effect, which another attempt could still have.
-                    is_only_attempt = len(attempts) + failure_count == 0
-                    is_refusal = isinstance(error, OverloadedError) and is_only_attempt
-                    if is_refusal or not isinstance(error, UnavailableError):
+                    is_refused = isinstance(error, OverloadedError)
+                    is_refused &= refusal_count == failure_count
+                    if (is_refused and not attempts) or not isinstance(error, UnavailableError):
                         self._current_index = attempt_index
                         for other_index in attempts.values():
                             self.endpoints[other_index].abandon_dial()
                         return call.decode_reply(attempt.result())
                     cause = str(error)
                     failure_count += 1
+                    refusal_count += is_refused
                 if not done and self.endpoints[index].is_connected:
                     self._silence_times[index] = loop.time()
                 if index == self._current_index:

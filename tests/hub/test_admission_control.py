@@ -1,0 +1,100 @@
+import collections
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from riverbend import OverloadedError
+from riverbend.hub.admission import UNTIMED_RUN_COUNT, AdmissionControl, Undecided
+
+
+class Hub:
+    """One owner's queue, and the admission control that watches it."""
+
+    def __init__(self):
+        self.inbox, self.now = {}, 0.0
+        self._sequences = itertools.count(1)
+        runs = SimpleNamespace(
+            running=self.inbox,
+            inboxes={"a": self.inbox, "b": {}},
+            running_counts=collections.Counter(),
+        )
+        self._state = SimpleNamespace(runs=runs, answer_counts=collections.Counter())
+        config = SimpleNamespace(max_open_runs_per_owner=2000, max_open_runs_per_researcher=1000)
+        self._control = AdmissionControl(config, self._state)
+
+    def add_runs(self, count):
+        for sequence in itertools.islice(self._sequences, count):
+            self.inbox[sequence] = SimpleNamespace(sequence=sequence)
+
+    def answer_runs(self, count, duration_seconds):
+        self.now += duration_seconds
+        self._state.answer_counts["a"] += count
+        for key in list(self.inbox)[:count]:
+            del self.inbox[key]
+
+    def assess_run(self, deadline_seconds=30, datasets=("a/visits", "b/visits")):
+        run = SimpleNamespace(
+            researcher="rika", datasets=datasets, deadline_milliseconds=1000 * deadline_seconds
+        )
+        return self._control.assess_run(run, self.now)
+
+
+@pytest.fixture
+def hub():
+    hub = Hub()
+    hub.add_runs(1000)
+    assert isinstance(hub.assess_run(), Undecided)
+    return hub
+
+
+def test_a_burst_is_admitted_whatever_the_speed():
+    hub = Hub()
+    hub.add_runs(UNTIMED_RUN_COUNT - 1)
+    assert hub.assess_run() is None
+    hub.answer_runs(1, 10)
+    assert hub.assess_run() is None
+
+
+def test_a_slow_owner_refuses_only_the_runs_that_it_would_make_late(hub):
+    hub.answer_runs(50, 1)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(50, 1)
+    refusal = hub.assess_run()
+    assert isinstance(refusal, OverloadedError)
+    assert "a needs about 18 s for its 900 open runs" in str(refusal)
+    assert hub.assess_run(deadline_seconds=40) is hub.assess_run(datasets=["b/visits"]) is None
+    hub.answer_runs(round(50 * refusal.retry_after_seconds), refusal.retry_after_seconds)
+    assert hub.assess_run() is None
+
+
+def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):
+    hub.answer_runs(30, 0.01)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(170, 0.2)
+    hub.add_runs(1199)
+    assert hub.assess_run() is None
+    hub.add_runs(1)
+    assert "2000 open runs, the limit" in str(hub.assess_run())
+
+
+def test_a_silent_owner_causes_no_refusal(hub):
+    hub.answer_runs(0, 2)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(0, 1)
+    assert hub.assess_run() is None
+
+
+def test_idle_time_between_bursts_does_not_count_as_slowness(hub):
+    hub.answer_runs(1000, 3600)
+    hub.add_runs(1000)
+    assert isinstance(hub.assess_run(), Undecided)
+
+
+def test_an_owner_that_slows_down_loses_its_earlier_credit(hub):
+    for count in [500] * 10 + [20] * 9:
+        hub.answer_runs(count, 1)
+        hub.add_runs(count)
+        verdict = hub.assess_run()
+        assert count == 20 or verdict is None
+    assert isinstance(verdict, OverloadedError)
