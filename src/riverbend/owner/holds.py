@@ -2,7 +2,7 @@
 
 A commit costs about as much CPU as a query, at the hospital and again at the hub, whether it
 carries one hold or fifty. So while other runs are being computed, a finished one waits for them,
-for a fraction of the time that it has already taken. The last run of a burst never waits.
+for at most the time that it has already taken. The last run of a burst never waits.
 """
 
 import asyncio
@@ -22,7 +22,6 @@ from riverbend.protocol.errors import RiverbendError
 if TYPE_CHECKING:
     from riverbend.owner.session import HubSession
 
-_DELAY_SHARE = 0.25
 _MAX_DELAY_SECONDS = 0.25
 _MAX_BATCH_COUNT = 32
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
@@ -63,7 +62,7 @@ class HoldQueue:
         elif len(self._queue) >= _MAX_BATCH_COUNT or self._node.dispatcher.is_idle():
             self.propose_holds()
         else:
-            delay_seconds = min((now - received_at) * _DELAY_SHARE, _MAX_DELAY_SECONDS)
+            delay_seconds = min(now - received_at, _MAX_DELAY_SECONDS, (deadline - now) / 2)
             self._schedule_proposal(now + delay_seconds)
         return queued.result
 
