@@ -131,7 +131,7 @@ def test_a_batch_takes_no_run_from_far_back_in_the_queue(harness):
     harness.set_cost("a", 0.001)
     harness.add_runs("a", "1")
     harness.add_runs("b", "2")
-    harness.now += 1.5
+    harness.now += 0.6
     harness.add_runs("a", "3")
     assert list(map(list_names, harness.take_jobs())) == [["1"], ["2"], ["3"]]
 

@@ -32,7 +32,7 @@ _MAX_PART_COUNT = 64
 # Up to this many long runs share a scan even though their batch then has to be split.
 _MAX_SPLIT_BATCH_COUNT = 4
 # A batch takes only runs whose start_tag is at most this far after that of its first.
-_MAX_OVERTAKE_SECONDS = 1.0
+_MAX_OVERTAKE_SECONDS = 0.5
 _DEFAULT_SECONDS_PER_ROW = 0.4e-9
 _DEFAULT_OTHER_SECONDS = 0.0005
 _MAX_ESTIMATE_COUNT = 4096
