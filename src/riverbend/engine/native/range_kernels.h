@@ -79,85 +79,66 @@ KERNEL void bound_run(u64 *output, const u64 *mask, size_t offset, size_t limit,
     }
 }
 
-#ifdef AVX512
-/* Returns the 64 bits of mask at each of eight positions. */
-KERNEL __m512i load_bit_fields(const u64 *mask, __m512i positions) {
-    __m512i words = _mm512_srli_epi64(positions, 6);
-    __m512i indexes = words - _mm512_broadcastq_epi64(_mm512_castsi512_si128(words));
-    if (_mm512_cmpgt_epu64_mask(indexes, _mm512_set1_epi64(7)))
-        return _mm512_shrdv_epi64(_mm512_i64gather_epi64(words, mask, 8),
-                                  _mm512_i64gather_epi64(words, mask + 1, 8), positions);
-    const u64 *source = mask + words[0];
-    return _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
-                              _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), positions);
-}
-
-/* Words of a bitmap, and which of their bits to clear: `excess` deposited in `bits`. */
+/* Up to RUN_BATCH_LENGTH runs inside a bitmap. Empty ones follow, up to a multiple of 16. */
 typedef struct {
-    u64 words[2 * RUN_BATCH_LENGTH + 8], bits[2 * RUN_BATCH_LENGTH + 8];
-    u64 excess[2 * RUN_BATCH_LENGTH + 8];
-} Removals;
+    _Alignas(64) u32 begins[RUN_BATCH_LENGTH], lengths[RUN_BATCH_LENGTH];
+    const u16 *seeds;
+    size_t size;
+    u32 max_length;
+} RunBatch;
 
-KERNEL size_t append_removals(Removals *removals, size_t count, __mmask8 lanes, __m512i words,
-                              __m512i bits, __m512i excess) {
-    STORE(removals->words + count, _mm512_mask_compress_epi64(words, lanes, words));
-    STORE(removals->bits + count, _mm512_mask_compress_epi64(bits, lanes, bits));
-    STORE(removals->excess + count, _mm512_mask_compress_epi64(excess, lanes, excess));
-    return count + POPCOUNT(lanes);
+KERNEL void read_run_batch(RunBatch *restrict batch, const u32 *offsets, const u32 *limits,
+                           u32 origin, const u16 *seeds, size_t run_count, u32 bit_count) {
+    size_t size = MIN(run_count, RUN_BATCH_LENGTH);
+    u32 max_length = 0;
+    prefetch_32(offsets, 2 * RUN_BATCH_LENGTH, RUN_BATCH_LENGTH);
+    prefetch_16(seeds, 2 * RUN_BATCH_LENGTH, RUN_BATCH_LENGTH);
+    for (size_t run = 0; run < size; run++) {
+        u32 end = MIN(limits[run] - origin, bit_count), begin = MIN(offsets[run] - origin, end);
+        batch->begins[run] = begin;
+        batch->lengths[run] = end - begin;
+        max_length = MAX(max_length, end - begin);
+    }
+    for (size_t run = size; run % 16; run++) batch->begins[run] = batch->lengths[run] = 0;
+    batch->seeds = seeds;
+    batch->size = size;
+    batch->max_length = max_length;
 }
 
-/* Bounds eight runs of at most 64 bits at a time. Only those over the limit reach scalar code. */
+/* Bounds the runs of more than max_length bits and empties them. Returns whether any others remain.
+ */
+KERNEL int bound_long_runs(u64 *output, const u64 *mask, RunBatch *batch, u32 max_length,
+                           u32 limit) {
+    size_t count = 0;
+    for (size_t run = 0; batch->max_length > max_length && run < batch->size; run++) {
+        size_t begin = batch->begins[run], length = batch->lengths[run];
+        if (length <= max_length) continue;
+        bound_run(output, mask, begin, begin + length, batch->seeds[run], limit);
+        batch->lengths[run] = 0;
+        count++;
+    }
+    return count < batch->size;
+}
+
+#ifdef AVX512
+#define BITS 32
+#include "bound_kernels.h"
+#define BITS 64
+#include "bound_kernels.h"
+
+/* Neighboring runs usually have similar lengths, so each batch uses the narrowest lanes that fit.
+ */
 KERNEL void bound_runs(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
                        const u32 *limits, u32 origin, const u16 *seeds, size_t run_count,
                        u32 limit) {
-    const __m512i zero = _mm512_setzero_si512(), window = _mm512_set1_epi64(set_low_bits(limit));
-    const __m256i origins = _mm256_set1_epi32(origin), bit_counts = _mm256_set1_epi32(bit_count);
-#define LOAD_POSITIONS(array)                                                                      \
-    _mm512_cvtepu32_epi64(_mm256_maskz_min_epu32(                                                  \
-        is_inside, _mm256_sub_epi32(_mm256_loadu_si256((const __m256i *)(array + run)), origins),  \
-        bit_counts))
     for (size_t first = 0; first < run_count; first += RUN_BATCH_LENGTH) {
-        Removals removals;
-        u32 long_runs[RUN_BATCH_LENGTH];
-        size_t count = 0, long_count = 0, end = MIN(first + RUN_BATCH_LENGTH, run_count);
-        for (size_t run = first; run < end; run += 8) {
-            prefetch_32(offsets, run + 2 * RUN_BATCH_LENGTH, 16);
-            prefetch_16(seeds, run + 2 * RUN_BATCH_LENGTH, 32);
-            __mmask8 is_inside = _bzhi_u32(255, MIN(end - run, 8));
-            __m512i begins = LOAD_POSITIONS(offsets);
-            __m512i lengths = _mm512_max_epu64(LOAD_POSITIONS(limits), begins) - begins;
-            __mmask8 is_long = _mm512_cmpgt_epu64_mask(lengths, _mm512_set1_epi64(64));
-            if (is_long) {
-                for (u32 lanes = is_long; lanes; lanes &= lanes - 1)
-                    long_runs[long_count++] = run + __builtin_ctz(lanes);
-                if (is_long == 255) continue;
-                lengths = _mm512_maskz_mov_epi64(~is_long, lengths);
-            }
-            __m512i bits = load_bit_fields(mask, begins) & ~_mm512_sllv_epi64(~zero, lengths);
-            __m512i counts = _mm512_popcnt_epi64(bits), words = _mm512_srli_epi64(begins, 6);
-            __mmask8 exceeds = _mm512_cmpgt_epu64_mask(counts, _mm512_set1_epi64(limit));
-            __m512i own_seeds = _mm512_cvtepu16_epi64(_mm_loadu_si128((void *)(seeds + run)));
-            __m512i starts = _mm512_srli_epi64(_mm512_mul_epu32(own_seeds, counts), 16);
-            __m512i excess =
-                ~(_mm512_sllv_epi64(window, starts) | _mm512_srlv_epi64(window, counts - starts));
-            __m512i low = _mm512_shldv_epi64(bits, zero, begins);
-            __m512i high = _mm512_shldv_epi64(zero, bits, begins);
-            count = append_removals(&removals, count, exceeds, words, low, excess);
-            count = append_removals(&removals, count,
-                                    _mm512_mask_test_epi64_mask(exceeds, high, high), words + 1,
-                                    high, _mm512_srlv_epi64(excess, _mm512_popcnt_epi64(low)));
-        }
-        /* Neighboring runs share a word, so four distant ones are cleared at a time. */
-        size_t stride = count / 4;
-#define CLEAR_EXCESS(index)                                                                        \
-    output[removals.words[index]] ^= deposit_bits(removals.excess[index], removals.bits[index])
-        for (size_t index = 0; index < stride; index++)
-            for (size_t part = 0; part < 4; part++) CLEAR_EXCESS(index + part * stride);
-        for (size_t index = 4 * stride; index < count; index++) CLEAR_EXCESS(index);
-        for (size_t index = 0; index < long_count; index++) {
-            u32 run = long_runs[index], stop = MIN(limits[run] - origin, bit_count);
-            bound_run(output, mask, offsets[run] - origin, stop, seeds[run], limit);
-        }
+        RunBatch batch;
+        read_run_batch(&batch, offsets + first, limits + first, origin, seeds + first,
+                       run_count - first, bit_count);
+        if (batch.max_length <= 32)
+            bound_short_runs_32((u32 *)output, (const u32 *)mask, &batch, limit);
+        else if (bound_long_runs(output, mask, &batch, 64, limit))
+            bound_short_runs_64(output, mask, &batch, limit);
     }
 }
 #else
@@ -167,22 +148,14 @@ KERNEL void bound_runs(u64 *output, const u64 *mask, u32 bit_count, const u32 *o
                        u32 limit) {
     const u64 window = set_low_bits(limit);
     for (size_t first = 0; first < run_count; first += RUN_BATCH_LENGTH) {
-        u32 begins[RUN_BATCH_LENGTH], lengths[RUN_BATCH_LENGTH], runs[RUN_BATCH_LENGTH];
+        RunBatch batch;
+        const u32 *begins = batch.begins, *lengths = batch.lengths;
+        u32 runs[RUN_BATCH_LENGTH];
         u64 fields[RUN_BATCH_LENGTH], bits;
-        size_t count = 0, size = MIN(run_count - first, RUN_BATCH_LENGTH);
-        u32 max_length = 0;
-        for (size_t run = 0; run < size; run++) {
-            u32 end = MIN(limits[first + run] - origin, bit_count);
-            begins[run] = MIN(offsets[first + run] - origin, end);
-            lengths[run] = end - begins[run];
-            max_length = MAX(max_length, lengths[run]);
-        }
-        for (size_t run = 0; max_length > 56 && run < size; run++) {
-            if (lengths[run] <= 56) continue;
-            bound_run(output, mask, begins[run], begins[run] + lengths[run], seeds[first + run],
-                      limit);
-            lengths[run] = 0;
-        }
+        read_run_batch(&batch, offsets + first, limits + first, origin, seeds + first,
+                       run_count - first, bit_count);
+        if (!bound_long_runs(output, mask, &batch, 56, limit)) continue;
+        size_t count = 0, size = batch.size;
 #pragma GCC unroll 4
         for (size_t run = 0; run < size; run++) {
             memcpy(&bits, (const u8 *)mask + begins[run] / 8, 8);

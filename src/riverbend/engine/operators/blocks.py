@@ -21,7 +21,7 @@ from riverbend.engine.vectors import (
 
 # Selected patients' rows are copied range by range, instead of through a mask of all rows, if the
 # block has at least this many rows for each of them, and they are at most this share of patients.
-MIN_ROWS_PER_RANGE = 40
+MIN_ROWS_PER_RANGE = 150
 MAX_RANGE_SHARE = 0.6
 
 
