@@ -16,7 +16,12 @@ from tests.fuzz.releases import generate_request
 HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
 STAGED_SNAPSHOT_ID = "0" * 64
 # A node sends these to its own workers only, and refuses them on the network.
-WORKER_CALL_TYPES = {tasks.VerifyIntegration, tasks.PrepareStatistic, tasks.ReloadCertificate}
+WORKER_CALL_TYPES = {
+    tasks.VerifyIntegration,
+    tasks.PrepareStatistic,
+    tasks.ListStatistics,
+    tasks.ReloadCertificate,
+}
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
 

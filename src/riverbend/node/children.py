@@ -17,7 +17,7 @@ from typing import NoReturn
 
 import uvloop
 
-from riverbend.node.memory import release_memory_when_idle
+from riverbend.node.memory import release_memory, release_memory_when_idle
 from riverbend.protocol.config import NodeConfig, load_config
 from riverbend.transport.identity import Credentials
 from riverbend.transport.monitoring import configure_logging
@@ -28,12 +28,19 @@ RESTART_DELAY_SECONDS = 0.1
 _logger = logging.getLogger(__name__)
 # Children are single-threaded: parallelism comes from their number.
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+# Each request to the template is one of these bytes, with descriptors.
+_FORK_CHILD, _BECOME_CHILD, _LOAD_STATE = b"f", b"b", b"s"
 
 
 class ChildTemplate:
-    """The node's handle on the template process, `python -m module`."""
+    """The node's handle on the template process, `python -m module`.
 
-    def __init__(self, module: str, config_path: str) -> None:
+    With has_one_child, the template becomes the child. Beside a single child it would only keep a
+    second copy of each page that the child changes. Replacing that child repeats the imports.
+    """
+
+    def __init__(self, module: str, config_path: str, has_one_child: bool = False) -> None:
+        self._start_request = _BECOME_CHILD if has_one_child else _FORK_CHILD
         self._command = [sys.executable, "-P", "-m", module, config_path]
         self._start_process()
 
@@ -51,20 +58,30 @@ class ChildTemplate:
     ) -> Connection:
         """Fork a child that also receives shared_sockets, and return the connection to it."""
         node_end, child_end = socket.socketpair()
-        descriptors = [stream.fileno() for stream in (child_end, *shared_sockets)]
         with child_end:
-            try:
-                socket.send_fds(self._control, [b"f"], descriptors)
-            except OSError:
-                _logger.error("the child template exited; starting another")
-                self.stop()
-                self._start_process()
-                socket.send_fds(self._control, [b"f"], descriptors)
+            descriptors = [stream.fileno() for stream in (child_end, *shared_sockets)]
+            self._send_request(self._start_request, descriptors)
 
         def set_handler(connection: Connection) -> None:
             connection.on_message = on_message
 
         return await attach_socket(node_end, set_handler)
+
+    def send_state(self, state: bytes) -> None:
+        """Make the template pass state to its load_state, before it forks another child."""
+        with open(os.memfd_create("state"), "w+b") as file:
+            file.write(state)
+            file.seek(0)
+            self._send_request(_LOAD_STATE, [file.fileno()])
+
+    def _send_request(self, request: bytes, descriptors: list[int]) -> None:
+        try:
+            socket.send_fds(self._control, [request], descriptors)
+        except OSError:
+            _logger.error("the child template exited; starting another")
+            self.stop()
+            self._start_process()
+            socket.send_fds(self._control, [request], descriptors)
 
     def stop(self) -> None:
         """End the template process."""
@@ -76,11 +93,18 @@ class ChildTemplate:
 ChildSetup = Callable[[NodeConfig, Credentials, Connection, list[socket.socket]], object]
 
 
-def run_template(set_up_child: ChildSetup) -> None:
-    """Fork a child for each request on standard input, until the node closes it."""
+def load_template_config() -> NodeConfig:
+    """Return the configuration that the template's argument names."""
+    return load_config(sys.argv[1], NodeConfig)
+
+
+def run_template(
+    set_up_child: ChildSetup, load_state: Callable[[bytes], None] | None = None
+) -> None:
+    """Serve the requests on standard input, until the node closes it."""
     for signal_number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)
-    config = load_config(sys.argv[1], NodeConfig)
+    config = load_template_config()
     configure_logging(config.name)
     control = socket.socket(fileno=0)
     Credentials(config)
@@ -89,8 +113,15 @@ def run_template(set_up_child: ChildSetup) -> None:
         message, descriptors, _, _ = socket.recv_fds(control, 1, 8)
         if not message:
             return
+        if message == _LOAD_STATE and load_state:
+            with open(descriptors[0], "rb") as file:
+                load_state(file.read())
+            gc.unfreeze()
+            release_memory()
+            gc.freeze()
+            continue
         streams = [socket.socket(fileno=descriptor) for descriptor in descriptors]
-        if os.fork() == 0:
+        if message == _BECOME_CHILD or os.fork() == 0:
             os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
             _run_child(set_up_child, config, streams)
         for stream in streams:

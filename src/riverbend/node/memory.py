@@ -15,15 +15,20 @@ _MIN_WORK_CPU_SECONDS = 0.1
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
+def release_memory() -> None:
+    """Collect garbage, and return the heap's free pages."""
+    gc.collect()
+    if _trim_heap:
+        _trim_heap(0)
+
+
 async def release_memory_when_idle() -> NoReturn:
-    """Collect garbage and trim the heap, in each idle period after work."""
+    """Call release_memory in each idle period after work."""
     released_at = 0.0
     while True:
         started_at = time.process_time()
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         now = time.process_time()
         if now - started_at < _MAX_IDLE_CPU_SECONDS and now - released_at > _MIN_WORK_CPU_SECONDS:
-            gc.collect()
-            if _trim_heap:
-                _trim_heap(0)
+            release_memory()
             released_at = time.process_time()

@@ -4,10 +4,10 @@ Compiling copies the template's sqlglot pages, and DuckDB cannot be unloaded. To
 keep about 20 MB in every worker for good. See journal/footprint.md.
 """
 
+import contextlib
 import gc
 import logging
 import os
-import signal
 import sys
 from multiprocessing.connection import Connection, Pipe
 from typing import NoReturn
@@ -75,8 +75,9 @@ class Planner:
         if self._stream:
             self._stream.close()
             self._stream = None
-            os.kill(self._process_id, signal.SIGKILL)
-            os.waitpid(self._process_id, 0)
+            # The template ignores SIGCHLD, so its wait ends with this error.
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(self._process_id, 0)
 
     def _start_process(self) -> Connection:
         worker_end, planner_end = Pipe()

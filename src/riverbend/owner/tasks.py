@@ -39,6 +39,10 @@ class PrepareStatistic(Call[None], frozen=True):
     evicted_key: StatisticKey | None
 
 
+class ListStatistics(Call[list[StatisticKey]], frozen=True):
+    """Return the keys of the worker's plans, which at first are those of its template."""
+
+
 class Computed(msgspec.Struct, frozen=True, array_like=True):
     """Each run's candidate or, for one part, the exact int64 values of each run in turn."""
 

@@ -5,7 +5,6 @@ candidate, which the hospital's log may drop.
 """
 
 import asyncio
-import functools
 import gc
 import logging
 import math
@@ -16,25 +15,23 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.executor import PreparedStatistic, prepare_statistic, release_scratch_memory
+from riverbend.engine.executor import PreparedStatistic
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.engine.vectors import UnsupportedError
-from riverbend.node.children import run_template
+from riverbend.node.children import load_template_config, run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
-from riverbend.owner.planner import Planner
+from riverbend.owner.plan_cache import PlanCache
 from riverbend.owner.priority import lower_priority
 from riverbend.privacy.noise import add_noise, refill_reserve
 from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
+from riverbend.protocol.documents import RunDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.protocol.errors import (
     PermissionDeniedError,
     RiverbendError,
 )
-from riverbend.query.evaluation import delegate_queries
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
@@ -43,6 +40,7 @@ _logger = logging.getLogger(__name__)
 _TASK = (
     tasks.ComputePartials
     | tasks.PrepareStatistic
+    | tasks.ListStatistics
     | tasks.VerifyIntegration
     | tasks.ReloadCertificate
 )
@@ -54,12 +52,6 @@ _MIN_RESERVE, _MAX_RESERVE = 2048, 32_768
 # A timer that is this late shows that other processes need the CPU, so drawing noise pauses.
 _MAX_TIMER_DELAY_SECONDS = 0.01
 _REFILL_PAUSE_SECONDS = 0.5
-
-
-@dataclass(slots=True)
-class _Statistic:
-    limits: RunLimits
-    prepared: PreparedStatistic
 
 
 @dataclass(slots=True)
@@ -84,21 +76,16 @@ def _compute_exact_values(
 
 
 class _Worker:
-    def __init__(self, config: NodeConfig, credentials: Credentials, node: Connection) -> None:
+    def __init__(
+        self, config: NodeConfig, credentials: Credentials, node: Connection, plans: PlanCache
+    ) -> None:
         self._config = config
         self._credentials = credentials
-        self._planner = Planner()
-        self._statistics: dict[tasks.StatisticKey, _Statistic | RiverbendError] = {}
-        self._open_snapshot = functools.lru_cache(maxsize=16)(self._map_snapshot)
+        self._plans = plans
         self._last_task_time = self._last_flush_time = 0.0
         self._is_idle_work_scheduled = False
         self._reserve_count = _MIN_RESERVE
         node.on_message = self._handle_task
-
-    def _map_snapshot(self, snapshot_id: str) -> Snapshot:
-        snapshot = open_snapshot(self._config.snapshot_directory / snapshot_id)
-        snapshot.prefault()
-        return snapshot
 
     def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
         task = decode_union(body, _TASK)
@@ -127,8 +114,9 @@ class _Worker:
         if (delay_seconds := self._last_task_time + _IDLE_SECONDS - now) > 0:
             asyncio.get_running_loop().call_later(delay_seconds, self._release_memory)
             return
-        self._planner.stop_process()
-        release_scratch_memory()
+        self._plans.release_memory()
+        added_count = _RESERVED_RUN_COUNT * self._plans.count_values()
+        self._reserve_count = min(_MIN_RESERVE + added_count, _MAX_RESERVE)
         # delay_seconds is negative by as much as this call was late.
         self._refill_noise(time.monotonic() + delay_seconds)
 
@@ -149,36 +137,21 @@ class _Worker:
             case tasks.ComputePartials():
                 return self._compute_partials(task)
             case tasks.PrepareStatistic():
-                self._prepare_statistic(task)
+                self._plans.prepare_statistic(task)
+                self._plans.prefault_snapshots()
+            case tasks.ListStatistics():
+                self._plans.prefault_snapshots()
+                return self._plans.list_keys()
             case tasks.VerifyIntegration():
                 request = verify_integration(self._credentials.verifier, task.entry)
-                self._planner.compile_request(request, task.schema)
+                self._plans.planner.compile_request(request, task.schema)
             case tasks.ReloadCertificate():
                 self._credentials.reload()
         return None
 
-    def _prepare_statistic(self, task: tasks.PrepareStatistic) -> None:
-        if task.evicted_key:
-            self._statistics.pop(task.evicted_key, None)
-        request = decode(task.request, RequestDocument)
-        snapshot = self._open_snapshot(task.key[1])
-        try:
-            plan = self._planner.compile_request(request, snapshot.schema)
-            with delegate_queries(self._planner.execute_query):
-                prepared = prepare_statistic(plan, snapshot)
-            self._statistics[task.key] = _Statistic(RunLimits(request), prepared)
-            added_count = _RESERVED_RUN_COUNT * request.release.value_count
-            self._reserve_count = min(self._reserve_count + added_count, _MAX_RESERVE)
-        except RiverbendError as error:
-            self._statistics[task.key] = error.with_traceback(None)
-
     def _compute_partials(self, task: tasks.ComputePartials) -> tasks.Computed:
         started_at = time.thread_time()
-        statistic = self._statistics.get((task.request_id, task.snapshot_id))
-        if statistic is None:
-            raise tasks.ExecutionError("the statistic could not be prepared")
-        if isinstance(statistic, RiverbendError):
-            raise statistic.with_traceback(None)
+        statistic = self._plans.get_statistic((task.request_id, task.snapshot_id))
         runs = [self._check_run(signed, task.request_id, statistic.limits) for signed in task.runs]
         scan_started_at = time.thread_time()
         exact_values = _compute_exact_values(statistic.prepared, task, runs)
@@ -209,13 +182,22 @@ class _Worker:
         return Candidate(run.signer_serial_number, plaintext, document.commitment, partial)
 
 
-def _start_worker(
-    config: NodeConfig, credentials: Credentials, node: Connection, _sockets: list[socket.socket]
-) -> _Worker:
+def main() -> None:
+    """Run the template. It never draws noise, so no two workers share a generator's state."""
+    plans = PlanCache(load_template_config().snapshot_directory)
+
+    def start_worker(
+        config: NodeConfig, credentials: Credentials, node: Connection, _: list[socket.socket]
+    ) -> _Worker:
+        gc.set_threshold(20_000)
+        return _Worker(config, credentials, node, plans)
+
+    def load_plans(state: bytes) -> None:
+        plans.replace_statistics(decode(state, list[tasks.PrepareStatistic]))
+
     lower_priority()
-    gc.set_threshold(20_000)
-    return _Worker(config, credentials, node)
+    run_template(start_worker, load_plans)
 
 
 if __name__ == "__main__":
-    run_template(_start_worker)
+    main()

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -11,6 +12,7 @@ from riverbend.owner import tasks
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.transport.group import discard_outcome
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -19,14 +21,21 @@ MAX_PREPARED_COUNT = 128
 # round trip for short tasks, and keeps any task from queueing behind a long one.
 _PIPELINE_SECONDS = 0.01
 _PLANNING_SECONDS = 0.01
+# Each worker's own plans and changed pages take over 20 MB. After this long without a task, the
+# template plans instead, and new forks of it replace the workers. See journal/footprint.md.
+RENEWAL_IDLE_SECONDS = 15.0
+# Less estimated work than this changes too few pages to be worth a renewal.
+_MIN_RENEWAL_WORK_SECONDS = 0.05
 
 
 @dataclass(slots=True, eq=False)
 class _Worker:
     connection: Connection
     backlog_seconds: float = 0.0
-    # In order of last use.
-    prepared_keys: dict[tasks.StatisticKey, None] = field(default_factory=dict)
+    # Each key's dataset, in order of last use.
+    prepared_keys: dict[tasks.StatisticKey, str] = field(default_factory=dict)
+    # Set when the worker has exited, or is to be renewed.
+    needs_successor: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class WorkerPool:
@@ -36,13 +45,17 @@ class WorkerPool:
         self, config_path: str, worker_count: int, read_request: Callable[[str, str], bytes]
     ) -> None:
         self.worker_count = worker_count
-        self._template = ChildTemplate("riverbend.owner.worker", config_path)
+        self._template = ChildTemplate("riverbend.owner.worker", config_path, worker_count == 1)
         self._read_request = read_request
         self._workers: list[_Worker] = []
         self._queue: collections.deque[tuple[Call[object], asyncio.Future[bytes]]] = (
             collections.deque()
         )
-        # Called when a worker has started, and has no plan.
+        # The dataset of each key that the template was last asked to plan.
+        self._template_keys: dict[tasks.StatisticKey, str] = {}
+        self._work_seconds_since_renewal = self._last_task_time = 0.0
+        self._renewal_timer: asyncio.TimerHandle | None = None
+        # Called when a worker has started, and may lack plans.
         self.on_worker_started: Callable[[], None] = lambda: None
 
     def is_ready(self) -> bool:
@@ -51,25 +64,86 @@ class WorkerPool:
 
     async def supervise_worker(self) -> None:
         """Keep one worker running."""
-        while True:
-            worker = _Worker(await self._template.start_child())
-            try:
-                # The first reply shows that the template has finished importing.
-                await worker.connection.call(encode(tasks.ReloadCertificate()))
-                self._workers.append(worker)
-                self.on_worker_started()
-                self._dispatch_tasks()
-                await worker.connection.wait_until_closed()
-            except RiverbendError:
-                pass
-            finally:
-                worker.connection.close()
-                self._workers = [other for other in self._workers if other is not worker]
-            _logger.error("a worker exited; starting another")
-            await asyncio.sleep(RESTART_DELAY_SECONDS)
+        predecessor = None
+        try:
+            while True:
+                worker = await self._start_worker()
+                if worker:
+                    if predecessor:
+                        self._retire_worker(predecessor)
+                    predecessor = worker
+                    await worker.needs_successor.wait()
+                if not worker or worker.connection.is_closed:
+                    _logger.error("a worker exited; starting another")
+                    await asyncio.sleep(RESTART_DELAY_SECONDS)
+        finally:
+            if predecessor:
+                predecessor.connection.close()
+
+    async def _start_worker(self) -> _Worker | None:
+        """Return a new worker that takes tasks, or None if it exited at once."""
+        worker = _Worker(await self._template.start_child())
+        call = tasks.ListStatistics()
+        try:
+            # The reply shows that the template has finished importing and planning.
+            keys = set(call.decode_reply(await worker.connection.call(encode(call))))
+        except RiverbendError:
+            worker.connection.close()
+            return None
+        if worker.connection.is_closed:
+            return None
+        worker.prepared_keys = {
+            key: dataset for key, dataset in self._template_keys.items() if key in keys
+        }
+        worker.connection.on_close = lambda _: self._remove_worker(worker)
+        self._workers.append(worker)
+        self.on_worker_started()
+        self._dispatch_tasks()
+        return worker
+
+    def _remove_worker(self, worker: _Worker) -> None:
+        self._workers = [other for other in self._workers if other is not worker]
+        worker.needs_successor.set()
+
+    def _retire_worker(self, worker: _Worker) -> None:
+        """End a worker after its outstanding tasks, which it answers in order."""
+        self._remove_worker(worker)
+        reply = worker.connection.call(encode(tasks.ListStatistics()))
+        reply.add_done_callback(discard_outcome)
+        reply.add_done_callback(lambda _: worker.connection.close())
+
+    def _schedule_renewal(self, work_seconds: float) -> None:
+        loop = asyncio.get_running_loop()
+        self._last_task_time = loop.time()
+        self._work_seconds_since_renewal += work_seconds
+        if self._work_seconds_since_renewal >= _MIN_RENEWAL_WORK_SECONDS:
+            self._renewal_timer = self._renewal_timer or loop.call_later(
+                RENEWAL_IDLE_SECONDS, self._renew_workers_if_idle
+            )
+
+    def _renew_workers_if_idle(self) -> None:
+        loop = asyncio.get_running_loop()
+        if self.has_backlog() or any(worker.needs_successor.is_set() for worker in self._workers):
+            self._last_task_time = loop.time()
+        if (delay_seconds := self._last_task_time + RENEWAL_IDLE_SECONDS - loop.time()) > 0:
+            self._renewal_timer = loop.call_later(delay_seconds, self._renew_workers_if_idle)
+            return
+        self._renewal_timer, self._work_seconds_since_renewal = None, 0.0
+        items = [item for worker in self._workers for item in worker.prepared_keys.items()]
+        self._template_keys = dict(list(dict(items).items())[-MAX_PREPARED_COUNT:])
+        plan_tasks = []
+        for key, dataset in self._template_keys.items():
+            with contextlib.suppress(RiverbendError):
+                request = self._read_request(key[0], dataset)
+                plan_tasks.append(tasks.PrepareStatistic(key, request, None))
+        self._template.send_state(encode(plan_tasks))
+        for worker in self._workers:
+            worker.needs_successor.set()
 
     def stop(self) -> None:
         """End the template. Each worker ends when its supervisor is cancelled."""
+        if self._renewal_timer:
+            self._renewal_timer.cancel()
         self._template.stop()
 
     def reload_certificate(self) -> None:
@@ -128,7 +202,7 @@ class WorkerPool:
                 del keys[evicted_key]
             task = tasks.PrepareStatistic(key, request, evicted_key)
             self._send_task(worker, task, _PLANNING_SECONDS)
-        keys[key] = None
+        keys[key] = dataset
 
     def _send_task(
         self,
@@ -140,6 +214,8 @@ class WorkerPool:
         def finish_task(reply: "asyncio.Future[bytes]") -> None:
             worker.backlog_seconds -= seconds
             error = reply.exception()
+            if self.worker_count > 1 and not error:
+                self._schedule_renewal(seconds)
             if error and isinstance(task, tasks.PrepareStatistic):
                 worker.prepared_keys.pop(task.key, None)
             if future and not future.done():
