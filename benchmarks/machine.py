@@ -89,14 +89,20 @@ def describe_cpu(cpu_seconds: dict[str, list[float]]) -> str:
     return f"CPU s (busiest process): {', '.join(parts)}; total {total_seconds:.1f}"
 
 
-def describe_memory(cluster: LocalCluster) -> str:
-    """Return the nodes' private memory, in which a page that forks share counts once."""
+def measure_memory(cluster: LocalCluster) -> dict[str, float]:
+    """Return each node's private memory in MB. A page that forks share counts once."""
     megabytes: dict[str, float] = {}
     for pid, usage in sample_processes(cluster).items():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             summary = Path(f"/proc/{pid}/smaps_rollup").read_text()
             if match := re.search(r"Pss_Anon:\s*(\d+) kB", summary):
                 megabytes[usage.node] = megabytes.get(usage.node, 0) + int(match[1]) * 1024 / 1e6
+    return megabytes
+
+
+def describe_memory(cluster: LocalCluster) -> str:
+    """Return the total, median and largest private memory of the nodes."""
+    megabytes = measure_memory(cluster)
     if not megabytes:
         return "no node runs on this machine"
     largest_node = max(megabytes, key=megabytes.__getitem__)

@@ -122,6 +122,9 @@ def test_commands():
 def test_resources():
     output = run_benchmark(
         f"resources {SIZES} {TRAFFIC} --history-runs 20 --idle-duration 0.5 --sample-size 1"
+        " --settling-duration 0"
     )
-    assert "after 20 runs" in output
-    assert re.search(r"RESULT problems=0 bytes_per_row=.* owner_restart_s=", output)
+    rows = re.findall(r"^\| (\w+)[^|]*\| \d.*\|$", output, re.MULTILINE)
+    assert rows == ["Disk", "Generating", "Private", "CPU", "Memory", "Burst", "Restart"]
+    assert "| Memory after 4, 12 and 20 runs |" in output
+    assert "RESULT problems=0 " in output
