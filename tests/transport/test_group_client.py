@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import time
 from unittest import mock
 
 import pytest
@@ -147,3 +148,18 @@ def test_an_overload_is_reported_only_if_every_attempt_was_refused(start_group, 
 
     (outcome,) = asyncio.run(check())
     assert isinstance(outcome, OverloadedError) if is_first_refused else outcome is None
+
+
+def test_a_callers_own_stall_causes_no_hedge(start_group):
+    async def check():
+        async with start_group() as (client, current, other):
+            current.is_answering = False
+            call = asyncio.create_task(client.call(Vouch(), 30, HEDGE_SECONDS))
+            while not current.calls:
+                await asyncio.sleep(0.001)
+            time.sleep(2 * HEDGE_SECONDS)
+            await asyncio.sleep(HEDGE_SECONDS / 2)
+            assert not other.calls
+            await call
+
+    asyncio.run(check())

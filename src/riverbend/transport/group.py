@@ -25,6 +25,10 @@ _MAX_RETRY_DELAY_SECONDS = 0.25
 _SILENCE_SECONDS = 10.0
 # For this long after a connected address has been silent, prefer_address ignores it.
 _AVOIDANCE_SECONDS = 10.0
+# A dial and a call take about this many iterations of the event loop, each as long as its lag.
+_LAG_FACTOR = 10
+_MAX_NORMAL_LAG_SECONDS = 0.02
+_MAX_LAG_EXTENSION_SECONDS = 4.0
 _PREFERRED_DIAL_INTERVAL_SECONDS = 2.0
 
 
@@ -206,19 +210,26 @@ class GroupClient:
     ) -> "set[asyncio.Future[bytes]]":
         """Return the finished attempts, or none after hedge_seconds without a progress notice."""
         loop = asyncio.get_running_loop()
-        silence_start_time = loop.time()
+        hedge_time, is_extended = loop.time() + hedge_seconds, False
         while True:
-            timeout_seconds = min(silence_start_time + hedge_seconds, expires_at) - loop.time()
+            timeout_seconds = min(hedge_time, expires_at) - loop.time()
             done, _ = await asyncio.wait(
                 attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
             )
-            if done or loop.time() >= expires_at:
+            now = loop.time()
+            if done or now >= expires_at:
                 return done
             endpoints = (self.endpoints[index] for index in attempts.values())
             notice_time = max(endpoint.get_progress_notice_time() for endpoint in endpoints)
-            if notice_time <= silence_start_time:
+            lag_seconds = now - hedge_time
+            if notice_time + hedge_seconds > hedge_time:
+                hedge_time = notice_time + hedge_seconds
+            elif lag_seconds > _MAX_NORMAL_LAG_SECONDS and not is_extended:
+                # This process is overloaded, so the delay is probably its own.
+                hedge_time = now + min(_LAG_FACTOR * lag_seconds, _MAX_LAG_EXTENSION_SECONDS)
+                is_extended = True
+            else:
                 return done
-            silence_start_time = notice_time
 
     def close(self) -> None:
         """Close every connection."""
