@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from riverbend.owner.session import HubSession
 
 _MAX_DELAY_SECONDS = 0.25
-_MAX_BATCH_COUNT = 32
+_MAX_BATCH_COUNT = 128
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
 _MAX_ESCROW_WAIT_SECONDS = 3.0
 
