@@ -196,6 +196,7 @@ class ResearcherClient(BaseClient):
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing."""
         self._require_role("run requests", "researcher")
+        started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
         await self._check_integrated(request_id)
         document = await self._build_run(
@@ -203,8 +204,9 @@ class ResearcherClient(BaseClient):
         )
         run_id = document.compute_id()
         signed = self.credentials.sign("run", encode(document))
+        waited_milliseconds = int((time.monotonic() - started_at) * 1000)
         try:
-            status = await self.call_hub(hub_calls.SubmitRun(signed))
+            status = await self.call_hub(hub_calls.SubmitRun(signed, waited_milliseconds))
         except UnavailableError as error:
             if idempotency_key is not None or type(error) is not UnavailableError:
                 raise

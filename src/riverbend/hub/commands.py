@@ -23,6 +23,8 @@ class AdmitRun(Command, frozen=True):
 
     run: Signed
     admitted_at: Count
+    # The part of the run's deadline that has passed before this command was proposed.
+    waited_milliseconds: Count = 0
 
 
 class CloseRun(Command, frozen=True):

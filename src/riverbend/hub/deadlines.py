@@ -35,6 +35,7 @@ class Deadlines:
                 timer.cancel()
         elif run.id not in self._timers:
             duration_seconds = run.document.deadline_milliseconds / 1000
+            duration_seconds -= run.waited_milliseconds / 1000
             self._expiry_times[run.id] = self._loop.time() + duration_seconds
             delay_seconds = duration_seconds
             if not self._node.replica.is_active:

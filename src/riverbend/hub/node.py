@@ -49,7 +49,7 @@ class HubNode(Node):
         self._owner_api = OwnerApi(self)
         self._gateways: set[Connection] = set()
         self._template = ChildTemplate("riverbend.hub.gateway", config_path)
-        self._run_durations = DurationHistogram("run_wait_seconds", "From admission to closure")
+        self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")
         self.state.on_run_change = self._handle_run_change
         self.state.on_request_change = self.waiters.notify_key
         self.replica.on_restored = self._track_deadlines

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from riverbend.hub.commands import AdmitRun
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
@@ -25,7 +26,7 @@ from riverbend.protocol.hub_calls import (
 TABLES = """
 CREATE TABLE runs (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, researcher TEXT, request_id TEXT,
-    fingerprint BLOB, admitted_at INTEGER, document BLOB
+    fingerprint BLOB, admitted_at INTEGER, waited_milliseconds INTEGER, document BLOB
 );
 CREATE INDEX runs_by_researcher ON runs (researcher, sequence);
 CREATE TABLE unfinished_runs (sequence INTEGER PRIMARY KEY, first_answer_id INTEGER);
@@ -35,7 +36,7 @@ CREATE TABLE answers (
 );
 """
 _SELECT_RUNS = (
-    "SELECT sequence, id, document, admitted_at, state, answers"
+    "SELECT sequence, id, document, admitted_at, waited_milliseconds, state, answers"
     " FROM runs LEFT JOIN closed_runs USING (sequence)"
 )
 _PENDING, _ACCEPTED, _DELIVERED = "pending", "accepted", "delivered"
@@ -55,6 +56,8 @@ class Run:
     signed: Signed
     document: RunDocument
     admitted_at: int
+    # The part of the deadline that had passed at admission.
+    waited_milliseconds: int
     state: RunState
     owner_indexes: dict[str, int]
     answers: list[str]
@@ -63,22 +66,28 @@ class Run:
     pending_count: int
 
 
-def _create_run(
-    sequence: int, run_id: str, signed: Signed, document: RunDocument, admitted_at: int
-) -> Run:
-    indexes = dict(zip(map(_get_cached_owner, document.datasets), itertools.count()))
+def _create_run(sequence: int, run_id: str, admission: AdmitRun, document: RunDocument) -> Run:
     count = len(document.datasets)
-    answers, ids = [_PENDING] * count, [0] * count
     return Run(
-        sequence, run_id, signed, document, admitted_at, "running", indexes, answers, ids, count
+        sequence=sequence,
+        id=run_id,
+        signed=admission.run,
+        document=document,
+        admitted_at=admission.admitted_at,
+        waited_milliseconds=admission.waited_milliseconds,
+        state="running",
+        owner_indexes=dict(zip(map(_get_cached_owner, document.datasets), itertools.count())),
+        answers=[_PENDING] * count,
+        answer_ids=[0] * count,
+        pending_count=count,
     )
 
 
-def _decode_run(row: tuple[int, str, bytes, int, RunState | None, bytes]) -> Run:
+def _decode_run(row: tuple[int, str, bytes, int, int, RunState | None, bytes]) -> Run:
     """Return the run in a row of _SELECT_RUNS. A running one lacks its answers."""
-    sequence, run_id, encoded, admitted_at, state, answers = row
-    signed = decode(encoded, Signed)
-    run = _create_run(sequence, run_id, signed, decode(signed.payload, RunDocument), admitted_at)
+    sequence, run_id, encoded, admitted_at, waited_milliseconds, state, answers = row
+    admission = AdmitRun(decode(encoded, Signed), admitted_at, waited_milliseconds)
+    run = _create_run(sequence, run_id, admission, decode(admission.run.payload, RunDocument))
     if state:
         run.state, run.pending_count = state, 0
         run.answers, run.answer_ids = decode_union(answers, tuple[list[str], list[int]])
@@ -144,23 +153,19 @@ class RunTable:
         return RunStatus(run.state, run.signed, run.admitted_at, list(run.answers), partials)
 
     def add_run(
-        self,
-        run_id: str,
-        signed: Signed,
-        document: RunDocument,
-        admitted_at: int,
-        exclusions: Mapping[str, str],
+        self, run_id: str, admission: AdmitRun, document: RunDocument, exclusions: Mapping[str, str]
     ) -> Run:
         """Open a run. exclusions gives the reason for each owner that is excluded at once."""
         row = (run_id, document.researcher, document.request_id, document.compute_fingerprint())
         sequence = self._store.execute(
-            "INSERT INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?)", (*row, admitted_at, encode(signed))
+            "INSERT INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)",
+            (*row, admission.admitted_at, admission.waited_milliseconds, encode(admission.run)),
         ).lastrowid
         assert sequence is not None
         self._store.execute(
             "INSERT INTO unfinished_runs VALUES (?, ?)", (sequence, self._last_answer_id + 1)
         )
-        run = _create_run(sequence, run_id, signed, document, admitted_at)
+        run = _create_run(sequence, run_id, admission, document)
         self._unfinished[run_id] = run
         self._index_run(run)
         self._on_change(run)

@@ -128,7 +128,7 @@ class HubState:
             return run
         exclusions = dict.fromkeys(requests.count_run(self.store, document), "revoked")
         exclusions |= self._removed_owners
-        return self.runs.add_run(run_id, command.run, document, command.admitted_at, exclusions)
+        return self.runs.add_run(run_id, command, document, exclusions)
 
     def _open_session(self, index: int, command: commands.OpenSession) -> Session:
         if command.owner in self._removed_owners:

@@ -31,6 +31,8 @@ _MAX_RUNS_AT_LEADER = 4
 _MAX_PROPOSED_ADMISSIONS = 128
 _MAX_ADMISSION_SECONDS = 15
 _REASSESSMENT_SECONDS = 0.3
+# The time before admission counts toward a deadline, up to this share. Owners get the rest.
+_MAX_WAITED_SHARE = 0.1
 
 
 class UserApi:
@@ -117,7 +119,7 @@ class UserApi:
         self._catalog.load_run_limits(document.request_id).check_run(document)
         try:
             async with asyncio.timeout(_MAX_ADMISSION_SECONDS):
-                run = await self._admit_run(call.run, document)
+                run = await self._admit_run(call, document)
         except TimeoutError:
             raise UnavailableError(
                 f"{self._node.config.name} did not admit the run within {_MAX_ADMISSION_SECONDS} s"
@@ -129,31 +131,38 @@ class UserApi:
             return status
         return msgspec.structs.replace(status, preferred_address=self._node.leader_address)
 
-    async def _admit_run(self, signed: Signed, document: RunDocument) -> Run:
+    async def _admit_run(self, call: hub_calls.SubmitRun, document: RunDocument) -> Run:
         node, loop = self._node, asyncio.get_running_loop()
+        started_at = loop.time() - call.waited_milliseconds / 1000
         while True:
             if not self._admission.assess_run(document, loop.time()):
                 async with self._admission_slots:
                     if not self._admission.assess_run(document, loop.time()):
-                        return await self._commit_admission(signed, document.researcher)
+                        return await self._commit_admission(call.run, document, started_at)
             # A refusal takes a linearizable read: this replica may lack the run, or closures.
             await self._read_barrier()
             node.announce_progress()
             verdict = self._admission.assess_run(document, loop.time())
             if verdict and node.state.runs.find_run(document.compute_id()):
-                return await self._commit_admission(signed, document.researcher)
+                return await self._commit_admission(call.run, document, started_at)
             if isinstance(verdict, OverloadedError):
                 self.overload_count += 1
                 raise verdict
             if verdict:
                 await asyncio.sleep(_REASSESSMENT_SECONDS)
 
-    async def _commit_admission(self, signed: Signed, researcher: str) -> Run:
-        counts = self._admission.proposal_counts
+    async def _commit_admission(
+        self, signed: Signed, document: RunDocument, started_at: float
+    ) -> Run:
+        waited_milliseconds = min(
+            int((asyncio.get_running_loop().time() - started_at) * 1000),
+            int(document.deadline_milliseconds * _MAX_WAITED_SHARE),
+        )
+        counts, researcher = self._admission.proposal_counts, document.researcher
         counts[researcher] += 1
         counts[None] += 1
         try:
-            command = commands.AdmitRun(signed, get_unix_milliseconds())
+            command = commands.AdmitRun(signed, get_unix_milliseconds(), waited_milliseconds)
             run: Run = await self._node.commit_command(command)
             return run
         finally:

@@ -159,9 +159,11 @@ class ResolveId(Call[str], frozen=True):
 
 
 class SubmitRun(Call[RunStatus], frozen=True):
-    """Admit a signed RunDocument."""
+    """Admit a signed RunDocument. waited_milliseconds counts toward its deadline."""
 
     run: Signed
+    # How long the researcher has waited already, for example for the connection.
+    waited_milliseconds: Count = 0
 
 
 class GetRunStatus(Call[RunStatus], frozen=True):
