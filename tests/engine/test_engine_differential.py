@@ -10,7 +10,7 @@ import pytest
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor, reference
 from riverbend.engine.fallback import get_fallback_reason
-from riverbend.engine.operators import ranges
+from riverbend.engine.operators import blocks, ranges
 from riverbend.engine.vectors import UnsupportedError
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import load_schema
@@ -60,6 +60,10 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
         # Identifiers that increase with the date, as most hospitals' do, take other paths.
         rows.sort(key=lambda row: row["admit_date"])
         rows = [{**row, "visit_id": index} for index, row in enumerate(rows)]
+    if first_seed // SEEDS_PER_DATASET % 3:
+        # These data are too small for any selection of patients to count as sparse.
+        monkeypatch.setattr(blocks, "MIN_ROWS_PER_RANGE", 1)
+        monkeypatch.setattr(blocks, "MAX_RANGE_SHARE", 1)
     if shape == 2:
         monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
         monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 500)
@@ -79,10 +83,17 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
-def test_request_file(path, synthetic_snapshot):
+def test_request_file(path, synthetic_snapshot, monkeypatch):
     plan, parameters = load_case(path)
     assert get_fallback_reason(plan) is None
-    assert_same_values(plan, synthetic_snapshot, parameters)
+    expected = assert_same_values(plan, synthetic_snapshot, parameters)
+    # Small blocks start inside the segments, and either way of reading few patients has to work.
+    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
+    monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 300)
+    for min_row_count in (1, 10**9):
+        monkeypatch.setattr(blocks, "MIN_ROWS_PER_RANGE", min_row_count)
+        prepared = executor.prepare_statistic(plan, synthetic_snapshot)
+        np.testing.assert_array_equal(prepared.execute_natively(parameters), expected)
 
 
 def test_kept_tables_do_not_depend_on_earlier_parameters(synthetic_snapshot):
@@ -148,6 +159,13 @@ SELECT score, count(DISTINCT person), count(DISTINCT person) FILTER (balance > 0
 SELECT year(d), sum(s), count(*) FILTER (n > 1 AND b < 0) FROM (
   SELECT max(day) d, min(score) s, count(DISTINCT stay) n, sum(balance) b FROM r GROUP BY person)
   GROUP BY 1;
+SELECT w, count_if(n > 1), count_if(s > 1), count(d) FROM (
+  SELECT ward w, count(*) n, sum(score) s, min(day) FILTER (is_urgent) d FROM r
+  GROUP BY person, ward) GROUP BY 1;
+SELECT ward, count(*) FROM (FROM r QUALIFY
+  row_number() OVER (PARTITION BY person ORDER BY day DESC NULLS FIRST, score) = 1) GROUP BY 1;
+SELECT is_insured, sum(CASE WHEN ward = 'a' THEN 7 WHEN ward < 'd' THEN -2 END) FROM (
+  FROM r UNION ALL FROM r WHERE is_urgent UNION ALL FROM visits WHERE score = 1) GROUP BY 1;
 SELECT count(*) FROM r WHERE EXISTS (FROM visits b WHERE b.person = r.person AND b.day > r.day);
 SELECT count(*) FROM r JOIN visits b USING (person) WHERE b.score BETWEEN r.score - 1 AND r.score;
 SELECT ward, count(*) FROM (FROM r QUALIFY

@@ -1,6 +1,5 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
-import bisect
 import collections
 import contextlib
 import gc
@@ -186,7 +185,7 @@ def _add_block(
         row_limit = offsets[first] + remaining // block_count
         if block_count > 1:
             row_limit = segment.align_row(row_limit, offsets[first])
-        last = bisect.bisect_right(offsets, row_limit, first + 2, end + 1) - 1
+        last = segment.find_patient(row_limit, first + 1, end)
         length = offsets[last] - offsets[first]
         kernels.reset_peak_bytes()
         block = Block(segment, first, last)

@@ -160,7 +160,8 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
         __m256i generates = _mm256_cmpgt_epi64(bits ^ top_bits, stops ^ top_bits);
         carry += 2 * (u64)_mm256_movemask_pd((__m256d)generates) + propagated;
         __m256i borrows = _mm256_srlv_epi64(_mm256_set1_epi64x(~(carry ^ propagated)), lanes) & 1;
-        __m256i unseen = ((bits - stops - borrows) ^ bits) | begins;
+        __m256i sum = _mm256_sub_epi64(_mm256_sub_epi64(bits, stops), borrows);
+        __m256i unseen = (sum ^ bits) | begins;
         carry >>= 4;
         STORE_256(output + word, only_first ? bits & unseen : bits | ~unseen);
     }

@@ -1,9 +1,11 @@
 """GROUP BY and DISTINCT. Each aggregate is computed when it is read, for the groups that remain."""
 
 from collections.abc import Sequence
-from functools import partial
+from functools import partial, reduce
 from operator import attrgetter
 from typing import NamedTuple
+
+import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -23,13 +25,15 @@ from riverbend.engine.operators.rows import (
     Permuted,
     Regrouped,
     Rows,
+    Subset,
     is_sparse,
     restrict_rows,
 )
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, merge_tokens
-from riverbend.engine.scalars.tables import Term, to_operand
+from riverbend.engine.scalars.tables import Term, match_table, to_operand
 from riverbend.engine.vectors import (
+    OR,
     add_vectors,
     create_ones,
     create_sequence,
@@ -39,6 +43,8 @@ from riverbend.engine.vectors import (
 from riverbend.protocol import relations
 from riverbend.protocol.expressions import Expression
 
+# An unsorted key with at most this many codes is grouped code by code.
+_MAX_SPLIT_CODE_COUNT = 16
 _FIRST_ROW = Reduction("first", (), ROW.encoding, ROW)
 
 
@@ -164,6 +170,54 @@ class GroupRows(Rows):
         return self._reducers[mask].compute_result(self._reductions[column])
 
 
+class CodeGroupRows(Rows):
+    """One row for each patient and code of a key with few codes. Nothing is sorted.
+
+    The rows of each code are grouped by patient, and the results interleaved in row order.
+    """
+
+    def __init__(
+        self, source: Rows, tests: Sequence[Predicate], reductions: dict[Operand, Reduction]
+    ) -> None:
+        super().__init__()
+        self._source = source
+        self._reductions = reductions
+        masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
+        masks = masks or [source.get_vector(tests[0])]
+        self._first_rows = [kernels.scan_bits(mask, source.starts, True) for mask in masks]
+        self._all_first_rows = reduce(partial(kernels.combine_bits, OR), self._first_rows)
+        self._reducers = [Reducer(Regrouped(Subset(source, mask))) for mask in masks]
+        self.length = kernels.count_bits(self._all_first_rows)
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.compress_vector(self._source.starts, self._all_first_rows)
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self._source.groups
+
+    @cached_property
+    def _code_masks(self) -> list[Vector]:
+        return [kernels.compress_vector(item, self._all_first_rows) for item in self._first_rows]
+
+    def load_column(self, column: Operand) -> Vector:
+        reduction = self._reductions[column]
+        is_first_row = not (reduction.conjuncts or reduction.sort_keys)
+        if reduction.function == "first" and reduction.argument and is_first_row:
+            return Subset(self._source, self._all_first_rows).get_vector(reduction.argument)
+        result, *others = (
+            kernels.expand_vector(reducer.compute_result(reduction), mask, 0)
+            for reducer, mask in zip(self._reducers, self._code_masks, strict=True)
+        )
+        for other in others:
+            if result.bit_width == 1:
+                result = kernels.combine_bits(OR, result, other)
+            else:
+                result = kernels.combine_values(result.bit_width, result, 1, other, 1, 0, 0)
+        return result
+
+
 class KeyGroup(Operator):
     """One row for each value of keys within a patient."""
 
@@ -175,9 +229,16 @@ class KeyGroup(Operator):
         self._is_sorted = all(map(source.is_sorted, keys))
         self._keys = keys if self._is_sorted else pack_keys(keys)
         self._reductions = reductions
+        self._code_tests: list[Predicate] = []
+        key, *other_keys = self._keys
+        if not (self._is_sorted or other_keys) and key.encoding.size <= _MAX_SPLIT_CODE_COUNT:
+            codes = np.arange(key.encoding.size)
+            self._code_tests = [match_table(key, codes == code) for code in range(len(codes))]
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
+        if self._code_tests:
+            return CodeGroupRows(rows, self._code_tests, self._reductions)
         ordered = None if self._is_sorted else sort_rows(rows, self._keys)
         starts = mark_key_changes(ordered or rows, self._keys, rows.starts)
         groups = GroupRows(rows, Regrouped(ordered or rows, starts), self._reductions)

@@ -9,7 +9,14 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.rows import Permuted, Regrouped, Rows, Subset, select_rows
+from riverbend.engine.operators.rows import (
+    Permuted,
+    Regrouped,
+    Rows,
+    Subset,
+    find_origin,
+    select_rows,
+)
 from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
 from riverbend.engine.scalars.operands import Operand, RowSource, get_validity, match_all
 from riverbend.engine.scalars.tables import combine_codes
@@ -124,7 +131,8 @@ def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
 def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vector:
     """Return starts, and each row that differs in a key from the row before."""
     for key in keys:
-        for part in key.planes or [key]:
+        # Planes are cheaper to select than bytes, but not to permute.
+        for part in (not isinstance(rows, Permuted) and key.planes) or [key]:
             starts = kernels.mark_changes(rows.get_vector(part), starts)
     return starts
 
@@ -155,6 +163,9 @@ def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
     """Return the first of each run's last rows that are equal in keys."""
+    origin = find_origin(rows.inner if isinstance(rows, Regrouped) else rows)
+    if any(key.determined_tokens and origin.is_stored(key) for key in keys):
+        return rows.ends
     changes = mark_key_changes(rows, remove_determined_keys(keys), rows.starts)
     last_changes = find_ends(kernels.compress_vector(rows.starts, changes))
     return kernels.expand_vector(last_changes, changes, 0)

@@ -45,11 +45,11 @@ class SegmentVectors:
                 self.vectors[column.name] = from_numpy(
                     segment.read_array(column.name).view(np.uint32)
                 )
-        # Offsets and row numbers, as sequences of integers.
+        # Offsets, ranks and row numbers, as sequences of integers.
         self.integers = {
             name: memoryview(vector).cast("I")
             for name, vector in self.vectors.items()
-            if name.rpartition("/")[2] in ("offsets", ROW_NAME) and vector.bit_width == 32
+            if name.rpartition("/")[2] in ("offsets", "ranks", ROW_NAME) and vector.bit_width == 32
         }
         self._start_bytes = memoryview(self.vectors["starts"])
         self._small_patient_counts: dict[int, int] = {}
@@ -63,6 +63,17 @@ class SegmentVectors:
                 range(self.patient_count), max_row_count, key=lambda i: offsets[i + 1] - offsets[i]
             )
         return count
+
+    def find_patient(self, row: int, min_patient: int, max_patient: int) -> int:
+        """Return the last patient whose offset is at most row, or else the nearer limit."""
+        # The ranks narrow the search to one word's patients, which saves most of its cache misses.
+        rank = self.integers["ranks"][min(row, self.row_count - 1) // 64]
+        offsets = self.integers["offsets"]
+        patient = (
+            bisect.bisect_right(offsets, row, min(rank, len(offsets)), min(rank + 65, len(offsets)))
+            - 1
+        )
+        return min(max(patient, min_patient), max_patient)
 
     def align_row(self, row: int, min_row: int) -> int:
         """Return a nearby earlier row at which both a word and a patient start, or else row.

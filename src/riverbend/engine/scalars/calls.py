@@ -24,7 +24,6 @@ from riverbend.protocol.expressions import Call, Column, Constant, Expression
 # DuckDB gives NULL for a position that does not fit in 32 bits.
 _MAX_POSITION = 2**30
 _MONTH_COUNTS = {"month": 1, "quarter": 3, "year": 12}
-_DAY_COUNTS = {"day": 1, "week": 7}
 # Each is valid for ASCII text and for integers from 1 to _MAX_POSITION.
 _TEXT_FUNCTIONS: dict[str, Callable[..., Any]] = {
     "upper": str.upper,
@@ -73,9 +72,9 @@ def _is_plain(values: Values) -> bool:
 
 
 def _truncate_date(unit: str, days: Values) -> Values | None:
-    if unit in _DAY_COUNTS:
+    if unit == "week":
         # 1970-01-01 was a Thursday, and weeks start on Monday.
-        first_days: Values = days - (days + 3) % _DAY_COUNTS[unit]
+        first_days: Values = days - (days + 3) % 7
         return first_days
     if unit in _MONTH_COUNTS:
         return to_days(to_months(days) // _MONTH_COUNTS[unit] * _MONTH_COUNTS[unit])
@@ -86,7 +85,7 @@ def _extract_date_part(unit: str, days: Values) -> Values | None:
     parts: Values | None = None
     if unit == "quarter":
         parts = to_months(days) % 12 // 3 + 1
-    elif unit in ("dow", "dayofweek"):
+    elif unit == "dow":
         parts = (days + 4) % 7
     elif unit == "isodow":
         parts = (days + 3) % 7 + 1
@@ -94,16 +93,13 @@ def _extract_date_part(unit: str, days: Values) -> Values | None:
 
 
 def _count_whole_units(unit: str, start: Values, end: Values) -> Values | None:
-    first, last = np.minimum(start, end), np.maximum(start, end)
-    if unit in _DAY_COUNTS:
-        count = (last - first) // _DAY_COUNTS[unit]
-    elif unit in _MONTH_COUNTS:
-        first_month, last_month = to_months(first), to_months(last)
-        is_partial = first - to_days(first_month) > last - to_days(last_month)
-        is_partial &= to_months(last + 1) == last_month
-        count = (last_month - first_month - is_partial) // _MONTH_COUNTS[unit]
-    else:
+    if unit not in _MONTH_COUNTS:
         return None
+    first, last = np.minimum(start, end), np.maximum(start, end)
+    first_month, last_month = to_months(first), to_months(last)
+    is_partial = first - to_days(first_month) > last - to_days(last_month)
+    is_partial &= to_months(last + 1) == last_month
+    count = (last_month - first_month - is_partial) // _MONTH_COUNTS[unit]
     counts: Values = np.where(start <= end, count, -count)
     return counts
 
