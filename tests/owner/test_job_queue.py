@@ -88,7 +88,7 @@ def test_every_part_of_every_run_is_in_one_job_of_bounded_size(harness, scan_sec
     shares = {str(name): [] for name in range(200)}
     for job in harness.take_jobs():
         assert len(job.task.runs) <= tasks.MAX_BATCH_COUNT
-        assert len(job.task.runs) * scan_seconds / job.task.part_count <= 0.25 + 1e-9
+        assert len(job.task.runs) * scan_seconds / job.task.part_count <= 0.15 + 1e-9
         for name in list_names(job):
             shares[name].append((job.task.part_index, job.task.part_count))
     for parts in shares.values():
@@ -137,14 +137,14 @@ def test_a_batch_takes_no_run_from_far_back_in_the_queue(harness):
 
 
 def test_a_later_run_does_not_wait_for_all_parts_of_a_long_scan(harness):
-    harness.set_cost("a", 10.0)
+    harness.set_cost("a", 6.0)
     harness.add_runs("a", ["slow"])
     harness.now += 0.1
     harness.add_runs("b", ["other"])
     assert list_names(harness.take_jobs()[1]) == ["other"]
 
 
-@pytest.mark.parametrize("scan_seconds", [0.001, 0.2], ids=["whole", "split"])
+@pytest.mark.parametrize("scan_seconds", [0.001, 0.12], ids=["whole", "split"])
 def test_a_failed_batch_is_repeated_run_by_run(harness, scan_seconds):
     harness.set_cost("a", scan_seconds)
     harness.queue.worker_count = 3

@@ -1,7 +1,9 @@
 """Bounds the memory of native executions, and of the lookup tables that they keep."""
 
 import contextlib
+import functools
 import mmap
+import os
 import resource
 import sys
 import weakref
@@ -21,6 +23,12 @@ _STATM_DATA_INDEX = 5
 _cache_sizes: weakref.WeakKeyDictionary[object, tuple[int, int]] = weakref.WeakKeyDictionary()
 
 
+@functools.cache
+def _open_memory_status(_process_id: int) -> int:
+    """Return a descriptor that stays open. It describes its opener, so a fork needs its own."""
+    return os.open("/proc/self/statm", os.O_RDONLY)
+
+
 @contextlib.contextmanager
 def limit_allocations() -> Iterator[None]:
     """Make allocations past MAX_EXECUTION_BYTES raise MemoryError, on Linux.
@@ -30,8 +38,8 @@ def limit_allocations() -> Iterator[None]:
     if sys.platform != "linux":
         yield
         return
-    with open("/proc/self/statm", "rb", buffering=0) as file:
-        used_bytes = int(file.read(256).split()[_STATM_DATA_INDEX]) * mmap.PAGESIZE
+    fields = os.pread(_open_memory_status(os.getpid()), 256, 0).split()
+    used_bytes = int(fields[_STATM_DATA_INDEX]) * mmap.PAGESIZE
     previous_limits = soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
     if soft_limit == resource.RLIM_INFINITY or soft_limit > used_bytes + MAX_EXECUTION_BYTES:
         resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + MAX_EXECUTION_BYTES, hard_limit))

@@ -26,7 +26,7 @@ from riverbend.protocol.errors import RiverbendError, UnavailableError
 
 # No job should occupy a worker for longer than the first, and no run's part be shorter than the
 # second.
-_MAX_JOB_SECONDS = 0.25
+_MAX_JOB_SECONDS = 0.15
 _MIN_PART_SECONDS = 0.01
 _MAX_PART_COUNT = 64
 # Up to this many long runs share a scan even though their batch then has to be split.

@@ -5,15 +5,9 @@
 #include <structmember.h>
 #ifdef __GLIBC__
 #include <malloc.h>
-#include <sys/mman.h>
 #endif
 
 #define ALIGNMENT 64
-#define HUGE_PAGE_BYTES (2 << 20)
-/* Below M_MMAP_THRESHOLD, so that it is part of the heap. */
-#define SCRATCH_BYTES (14 << 20)
-/* A smaller vector does not justify clearing a huge page. */
-#define MIN_SCRATCH_VECTOR_BYTES (64 << 10)
 
 size_t live_byte_count, peak_byte_count;
 
@@ -26,30 +20,11 @@ void configure_allocator(void) {
 #endif
 }
 
-#ifdef __GLIBC__
-/* The part of the heap that is advised to use huge pages, or 0. */
-static uintptr_t scratch_address;
-
-/* Grows the heap by a free range in huge pages, from which malloc then takes the vectors. */
-static void reserve_scratch(void) {
-    void *allocation = scratch_address ? NULL : malloc(SCRATCH_BYTES);
-    if (!allocation) return;
-    scratch_address = ((uintptr_t)allocation + HUGE_PAGE_BYTES - 1) & -(uintptr_t)HUGE_PAGE_BYTES;
-    madvise((void *)scratch_address, SCRATCH_BYTES - HUGE_PAGE_BYTES, MADV_HUGEPAGE);
-    free(allocation);
-}
-
-/* Withdraws the advice, or the kernel would fill the gaps between the remaining allocations. */
 void trim_allocator(void) {
-    if (scratch_address)
-        madvise((void *)scratch_address, SCRATCH_BYTES - HUGE_PAGE_BYTES, MADV_NOHUGEPAGE);
-    scratch_address = 0;
+#ifdef __GLIBC__
     malloc_trim(0);
-}
-#else
-static void reserve_scratch(void) {}
-void trim_allocator(void) {}
 #endif
+}
 
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width) {
     Vector *vector = PyObject_New(Vector, &VectorType);
@@ -68,7 +43,6 @@ Vector *allocate_vector(size_t length, int bit_width) {
     Vector *vector = create_view(NULL, NULL, length, bit_width);
     if (!vector) return NULL;
     size_t size = get_byte_count(length, bit_width) + PADDING;
-    if (size >= MIN_SCRATCH_VECTOR_BYTES) reserve_scratch();
     /* posix_memalign leaves small fragments between the vectors, which keeps them from merging. */
     vector->allocation = malloc(size + ALIGNMENT - 1);
     if (!vector->allocation) {
