@@ -11,7 +11,7 @@ from riverbend.consensus import leadership, messages
 from riverbend.consensus.core import DivergedError
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import DEFERRED_APPEND_SECONDS
+from riverbend.consensus.timing import DEFERRED_APPEND_SECONDS, HEARTBEAT_SECONDS
 from riverbend.protocol.errors import ConflictError
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
 from tests.simulation.scenario import Scenario
@@ -399,6 +399,36 @@ def test_spare_follower_replaces_a_stalled_one_after_one_deferral():
         key = scenario.send_write(leader)
         scenario.run_for(expected_seconds)
         assert scenario.is_acknowledged(key)
+
+
+def test_followers_get_and_apply_unawaited_entries_with_the_next_heartbeat():
+    scenario = Scenario(3)
+    leader, *followers = scenario.replicas
+    core = leader.node.core
+    core.announces_commits = False
+    core.leadership.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
+    start_index = core.commit_index
+    for _ in range(3):
+        scenario.commit_write(leader)
+    scenario.run_for(2 * DEFERRED_APPEND_SECONDS)
+    last_indexes = sorted(replica.node.core.log.last_index for replica in followers)
+    assert last_indexes == [start_index, start_index + 3]
+    assert [replica.node.applied_index for replica in followers] == [start_index] * 2
+    scenario.run_for(HEARTBEAT_SECONDS)
+    assert [replica.node.applied_index for replica in followers] == [start_index + 3] * 2
+
+
+def test_idle_followers_answer_every_other_heartbeat_and_keep_their_leader():
+    scenario = Scenario(3)
+    leader = scenario.replicas[0]
+    term = leader.node.core.term
+    message_types = []
+    scenario.network.should_hold = lambda _, __, message: message_types.append(type(message))
+    scenario.run_for(40 * HEARTBEAT_SECONDS)
+    assert message_types.count(messages.Heartbeat) == pytest.approx(80, abs=2)
+    assert message_types.count(messages.HeartbeatResponse) == pytest.approx(40, abs=2)
+    assert leader.is_leader
+    assert leader.node.core.term == term
 
 
 def test_compaction_keeps_the_record_that_the_witness_names():

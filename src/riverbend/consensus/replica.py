@@ -54,7 +54,7 @@ class Replica:
 
     With announces_commits = False, a leader appends at once only to a majority, and followers apply
     the commands of other replicas up to one heartbeat late. Their own proposals and reads do not
-    wait. That saves about 30% of a commit's CPU time: use it where no client of a follower waits
+    wait. That halves the followers' CPU time: use it where no client of a follower waits
     for on_applied. See journal/consensus-commit-cost.md.
 
     A storage failure or an exception from the state machine ends the process.

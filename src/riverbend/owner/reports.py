@@ -50,6 +50,8 @@ class ReportBuilder:
         self._budgets: dict[str, BudgetStatus] = {}
         self._schemas: dict[str, Schema] = {}
         self._needs_settle = position > state.reported_position
+        # Whether the last report reached a size limit, so that another must follow.
+        self.is_truncated = False
 
     def decline_run(self, run_id: str, reason: str) -> None:
         """Queue a decline for the next report."""
@@ -62,6 +64,8 @@ class ReportBuilder:
         self._claims = state.release.list_claims(
             self._position, self._settling_positions, _MAX_PARTIAL_BYTES
         )
+        partial_byte_count = sum(len(claim.partial) for claim in self._claims.values())
+        self.is_truncated |= partial_byte_count >= _MAX_PARTIAL_BYTES
         answers = [*self._claims.values(), *(Answer(*item) for item in self._declines.items())]
         self._declines.clear()
         schemas, budgets = {}, []
@@ -121,6 +125,7 @@ class ReportBuilder:
             byte_count += len(record)
             if byte_count > _MAX_RECORD_BYTES:
                 break
+        self.is_truncated = len(rows) == _MAX_RECORDS or byte_count > _MAX_RECORD_BYTES
         if not records:
             return None, []
         self._receipt_position = self._position

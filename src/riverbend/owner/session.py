@@ -8,6 +8,8 @@ import logging
 import os
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner import commands
 from riverbend.owner.holds import HoldQueue
@@ -68,7 +70,7 @@ class HubSession:
         self._has_news = asyncio.Event()
         self._scheduler = Scheduler(self)
         self.holds = HoldQueue(self)
-        self._settlements: list[commands.Settle] = []
+        self._settlement: commands.Settle | None = None
         self._settlements_queued_at = 0.0
         self._settlement_timer: asyncio.TimerHandle | None = None
         self._is_opening_year = False
@@ -181,21 +183,26 @@ class HubSession:
     async def _send_reports(self) -> None:
         while True:
             self._has_news.clear()
-            report = self._reports.build_report()
-            if report is None:
+            if report := self._reports.build_report():
+                outcomes = await self.call_hub(report)
+                if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
+                    self._queue_settlement(settle, bool(report.endorsements))
+            if not self._reports.is_truncated:
                 await self._has_news.wait()
-                continue
-            outcomes = await self.call_hub(report)
-            if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
-                self._settlements.append(settle)
-                is_strict = not all(is_last_message for _, _, is_last_message in settle.outcomes)
-                if is_strict or report.endorsements or self.holds.is_blocked:
-                    self.commit_settlements()
-                elif len(self._settlements) == 1:
-                    self._settlements_queued_at = self._loop.time()
-                    self._settlement_timer = self._loop.call_later(
-                        _SETTLEMENT_DELAY_SECONDS, self.commit_settlements
-                    )
+
+    def _queue_settlement(self, settle: commands.Settle, is_awaited: bool) -> None:
+        """Merge settle with the waiting one. is_awaited is True if a decision's reply needs it."""
+        is_strict = not all(is_last_message for _, _, is_last_message in settle.outcomes)
+        earlier = self._settlement
+        outcomes = earlier.outcomes + settle.outcomes if earlier else settle.outcomes
+        self._settlement = replace(settle, outcomes=outcomes)
+        if is_strict or is_awaited or self.holds.is_blocked:
+            self.commit_settlements()
+        elif not earlier:
+            self._settlements_queued_at = self._loop.time()
+            self._settlement_timer = self._loop.call_later(
+                _SETTLEMENT_DELAY_SECONDS, self.commit_settlements
+            )
 
     def are_settlements_due(self) -> bool:
         """Tell whether settlements should join this commit. Applying them delays its holds."""
@@ -205,10 +212,10 @@ class HubSession:
         """Propose the settlements that have waited to share a commit."""
         if self._settlement_timer:
             self._settlement_timer.cancel()
-        for settle in self._settlements:
+        if settle := self._settlement:
+            self._settlement = None
             proposal = self.node.replica.propose(encode(settle))
             proposal.add_done_callback(functools.partial(self._finish_settlement, settle))
-        self._settlements.clear()
 
     def _finish_settlement(self, settle: commands.Settle, _: object) -> None:
         """If the proposal failed, the next report asks for the verdicts again."""
