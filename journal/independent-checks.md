@@ -67,3 +67,73 @@ that were cached but not stored, and one missing limit on a timestamp. The short
 
 Not covered: well-formed but false consensus messages, since replicas are trusted not to lie, and a
 member that is added at a valid address, which the deployment tests cover.
+
+## Histories under Burst
+
+The [history checker](fault-checks.md) had only seen 50 to 80 runs a second of one count. Batched holds, queued
+computations, admission control and a full escrow allowance all need a burst. So the runner now records the
+benchmark's own bursts, with [faults in the middle of each](../docs/guarantees.md#under-burst). The list below was
+derived again from the brief and the manual, by a checker that wrote none of the product. New rules are in bold.
+
+### The promises
+
+| | Promise | Source | Rules |
+|--:|---|---|---|
+| 1 | Code runs only if its exact hash was integrated after every dataset approved it | Brief | `runs_follow_integration`, `integration_follows_approval`, `holds_follow_integration`, **`logged_decisions_were_sent`**, **`reported_decisions_are_logged`** |
+| 2 | `rejected`, `integrated` and `withdrawn` are final | Brief | `request_outcome_is_unique`, `request_state_follows_from_decisions` |
+| 3 | Saved debits never exceed the budget | Brief | `debits_stay_within_budget`, **`debits_cost_their_epsilon`** |
+| 4 | A debit is saved on a majority before its partial leaves | Brief | `claims_have_a_saved_debit`, `replicas_agree_on_the_ledger`, under power losses |
+| 5 | Each released partial has exactly one debit | Brief | `one_debit_per_run`, `released_partials_are_charged`, `debits_match_admitted_runs` (now also researcher and parameters) |
+| 6 | At most one partial per run and owner; retries return it | Brief | `one_envelope_per_run`, `released_partial_is_the_stored_one`, **`released_partials_were_sent`** |
+| 7 | A result lists exactly its contributors, and is computed only from them | Brief | `results_list_every_owner`, `result_state_matches_contributors`, `results_combine_only_contributors`, `results_match_hub_verdicts` |
+| 8 | A late owner is excluded and not charged; none is dropped silently | Brief | `excluded_owners_are_not_charged`, `exclusions_have_a_cause`, `holds_are_resolved` |
+| 9 | A partition delays or refuses, and never wrongly accepts | Brief | `decisions_have_a_cause`, `acknowledged_writes_are_found`, `run_refusals_have_a_cause` |
+| 10 | Status reads reflect all acknowledged decisions | Brief | `reads_reflect_decisions`, `request_reads_are_monotonic`, `run_reads_are_monotonic`, `budget_reads_are_linearizable`, **`listings_are_current`** |
+| 11 | Only noised values leave, at the documented scale, each sample once | Brief, privacy | `partials_are_within_their_noise` (now also a sample of all 40 statistics, with the mean noise), `partials_are_noised`, **`noise_is_never_reused`** |
+| 12 | A rejection or revocation blocks new debits once committed | Guarantees | `no_hold_follows_a_refusal`, `revocation_blocks_later_runs` |
+| 13 | A hold is voided only on the hub's refusal, which is final, and its value is never shown | Guarantees | `voids_follow_a_refusal`, `hub_verdicts_are_final`, `settlements_are_final`, `unsettled_values_are_hidden` |
+| 14 | Escrow stays within its allowance; a strict partial leaves only after settlement | Guarantees | `escrow_stays_within_allowance`, `strict_envelopes_follow_acceptance` |
+| 15 | A run refused with `ConflictError` or `OverloadedError` has no effect | Guarantees, API | `refused_runs_spend_nothing`, `run_count_is_current` |
+| 16 | `max_runs` and the caps per request and researcher hold | Guarantees | `max_runs_is_enforced`, **`debits_stay_within_caps`** |
+| 17 | An acknowledged change of policy is in force | Guarantees | **`budget_changes_take_effect`**, `budget_reads_are_linearizable` |
+| 18 | Every admitted run ends, and only documented errors occur | Guarantees, API | `admitted_runs_end`, `errors_are_documented`, `ledgers_are_recorded`; no node crashes |
+| 19 | A result reads the same each time, and reading it is free | API, privacy | `results_never_change` (now also rows and intervals), `one_debit_per_run` |
+| 20 | The ledger is one hash chain, every view of it agrees, and its export verifies | Audit | `ledger_is_hash_chained`, `debit_list_matches_the_ledger`, **`spending_matches_the_ledger`**, **`audit_exports_verify`** |
+| 21 | Lost disks within the limit lose nothing; a restored hospital gives back no receipted debit | Guarantees, consensus | All rules under disk losses and `--restores`; `superseded_debits_are_replaced` |
+| 22 | With the hub available, an escrow run ends within a second of its deadline | Guarantees | `runs_end_by_their_deadline` in the pause tests. A soak only prints the overruns, since it saturates its clients' cores too |
+
+No history can show these, so they have [other tests](../docs/guarantees.md#promises): the sensitivity bounds, the zCDP
+accountant, forged and replayed documents, revoked certificates, the memory bound, clock jumps and the new year,
+membership changes, and a restore of the whole hub. The speed targets belong to the benchmarks.
+
+### Decisions
+
+- **Digests, not values.** A partial has up to thousands of values, so the history keeps a digest, and the values of a
+  random sample are checked against the snapshots. Their exact values come from the engine, which the SQL tests
+  compare with DuckDB.
+- **Several recorders and taps.** One process cannot open 500 connections a second and combine their results. There
+  is a recorder per two cores and a tap per twelve nodes, all appending whole lines to two files.
+- **Open loop, at most four bursts.** Waiting for each burst would leave the network idle during every outage.
+- **Outages in bursts with a 3 s deadline.** Random faults alone voided 21 debits in 13,804, because an owner makes no
+  hold near a deadline. With these outages it was 922 in 59,887.
+- **Only datasets of up to 7 million rows are erased or damaged.** Replicas share their files by hard link, and a
+  fetched copy of the largest takes 5 GB. Larger hospitals lose only their log and state.
+
+### The check can fail under Burst
+
+Bugs were put into copies of the product, several to a copy, and soaked for 25 to 60 s with 500-run bursts.
+
+| Bug | Rule | Violations |
+|---|---|--:|
+| The budget is checked only at proposal | `debits_stay_within_budget` | 619 |
+| Caps are checked only at proposal | `debits_stay_within_caps` | 124 |
+| A strict envelope travels with its claim | `strict_envelopes_follow_acceptance` | 1,434 |
+| Revocation is checked only at proposal | `no_hold_follows_a_refusal` | 0, then 14 |
+| A refused debit is kept | `excluded_owners_are_not_charged` | 0, then 6 |
+| The log is not synced | `acknowledged_writes_are_found` | 0, then 3,578 |
+| Voided escrow is forgotten | `escrow_stays_within_allowance` | 0; not repeated |
+| A noise sample is reused | `noise_is_never_reused` | 11 |
+| An owner reads without a barrier | `budget_reads_are_linearizable` | 24 |
+
+The zeros are from soaks of five bursts or fewer. They led to the outages above, and to an earlier power loss of the
+whole network. The second figure is from the soak with those changes.
