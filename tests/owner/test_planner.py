@@ -88,6 +88,11 @@ print("duckdb" in sys.modules)
     assert result.stdout == "['A']\nFalse\n", result.stderr
 
 
+def test_worker_module_imports_neither_sqlglot_nor_duckdb():
+    script = "import riverbend.owner.worker\nprint({'sqlglot', 'duckdb'} & sys.modules.keys())"
+    assert run_script(script).stdout == "set()\n"
+
+
 def test_planner_holds_no_descriptor_of_the_worker():
     result = run_script("""
 read_end, write_end = os.pipe2(os.O_NONBLOCK)

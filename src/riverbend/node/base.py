@@ -16,7 +16,7 @@ import uvloop
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
-from riverbend.node.memory import release_memory_when_idle
+from riverbend.node.memory import release_memory_when_idle, share_heap_between_threads
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
@@ -219,6 +219,7 @@ def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
     async def serve(config_path: str, config: NodeConfig) -> int:
         return await create_node(config_path, config).run_until_stopped()
 
+    share_heap_between_threads()
     try:
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)

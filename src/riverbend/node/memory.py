@@ -11,8 +11,16 @@ CHECK_INTERVAL_SECONDS = 5.0
 _MAX_IDLE_CPU_SECONDS = 0.15
 # Less CPU time than this leaves too little garbage to be worth a collection.
 _MIN_WORK_CPU_SECONDS = 0.1
+_C_LIBRARY = ctypes.CDLL(None)
 # Only glibc has this function. Its free() keeps every page below the highest live allocation.
-_trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_trim_heap = getattr(_C_LIBRARY, "malloc_trim", None)
+_M_ARENA_MAX = -8
+
+
+def share_heap_between_threads() -> None:
+    """Make glibc use one arena. It cannot trim the end of a thread's own arena."""
+    if _trim_heap:
+        _C_LIBRARY.mallopt(_M_ARENA_MAX, 1)
 
 
 def release_memory() -> None:

@@ -28,6 +28,8 @@ class PlanCache:
 
     def __init__(self, snapshot_directory: Path) -> None:
         self.planner = Planner()
+        # The number of noised values in one partial of each statistic.
+        self.value_count = 0
         self._snapshot_directory = snapshot_directory
         self._statistics: dict[tasks.StatisticKey, Statistic | RiverbendError] = {}
         self._snapshots: dict[str, Snapshot] = {}
@@ -36,11 +38,6 @@ class PlanCache:
     def list_keys(self) -> list[tasks.StatisticKey]:
         """Return the keys of the statistics that were planned or refused."""
         return list(self._statistics)
-
-    def count_values(self) -> int:
-        """Return the number of noised values in one partial of each statistic."""
-        statistics = (item for item in self._statistics.values() if isinstance(item, Statistic))
-        return sum(item.limits.request.release.value_count for item in statistics)
 
     def get_statistic(self, key: tasks.StatisticKey) -> Statistic:
         """Return a planned statistic, or raise the reason why it was refused."""
@@ -64,6 +61,7 @@ class PlanCache:
             with delegate_queries(self.planner.execute_query):
                 prepared = prepare_statistic(plan, snapshot)
             self._statistics[task.key] = Statistic(RunLimits(request), prepared)
+            self.value_count += request.release.value_count
         except RiverbendError as error:
             self._statistics[task.key] = error.with_traceback(None)
 
@@ -89,7 +87,8 @@ class PlanCache:
         release_scratch_memory()
 
     def _remove_statistic(self, key: tasks.StatisticKey) -> None:
-        self._statistics.pop(key, None)
+        if isinstance(statistic := self._statistics.pop(key, None), Statistic):
+            self.value_count -= statistic.limits.request.release.value_count
         if all(snapshot_id != key[1] for _, snapshot_id in self._statistics):
             self._snapshots.pop(key[1], None)
             self._prefaulted_ids.discard(key[1])

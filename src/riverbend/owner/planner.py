@@ -1,7 +1,7 @@
 """A worker's planner: a short-lived fork of the worker that compiles SQL and queries DuckDB.
 
-Compiling copies the template's sqlglot pages, and DuckDB cannot be unloaded. Together they would
-keep about 20 MB in every worker for good. See journal/footprint.md.
+Neither sqlglot nor DuckDB can be unloaded, and together they would keep about 20 MB in every worker
+for good. See journal/footprint.md.
 """
 
 import contextlib
@@ -20,8 +20,8 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.request_file import validate_draft
 from riverbend.protocol.schema import Schema
-from riverbend.query.compiler import RECURSION_LIMIT, compile_statistic
 from riverbend.query.evaluation import Rows, execute_query
+from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.query.plan import Plan
 
 _logger = logging.getLogger(__name__)
@@ -121,6 +121,8 @@ def _answer_call(body: bytes) -> _Outcome:
         call = decode_union(body, _CompileRequest | _ExecuteQuery)
         if isinstance(call, _ExecuteQuery):
             return _Outcome(encode(execute_query(call.sql)))
+        from riverbend.query.compiler import compile_statistic
+
         validate_draft(call.request.draft)
         return _Outcome(encode(compile_statistic(call.request.draft.statistic, call.schema)))
     except InvalidRequestError as error:

@@ -6,6 +6,7 @@ candidate, which the hospital's log may drop.
 
 import asyncio
 import gc
+import importlib
 import logging
 import math
 import socket
@@ -23,7 +24,7 @@ from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
 from riverbend.owner.plan_cache import PlanCache
 from riverbend.owner.priority import lower_priority
-from riverbend.privacy.noise import add_noise, refill_reserve
+from riverbend.privacy.noise import add_noise, load_sampler, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RunDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
@@ -115,7 +116,7 @@ class _Worker:
             asyncio.get_running_loop().call_later(delay_seconds, self._release_memory)
             return
         self._plans.release_memory()
-        added_count = _RESERVED_RUN_COUNT * self._plans.count_values()
+        added_count = _RESERVED_RUN_COUNT * self._plans.value_count
         self._reserve_count = min(_MIN_RESERVE + added_count, _MAX_RESERVE)
         # delay_seconds is negative by as much as this call was late.
         self._refill_noise(time.monotonic() + delay_seconds)
@@ -184,7 +185,11 @@ class _Worker:
 
 def main() -> None:
     """Run the template. It never draws noise, so no two workers share a generator's state."""
-    plans = PlanCache(load_template_config().snapshot_directory)
+    template_config = load_template_config()
+    plans = PlanCache(template_config.snapshot_directory)
+    if template_config.worker_count == 1:
+        # This takes 11 MB, and saves each planner 0.12 s. Only one worker leaves room for it.
+        importlib.import_module("riverbend.query.compiler")
 
     def start_worker(
         config: NodeConfig, credentials: Credentials, node: Connection, _: list[socket.socket]
@@ -195,6 +200,7 @@ def main() -> None:
     def load_plans(state: bytes) -> None:
         plans.replace_statistics(decode(state, list[tasks.PrepareStatistic]))
 
+    load_sampler()
     lower_priority()
     run_template(start_worker, load_plans)
 

@@ -52,6 +52,11 @@ def _draw_samples(sample_count: int) -> None:
     _reserve.fromlist(list(filter(None, samples)))
 
 
+def load_sampler() -> None:
+    """Complete OpenDP's lazy set-up, so that forks share it. No sample is drawn."""
+    _draw_samples(0)
+
+
 def refill_reserve(target_count: int) -> bool:
     """Draw one batch if fewer than target_count samples are in reserve, and tell if it did."""
     if len(_reserve) >= target_count:

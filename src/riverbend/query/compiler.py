@@ -33,9 +33,6 @@ from riverbend.query.scopes import Binders, BoundQuery, Compilation, Environment
 from riverbend.query.sources import check_table_names
 from riverbend.query.subqueries import bind_subquery
 
-# Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
-RECURSION_LIMIT = 10_000
-
 
 def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     """Return the plan of `statistic`, or raise InvalidRequestError that says what to rewrite.
@@ -43,7 +40,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     The plan depends on the two arguments only, never on data.
     """
     validate_statistic(statistic)
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), limits.RECURSION_LIMIT))
     root = normalize_query(parse_sql(statistic.sql))
     check_table_names(root, schema.table)
     binders = Binders(bind_expression, bind_query, bind_subquery)

@@ -5,6 +5,8 @@ MAX_TOKENS = 20_000
 MAX_NESTING = 32
 # The depth of the syntax tree or of an expression; a chain of AND or of OR counts once.
 MAX_DEPTH = 128
+# Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
+RECURSION_LIMIT = 10_000
 # The parser backtracks, so its work is limited apart from the length of its input.
 MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
