@@ -1,10 +1,12 @@
 """Real hospitals against a mock hub that holds the hub's key and lies."""
 
 import asyncio
+import hashlib
 import itertools
 import time
 
 import msgspec
+import numpy as np
 import pytest
 
 import riverbend
@@ -12,8 +14,14 @@ from riverbend.node.service import Service
 from riverbend.owner import tasks
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.config import Profile, load_config
-from riverbend.protocol.documents import DecisionDocument, EndorsementDocument, RunDocument
-from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    EndorsementDocument,
+    PartialDocument,
+    RunDocument,
+)
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.envelope import read_values
 from riverbend.transport import sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
@@ -226,3 +234,60 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
     ]:
         with pytest.raises(riverbend.PermissionDeniedError):
             asyncio.run(call_target(name, call))
+
+
+def compute_partials(scenario, runs, **fields):
+    """Call a replica of the target as its leader would."""
+    config = scenario.cluster.load_node_config(f"{TARGET}-1")
+    (snapshot_path,) = config.snapshot_directory.glob("?" * 64)
+    call = tasks.ComputePartials(
+        scenario.request_ids["12"], f"{TARGET}/visits", snapshot_path.name, runs, **fields
+    )
+
+    async def call_replica():
+        address = config.get_own_member().address
+        return await GroupClient([address], Credentials(config), TARGET).call(call, 30)
+
+    return asyncio.run(call_replica())
+
+
+def read_value(candidate):
+    (value,) = read_values(candidate.plaintext, candidate.commitment)
+    return value
+
+
+def test_each_run_of_a_batch_gets_its_own_partial_and_its_own_noise(scenario):
+    epsilons = [1, 10**8] * 8
+    runs = [scenario.create_run("12", epsilon=epsilon) for epsilon in epsilons]
+    candidates = compute_partials(scenario, runs).candidates
+    for run, candidate in zip(runs, candidates, strict=True):
+        partial = decode(decode(candidate.partial, Signed).payload, PartialDocument)
+        assert partial.run_digest == hashlib.sha256(run.payload).digest()
+    (exact_value,) = sum(
+        np.frombuffer(compute_partials(scenario, runs[:1], **part).exact_values, np.int64)
+        for part in ({"part_index": index, "part_count": 2} for index in range(2))
+    )
+    errors = [abs(read_value(candidate) - exact_value) for candidate in candidates]
+    # The scales are 1e9 and 10.
+    assert len(set(errors[::2])) == 8
+    assert max(errors[::2]) > 10**6
+    assert max(errors[1::2]) < 300
+
+
+def test_the_parts_of_a_batch_are_added_run_by_run(scenario):
+    runs = [scenario.create_run("12") for _ in range(3)]
+    parts = [(np.array(values) * 10**6).tobytes() for values in ([1, 2, 3], [10, 20, 30])]
+    candidates = compute_partials(scenario, runs, exact_parts=parts).candidates
+    assert [round(read_value(candidate) / 10**6) for candidate in candidates] == [11, 22, 33]
+
+
+@pytest.mark.parametrize("index", range(3))
+def test_every_run_of_a_batch_is_checked(scenario, index):
+    runs = [scenario.create_run("12") for _ in range(3)]
+    for run, error_type in [
+        (msgspec.structs.replace(runs[0], signature=bytes(64)), riverbend.PermissionDeniedError),
+        (scenario.create_run("1"), riverbend.PermissionDeniedError),
+        (scenario.create_run("12", epsilon=10**9), riverbend.InvalidRequestError),
+    ]:
+        with pytest.raises(error_type):
+            compute_partials(scenario, [*runs[:index], run, *runs[index + 1 :]])

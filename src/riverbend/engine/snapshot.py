@@ -8,18 +8,17 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.snapshot_format import (
     FILE_PADDING,
-    FORMAT_VERSION,
     MANIFEST_NAME,
     Manifest,
     Segment,
     SnapshotError,
     StoredColumn,
+    parse_manifest,
 )
 from riverbend.engine.snapshot_validation import validate_arrays, validate_manifest
 from riverbend.protocol.schema import Column
@@ -29,10 +28,6 @@ if TYPE_CHECKING:
 
 # Linux 5.14 and later. Python 3.11 has no name for it.
 _MADV_POPULATE_READ = 22
-
-
-class _Version(msgspec.Struct):
-    format_version: int
 
 
 def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
@@ -164,17 +159,9 @@ def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:
     """Return the id and the manifest of the snapshot at path, whose last component is that id."""
     manifest_path = Path(path) / MANIFEST_NAME
     try:
-        content = manifest_path.read_bytes()
-        snapshot_id = hashlib.sha256(content).hexdigest()
-        if snapshot_id != Path(path).resolve().name:
-            raise SnapshotError(f"the SHA-256 of {manifest_path} is not its directory's name")
-        version = msgspec.json.decode(content, type=_Version).format_version
-        if version != FORMAT_VERSION:
-            raise SnapshotError(
-                f"{manifest_path} has format version {version}, expected {FORMAT_VERSION}"
-            )
-        manifest = msgspec.json.decode(content, type=Manifest)
-    except (OSError, RecursionError, UnicodeError, msgspec.MsgspecError) as error:
+        snapshot_id = Path(path).resolve().name
+        manifest = parse_manifest(manifest_path.read_bytes(), snapshot_id)
+    except (OSError, ValueError) as error:
         raise SnapshotError(f"cannot read {manifest_path}: {error}") from None
     validate_manifest(manifest)
     return snapshot_id, manifest

@@ -28,6 +28,8 @@ A projection copies rows, ordered by (partition, row number). For the projection
     P/patients#N  bitmap, per patient: who has an entry in partition N; only for the largest
 """
 
+import hashlib
+
 import msgspec
 
 from riverbend.protocol.schema import Schema
@@ -120,3 +122,22 @@ def get_plane_count(value_count: int, nullable: bool) -> int:
     """Return how many bitmaps store a column, or 0 if it is stored as an array."""
     plane_count = max(1, (value_count - 1 + nullable).bit_length())
     return plane_count if plane_count <= MAX_PLANE_COUNT else 0
+
+
+class _Version(msgspec.Struct):
+    format_version: int
+
+
+def parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
+    """Return the manifest of snapshot_id, or raise ValueError if content is not that."""
+    if hashlib.sha256(content).hexdigest() != snapshot_id:
+        raise ValueError("the manifest's SHA-256 is not the snapshot id, its directory's name")
+    try:
+        version = msgspec.json.decode(content, type=_Version).format_version
+        if version != FORMAT_VERSION:
+            raise ValueError(
+                f"the manifest has format version {version}, expected {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(content, type=Manifest)
+    except (RecursionError, msgspec.MsgspecError) as error:
+        raise ValueError(str(error)) from None

@@ -6,7 +6,6 @@ damaged disk costs a download and never a wrong answer.
 
 import asyncio
 import contextlib
-import hashlib
 import itertools
 import logging
 import os
@@ -18,7 +17,7 @@ from pathlib import Path
 
 import msgspec
 
-from riverbend.engine.snapshot_format import FORMAT_VERSION, MANIFEST_NAME, Manifest
+from riverbend.engine.snapshot_format import MANIFEST_NAME, Manifest, parse_manifest
 from riverbend.owner import tasks
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.errors import NotFoundError, UnavailableError
@@ -33,11 +32,7 @@ _STAGING_PREFIX = "staging-"
 
 
 def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
-    if hashlib.sha256(content).hexdigest() != snapshot_id:
-        raise ValueError("the manifest's SHA-256 is not the snapshot id")
-    manifest = msgspec.json.decode(content, type=Manifest)
-    if manifest.format_version != FORMAT_VERSION:
-        raise ValueError(f"format_version is {manifest.format_version}, expected {FORMAT_VERSION}")
+    manifest = parse_manifest(content, snapshot_id)
     for segment in manifest.segments:
         msgspec.convert(segment.file_name, FileName)
     return manifest

@@ -1,0 +1,117 @@
+# Workers
+
+Everything in a worker except the operators and kernels. Times are CPU time on a shared machine, unless stated.
+A **slice** is a quarter of Burst on 8 cores: every fourth hospital by size, with the runs that it gets in the whole
+burst. Two slices stay up and take bursts alternately. Single bursts differ by 10%, so smaller gains were measured as
+shares of a profile, or outside the cluster.
+
+## Problem
+
+Workers took 117 to 127 CPU s of a full burst, against a roofline of 17. `perf` of the workers alone:
+
+| Where | In a full burst | The same runs, in 8 processes without a cluster |
+|---|--:|--:|
+| Kernels | 68 s | 49 s |
+| Interpreter, `malloc` and NumPy | 39 s | 18 s |
+| Operating system | 7 s | 0 |
+| OpenDP | 5 s | |
+| Signatures and HPKE | 4 s | |
+
+So the first guesses (page faults, TLB misses, allocator churn) could explain at most 6%. Most of the excess is cold
+caches: a partial on 5 million rows takes 1.6 ms warm and 2.6 ms cold, of which binding is 0.6 and 1.2 ms.
+
+## Sharing a scan
+
+A large hospital gets 300 to 400 runs in a second, of 40 statistics.
+
+| Option | Gain | Decision |
+|---|---|---|
+| Advance the runs of one statistic block by block, so that only the first reads from memory | 10% of the scan, in batches of up to 6 | Kept |
+| Also share equal kernel calls between those runs | At most 16 to 20% of kernel time in three traffic mixes; 11 to 24% in four, after the kernels were rewritten. About half was the copying of unaligned bitmaps. | Dropped |
+
+The second was measured by memoizing every kernel call within a block. Most statistics filter on a parameter first, and
+the per-patient bound depends on the rows that pass, so nearly all later work differs between runs. The guess that
+scans wait for memory, and that a batch of ten would be several times faster, was wrong.
+
+Batches form only from runs that are already queued, so a lone run never waits. One rule sizes every job: it should take
+one worker's share of the outstanding work, within 10 ms and 0.15 s. A shorter run is batched and a longer one split.
+
+| Risk | Guard |
+|---|---|
+| One invalid or failing run fails its batch | The runs are repeated one by one |
+| A run needs DuckDB, which takes seconds | The batch fails instead, with the same effect |
+| A statistic costs far more than its default estimate | It is not batched until it has run once |
+| A busy researcher's runs overtake others in batches | Only within 0.5 s of virtual time |
+| A long scan's parts occupy every worker | Each part has a later position in the queue |
+
+A run whose parameters make it much slower than its statistic's mean still delays the others of its batch.
+
+## Each change's own gain
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| Batches, and a preference for the leader's own workers | Slice, mean of 4: workers; owner replicas | 18.5; 4.0 s | 17.3; 3.4 s |
+| Noise is drawn only while a timer fires on time | OpenDP's share of the workers' samples: a full profile that includes the gaps between bursts, then a slice's burst. Not like for like. | 3.7% | 0.6% |
+| The reserve is an array of 64-bit integers | Memory per worker, computed | 1.6 MB | 0.26 MB |
+| Segments are written in aligned 2 MiB pieces | A copy written in aligned pieces: MB mapped as huge pages; scan time | 786; 10.0 s | 1,042; 9.8 s |
+| The memory limit keeps `/proc/self/statm` open | One execution, cold | 119 µs | 68 µs |
+
+Workers of small hospitals finish first, and used to refill their noise reserves while the others were still busy.
+
+Batching raised the slice's p99 from 2.63 to 2.82 s, while its p50 fell from 2.05 to 1.82 s. One hospital has half of a
+slice's work, so its last jobs end the burst. A model of the whole machine was therefore built: the real dispatcher,
+measured costs per statistic, processor sharing on 32 cores, and an assumed gain of up to 20% from a batch. It gives the
+mean p99 of four bursts, at two engine speeds.
+
+| Policy, in the model | Slow engine | Fast engine |
+|---|--:|--:|
+| No batches | 5.09 s | 2.67 s |
+| Overtaking by 1 s, jobs of 0.25 s (the slice above) | 4.49 s | 2.50 s |
+| 0.5 s, 0.25 s | 4.46 s | 2.45 s |
+| 0.5 s, 0.1 s | 4.54 s | 2.39 s |
+| 0.5 s, 0.05 s | 4.79 s | 2.44 s |
+| 0.12 s, 0.25 s | 4.62 s | 2.41 s |
+
+0.5 s and 0.15 s were chosen. The prefetch depth, the shortest part and more workers each moved p99 by under 5%. Giving
+large hospitals more of the workers or a higher priority made it worse, because those of middle size then finish last.
+
+## What failed
+
+- **Huge pages for the scratch heap** (commit 5dcc5f0). Two processes time-sliced on one core showed 1 to 4% less CPU, and
+  3 to 7% with `glibc.malloc.hugetlb=1`. A slice's page faults fell from 67,000 to 24,000. But the operating system's
+  share of the workers' time rose from 3.7% to 5 to 8%, and to 14% with selective counts, in clearing huge pages.
+  Probably the hypervisor takes free huge pages back within seconds, which a loop that reuses them at once never sees.
+- **Never releasing scratch memory** did not move that share (3.2 to 3.7%).
+- **Blocks of half or twice the size in a batch** were 2% slower.
+
+## A partial of 100 rows
+
+| µs | In a burst | A lone run |
+|---|--:|--:|
+| Verify the run | 120 | 240 |
+| HPKE | 120 | 300 |
+| Sign | 40 | 60 |
+| Noise | 15 | 50 |
+| Execute | 50 | 430, before the `statm` change |
+| All, with the instrumentation | 430 | 1,280 |
+
+In a burst two thirds is cryptography. A lone run finds every cache cold. Generating HPKE's ephemeral key ahead of need
+would save about half of its time, but the library takes no such key, and HPKE is not to be assembled by hand.
+
+## The tests for reused samples
+
+They compared outputs at scale 2e11 for equality. That scale is sound: it is the reserve's path, and two of 2,000
+magnitudes are equal by chance in about 5 of a million test runs. But the tests were not strict enough. Of six deliberate
+bugs they missed four:
+
+| Bug | Before | Now |
+|---|---|---|
+| A fork keeps the reserve | Found | Found |
+| A vector's last sample is put back | Found | Found |
+| A sample is read and then removed, not atomically | Missed | Found |
+| A sample is reused with the other sign | Missed | Found |
+| The idle refill duplicates samples | Missed | Found |
+| A fork keeps the reserve, and the test's scale bypasses it | Missed | Found |
+
+A new test numbers the samples and accounts for each one, across cells, components, scales and threads that switch every
+microsecond. The fork test now asserts that it draws from the reserve.
