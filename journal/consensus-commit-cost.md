@@ -38,3 +38,4 @@ We expected the most from preallocation, since it halves a bare fdatasync here. 
 - **Deferred appends and notices** (`announces_commits = False`) delay followers' state by up to a heartbeat. The commit also
   waits for a fixed majority in place of the fastest one, and a stalled follower costs one delay of 30 ms before the spare takes
   its place. Hospitals use this. The hub does not, because clients of its followers wait for entries that others proposed.
+  The spare follower now waits for the next heartbeat instead of 30 ms; see `control-plane.md`.

@@ -75,3 +75,47 @@ Neither moved it, so both were dropped. A quarter of the replicas' samples are i
 
 DuckDB started 128 threads in each worker that opened it, despite `threads = 1`. `async_threads = 0` removes them, and
 about 8 MB.
+
+## Wake-ups of the owner's replicas
+
+A trace of every frame and sync showed that one run costs about 150 ms of CPU in 53 processes, so on 12 cores it is bound
+by CPU as much as by its hops. An idle follower's heartbeat is 50 Python calls and takes 0.5 ms: about 5 µs per call with
+cold caches, and the rest in the kernel, TLS and the event loop.
+
+The figures are CPU time on a shared machine, whose speed varied by a factor of two. Each pair comes from two live
+clusters that took turns on the same 5 cores, so compare only within a row.
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| A spare follower gets one append per heartbeat, not one per 30 ms; followers apply at the heartbeat; fewer flushes per commit | Followers per single run, 6 hospitals | 12.3 to 13.7 ms | 6.9 to 7.2 ms |
+| | Leaders, likewise | 20.0 to 23.5 ms | 18.5 to 19.9 ms |
+| | All owner replicas per run of a burst of 500 | 5.0 ms | 3.9 ms |
+| Every other idle heartbeat needs no response; links are checked without timers, and not pinged while heartbeats confirm them; idle peers are polled every 5 s, not 0.3 s. Measured with the row above. | Owner replicas of 6 idle hospitals, per second | 105 to 108 ms | 48 to 52 ms |
+| OpenSSL's record layer is called directly (`tls.md`) | One message of 900 bytes, both ends | 296 µs | 205 µs |
+| A finished hold waits up to its age, not a quarter of it | Owner replicas per burst of 170 selective counts on 7 hospitals; three starts each, in turn | 1.78 to 1.95 s | 1.45 to 1.58 s |
+| | Its p99 | 0.81 to 0.97 s | 0.75 to 0.80 s |
+| A commit takes up to 128 holds, not 32 | Owner leaders per run of a burst of 500, 5 hospitals | 1.38 to 1.64 ms | 1.28 to 1.48 ms |
+| A settlement joins a hold's commit only when it is 60 ms old | Leaders per single run, 5 hospitals | 15.0 ms | 14.6 ms |
+| Waiting settlements merge into one command, and no report is built without news | Likewise | 16.5 ms | 16.2 ms |
+
+The last two are within the noise. Two more changes were not measured alone: an idle owner's pull waits 0.6 s instead of
+0.3 s, and a busy leader polls only a peer that has left a task unanswered for 0.1 s.
+
+**Costs.** A spare follower's log, and every follower's state, is up to 0.25 s behind. An idle owner leaves a paused hub
+replica after 1.0 s instead of 0.7 s. A peer that is paused while its hospital is idle is noticed only when it gets a
+task, which it then delays by up to 1.4 s. A new year can open 5 s later.
+
+**What did not work.**
+
+| Attempt | Result |
+|---|---|
+| Huge pages for the whole Python heap, on the guess that TLB misses dominate in a virtual machine | From 12% less CPU to 8% more in four rounds: no gain |
+| Direct I/O for the log | The last of 24 simultaneous syncs ends after 1.9 ms instead of 2.2, at the same CPU time |
+| Pinning each hospital to one core | 5% less CPU and 8% less wait for one run; dropped, since it would only tune the benchmark |
+| Holding the hub's commit notices for 5 ms, so that the next append carries them | 1%, within the noise |
+| Pausing pulls for 60 ms whenever runs overlap | Owner replicas 1.65 to 1.78 s against 1.78 to 1.95 s, half of what the longer hold wait gains |
+| Slower idle heartbeats | Not tried: they would shorten the margin of the election timeout, or lengthen failover |
+
+**What remains.** The profile is flat. In a burst of plain counts, applying holds and settlements is 40% of the owner
+replicas' time, in 15 SQL statements per partial on each replica. In a Burst, about half of their wake-ups carry tasks to
+and from workers, and a sixth belong to consensus.

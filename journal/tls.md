@@ -20,3 +20,20 @@ resumption was not tried, because a researcher's first connection has no session
 pyOpenSSL was chosen. It costs one small dependency and a 150-line adapter to asyncio, and makes speed and
 cipher support independent of the operating system's OpenSSL. The fault tests' proxy still uses `ssl`, so the
 two implementations are tested against each other.
+
+## The cost of a message
+
+On an open connection the wrapper costs more than the cipher. CPU µs to send and receive one frame of 900 bytes over
+loopback, with caches flushed before each; the median of 150, taking turns on a shared machine:
+
+| Record layer | µs |
+|---|--:|
+| None: plain TCP | 152 |
+| `ssl`, through uvloop | 376 |
+| pyOpenSSL's public methods | 296 |
+| Those, without the read that ends in `WantReadError` | 265 |
+| OpenSSL's functions on pyOpenSSL's handles, with a reused buffer | 205 |
+
+The last was chosen. The measured prototype read one record; `tls_records.py` makes one more call to find the end of the
+input. It depends on private names of pyOpenSSL, so the version has an upper bound, and `test_tls_records.py` covers
+split, large and modified records. Handshakes and certificate checks still use the public interface.
