@@ -111,8 +111,9 @@ def test_idle_workers_are_replaced_by_forks_that_inherit_the_plans(study, monkey
             # Only the template stays.
             await wait_until(lambda: len(study.list_processes() & old_pids) == 1)
             assert [list(worker.prepared_keys) for worker in pool._workers] == 2 * [[study.key]]
+            # An old worker's planner exits after that worker.
+            await wait_until(lambda: len(study.list_processes()) == 3)
             pids = study.list_processes()
-            assert len(pids) == 3
             assert not any("duckdb" in Path(f"/proc/{pid}/maps").read_text() for pid in pids)
             # Each worker gets one of the tasks, and draws noise of its own.
             first, second = await asyncio.gather(*(study.compute_values(pool) for _ in range(2)))
@@ -135,6 +136,24 @@ def test_no_task_fails_during_renewals(study, monkeypatch):
 
     partials = asyncio.run(compute_during_renewals())
     assert len(set(partials)) == len(partials)
+
+
+def test_a_worker_that_is_starting_ends_with_its_supervisor(study):
+    async def cancel_supervisor():
+        async with study.run_pool(2) as pool:
+            template_pid = pool._template._process.pid
+            os.kill(template_pid, signal.SIGSTOP)
+            cancelled = asyncio.create_task(pool.supervise_worker())
+            await asyncio.sleep(0.1)
+            cancelled.cancel()
+            os.kill(template_pid, signal.SIGCONT)
+            # The template forks in order, so the cancelled worker exists before this one does.
+            supervisor = asyncio.create_task(pool.supervise_worker())
+            await wait_until(lambda: len(pool._workers) == 3)
+            supervisor.cancel()
+
+    # run_pool waits for every process to exit.
+    asyncio.run(cancel_supervisor())
 
 
 def test_only_worker_is_the_template_itself_and_is_replaced_after_a_crash(study):

@@ -90,6 +90,9 @@ class WorkerPool:
         except RiverbendError:
             worker.connection.close()
             return None
+        except asyncio.CancelledError:
+            worker.connection.close()
+            raise
         if worker.connection.is_closed:
             return None
         worker.prepared_keys = {
