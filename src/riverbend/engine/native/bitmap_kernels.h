@@ -12,6 +12,17 @@
 #include "typed_kernels.h"
 
 #define FOR_EACH_WORD(word) for (size_t word = 0; word < WORD_COUNT(length); word++)
+/* Executes the statement for each `word` at which bits is not zero. */
+#define FOR_EACH_NONZERO_WORD(bits, ...)                                                           \
+    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {                \
+        u32 words[BATCH_WORD_COUNT + PREFETCH_DISTANCE];                                           \
+        size_t word_count =                                                                        \
+            list_pieces_8(words, bits, first, MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length)));  \
+        for (size_t entry = 0; entry < word_count; entry++) {                                      \
+            size_t word = words[entry];                                                            \
+            __VA_ARGS__;                                                                           \
+        }                                                                                          \
+    }
 
 KERNEL size_t count_bits(const u64 *input, size_t length) {
     size_t count = 0;
@@ -51,19 +62,35 @@ KERNEL __m512i sum_lanes(__m512i values, __m512i *total) {
 
 /* Each word's extracted bits are shifted into place. The parts of one output word are disjoint, so
  * it is the difference of their running sum between two word boundaries. */
-KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask, size_t length,
+                          int is_sparse) {
     __m512i zero = _mm512_setzero_si512(), position = zero, total = zero, spill = zero;
     u64 previous = 0;
     for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
         size_t size = MIN(WORD_COUNT(length) - first, BATCH_WORD_COUNT), count = 0;
         u64 extracted[BATCH_WORD_COUNT + 8], sums[BATCH_WORD_COUNT + 16];
+        u64 nonzero_mask[BATCH_WORD_COUNT + 8];
+        const u64 *input = all_input + first, *mask = all_mask + first;
+        if (is_sparse) {
+            size_t nonzero_count = 0;
+            for (size_t word = 0; word < size; word += 8) {
+                __m512i bits = LOAD(input + word), selected = LOAD(mask + word);
+                __mmask8 lanes = _mm512_mask_test_epi64_mask(_bzhi_u32(255, MIN(size - word, 8)),
+                                                             selected, selected);
+                STORE(extracted + nonzero_count, _mm512_mask_compress_epi64(bits, lanes, bits));
+                STORE(nonzero_mask + nonzero_count,
+                      _mm512_mask_compress_epi64(selected, lanes, selected));
+                nonzero_count += POPCOUNT(lanes);
+            }
+            input = extracted, mask = nonzero_mask, size = nonzero_count;
+        }
 #pragma GCC unroll 8
         for (size_t word = 0; word < size; word++)
-            extracted[word] = extract_bits(input[first + word], mask[first + word]);
+            extracted[word] = extract_bits(input[word], mask[word]);
         for (size_t word = 0; word < size; word += 8) {
             __mmask8 is_inside = _bzhi_u32(255, MIN(size - word, 8));
             __m512i bits = _mm512_maskz_loadu_epi64(is_inside, extracted + word);
-            __m512i counts = _mm512_maskz_popcnt_epi64(is_inside, LOAD(mask + first + word));
+            __m512i counts = _mm512_maskz_popcnt_epi64(is_inside, LOAD(mask + word));
             __m512i ends = sum_lanes(counts, &position), begins = _mm512_sub_epi64(ends, counts);
             __m512i high = _mm512_shldv_epi64(zero, bits, begins);
             __m512i parts = _mm512_or_si512(_mm512_shldv_epi64(bits, zero, begins),
@@ -105,17 +132,24 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t l
     }
 }
 #else
-KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
+KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length,
+                          int is_sparse) {
     size_t position = 0;
     u64 current = 0;
-    FOR_EACH_WORD(word) {
-        u64 bits = extract_bits(input[word], mask[word]);
-        size_t used = position % 64, count = POPCOUNT(mask[word]);
-        current |= bits << used;
-        output[position / 64] = current;
-        u64 is_full = -((used + count) / 64);
-        current = (current & ~is_full) | bits >> 1 >> (63 - used);
-        position += count;
+#define APPEND_WORD(word)                                                                          \
+    do {                                                                                           \
+        u64 bits = extract_bits(input[word], mask[word]);                                          \
+        size_t used = position % 64, bit_count = POPCOUNT(mask[word]);                             \
+        current |= bits << used;                                                                   \
+        output[position / 64] = current;                                                           \
+        u64 is_full = -((used + bit_count) / 64);                                                  \
+        current = (current & ~is_full) | bits >> 1 >> (63 - used);                                 \
+        position += bit_count;                                                                     \
+    } while (0)
+    if (is_sparse) {
+        FOR_EACH_NONZERO_WORD(mask, APPEND_WORD(word));
+    } else {
+        FOR_EACH_WORD(word) APPEND_WORD(word);
     }
     output[position / 64] = current;
 }
@@ -175,33 +209,37 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
 #endif
 }
 
-KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
-    FOR_EACH_WORD(word) {
+/* Writes the index of each set bit of one word, and returns the end of the output. */
+KERNEL u32 *find_word_bits(u32 *output, const u64 *input, size_t word) {
 #ifdef AVX512
-        __m512i indexes = _mm512_mask_compress_epi8(BYTE_INDEXES, input[word], BYTE_INDEXES);
-        size_t count = POPCOUNT(input[word]), written = 0;
-        do {
-            STORE(output + written,
-                  _mm512_add_epi32(widen_bytes_32(indexes), _mm512_set1_epi32(word * 64)));
-            indexes = _mm512_alignr_epi32(indexes, indexes, 4);
-        } while ((written += 16) < count);
-        output += count;
+    __m512i indexes = _mm512_mask_compress_epi8(BYTE_INDEXES, input[word], BYTE_INDEXES);
+    size_t count = POPCOUNT(input[word]), written = 0;
+    do {
+        STORE(output + written,
+              _mm512_add_epi32(widen_bytes_32(indexes), _mm512_set1_epi32(word * 64)));
+        indexes = _mm512_alignr_epi32(indexes, indexes, 4);
+    } while ((written += 16) < count);
+    output += count;
 #elif defined(AVX2)
-        u64 bits = input[word];
-        u32 *end = output + POPCOUNT(bits);
-        if (POPCOUNT(bits) <= 8) {
-            for (int index = 0; index < 8; index++, bits &= bits - 1)
-                ((volatile u32 *)output)[index] = word * 64 + _tzcnt_u64(bits);
-        } else {
-            for (int first = 0; first < 64; first += 8)
-                output = append_bit_indexes(output, bits >> first, word * 64 + first);
-        }
-        output = end;
-#else
-        for (u64 bits = input[word]; bits; bits &= bits - 1)
-            *output++ = word * 64 + __builtin_ctzll(bits);
-#endif
+    u64 bits = input[word];
+    u32 *end = output + POPCOUNT(bits);
+    if (POPCOUNT(bits) <= 8) {
+        for (int index = 0; index < 8; index++, bits &= bits - 1)
+            ((volatile u32 *)output)[index] = word * 64 + _tzcnt_u64(bits);
+    } else {
+        for (int first = 0; first < 64; first += 8)
+            output = append_bit_indexes(output, bits >> first, word * 64 + first);
     }
+    output = end;
+#else
+    for (u64 bits = input[word]; bits; bits &= bits - 1)
+        *output++ = word * 64 + __builtin_ctzll(bits);
+#endif
+    return output;
+}
+
+KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
+    FOR_EACH_NONZERO_WORD(input, output = find_word_bits(output, input, word));
 }
 
 /* Neighboring indexes often share a word, so four distant ones are set at a time. */

@@ -85,7 +85,9 @@ typedef struct {
     size_t (*count_bits)(const u64 *input, size_t length);
     void (*combine_bits)(u64 *output, const u64 *a, const u64 *b, size_t length, int truth_table);
     void (*shift_bits)(u64 *output, const u64 *input, size_t length, int shift);
-    void (*compress_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
+    /* If is_sparse, it skips the words of mask that are zero. */
+    void (*compress_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length,
+                          int is_sparse);
     void (*expand_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
     void (*scan_bits)(u64 *output, const u64 *input, const u64 *starts, size_t length,
                       int only_first);

@@ -193,7 +193,8 @@ FUNCTION(compress_vector) {
     if (count_set_bits(mask.vector) == length) return Py_NewRef(input.vector);
     COMPUTE(count_set_bits(mask.vector), input.bit_width, {
         if (input.bit_width == 1)
-            kernels->compress_bits(result->data, input.data, mask.data, length);
+            kernels->compress_bits(result->data, input.data, mask.data, length,
+                                   result->length < length / 12);
         else
             get_typed(input.bit_width)->compress(result->data, input.data, mask.data, length);
     });

@@ -23,6 +23,8 @@ from riverbend.engine.vectors import (
 # block has at least this many rows for each of them, and they are at most this share of patients.
 MIN_ROWS_PER_RANGE = 150
 MAX_RANGE_SHARE = 0.6
+# The patient of each selected row is looked up if the block has this many rows for each of them.
+_MIN_ROWS_PER_RANKED_ROW = 120
 
 
 class BlockTooLargeError(Exception):
@@ -88,6 +90,12 @@ class Block(Rows):
         """Return the patient number of each row number."""
         vectors = self.segment.vectors
         return kernels.rank_bits(vectors["starts"], vectors["ranks"], row_numbers)
+
+    def find_groups(self, mask: Vector) -> Vector:
+        if kernels.count_bits(mask) * _MIN_ROWS_PER_RANKED_ROW > self.length:
+            return super().find_groups(mask)
+        patients = self.find_patients(add_vectors(find_bits(mask), self.first_row))
+        return kernels.set_bits(patients, self.first_patient, self.patient_count)
 
     def load_column(self, column: Operand) -> Vector:
         if column.stored_name == ROW_NAME:

@@ -160,7 +160,9 @@ class Storage:
         row, patient = self.row_count * part_index // part_count, 0
         for segment in self.segments:
             if row < segment.row_count:
-                return patient + bisect.bisect_left(segment.integers["offsets"], row)
+                return patient + (
+                    segment.find_patient(row - 1, 0, segment.patient_count) + 1 if row else 0
+                )
             row -= segment.row_count
             patient += segment.patient_count
         return patient
