@@ -48,6 +48,9 @@ run each on a shared machine.
 | Long texts in groups of pairs | 4,096; 210 | 4,084 | 2,209 | 18 |
 | 100 columns of a union of 50 | all; 9,232 | 4,095 | 861 | 386 |
 
+The table predates a doubling of the charge for texts under construction, whose arenas double: a filter on 150 long
+texts had come within 1% of its bound.
+
 **Wrong guesses.** The first model counted an expression's vectors once. DuckDB copies them for each branch of a
 union below it, and the test found 213 MiB against a bound of 144. The first limit applied to each attempt of the
 kernels, and memory that the allocator kept raised the base of the next.

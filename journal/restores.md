@@ -63,6 +63,15 @@ whose write ended before an acknowledged write started. Calls that time out are 
 adds the envelopes that no receipt records to the allowance, and restores backups of uncommitted entries. Each fix has a
 deliberate bug that the seeds must catch.
 
+3,000 seeds then failed 5 times:
+
+- Twice, the first receipt after a recovery ended with a record that the backup also had, so a second restore of that
+  backup recovered nothing. Leaving the copies out of receipts had exposed this. A receipt now names the last
+  receipt that its ledger recovered, and covers only a ledger that has recovered it too.
+- Once, the envelopes were those of a new year whose opening was lost with them. A receipt now ends at a policy or a
+  year, so the hub has it before any envelope under it leaves. This costs a round trip only after such a change.
+- Twice, the new check counted envelopes of a restore that no receipt could reveal, which is the stated exception.
+
 One older check changed. It required the last committed budget to hold, even that of a delayed change which the
 recovery now undoes. It now skips a change whose start is receipted and which a receipted policy followed.
 

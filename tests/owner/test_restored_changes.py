@@ -3,6 +3,8 @@
 import pytest
 
 from riverbend.owner import commands
+from riverbend.owner.reports import ReportBuilder
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.errors import ConflictError
 from riverbend.protocol.ledger import Policy, ReceiptDocument, compute_record_hash
 from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, OwnerHarness, wrap_document
@@ -88,6 +90,36 @@ def test_no_prefix_of_the_receipts_after_a_recovery_undoes_a_change(owner):
         recover_ledger(second, receipted + later_records[:count], position)
         assert second.get_budget().policy.budget == 2 * UNIT
     assert second.get_budget().policy.request_cap == UNIT
+
+
+def send_receipts(owner, position):
+    """Return the receipts that a new session sends."""
+    reports = ReportBuilder(owner.state, lambda _, payload: Signed(payload, b"", b""), 1, position)
+    receipts = []
+    while (report := reports.build_report()) and report.receipt:
+        receipts.append(decode(report.receipt.payload, ReceiptDocument))
+    return receipts
+
+
+def test_a_receipt_after_a_recovery_does_not_cover_a_backup_from_before_it(owner):
+    restored, position = copy_owner(owner), owner.state.ledger.position
+    restored.start_change()
+    backup = copy_owner(restored)
+    owner.set_data_owner(DEPUTY[0], b"")
+    recover_ledger(restored, list_records(owner, position), position)
+    [receipt] = send_receipts(restored, position)
+    assert backup.state.ledger.has_record(receipt.position, receipt.record_hash)
+    assert backup.state.restoration.find_resume_position(receipt) is None
+    assert restored.state.restoration.find_resume_position(receipt) == receipt.position
+
+
+def test_a_new_allowance_is_receipted_before_any_debit_under_it(owner):
+    position = owner.state.ledger.position
+    owner.set_policy(escrow_allowance=5 * UNIT)
+    owner.hold("run")
+    owner.apply(commands.OpenYear, 2028)
+    owner.hold("next year")
+    assert [len(receipt.records) for receipt in send_receipts(owner, position)] == [2, 2, 1]
 
 
 def test_a_recovery_uses_up_the_escrow_allowance_until_it_is_raised(owner):

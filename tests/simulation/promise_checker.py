@@ -17,7 +17,7 @@ from riverbend.protocol.errors import ConflictError, RiverbendError
 from riverbend.protocol.owner_calls import get_nonce_position
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.fakes import FakeVerifier
-from tests.simulation.ledger_model import LedgerModel, compute_limit
+from tests.simulation.ledger_model import LedgerModel, compute_expected_cost, compute_limit
 
 # "lost" is an accepted strict claim whose value a restore has destroyed. It stays charged.
 _ACCEPTED_ANSWERS = ("accepted", "delivered", "lost")
@@ -58,8 +58,10 @@ class PromiseChecker:
         # The hash of the record with which each such change started, by the hash of its own.
         self._start_hashes = {}
         # The escrow debits whose envelopes were sent, by owner and commitment: since the last
-        # recovery, and before it.
+        # restore, before it, and before any restore that was followed by a recovery.
         self._sent_holds = collections.defaultdict(dict)
+        self._restored_sent_holds = {}
+        self._recovery_hashes = set()
         self._earlier_sent_holds = collections.defaultdict(dict)
         # (owner, budget) of each change that a restored ledger could not compare with its debits.
         self._unverified_budgets = set()
@@ -148,6 +150,7 @@ class PromiseChecker:
 
     def observe_restore(self, owner):
         self.restore_counts[owner] += 1
+        self._restored_sent_holds[owner] = self._sent_holds.pop(owner, {})
         self.ledgers[owner] = LedgerModel()
         self._applied_indexes[owner] = 0
 
@@ -211,8 +214,10 @@ class PromiseChecker:
                     is_repetition = isinstance(command, owner_commands.FinishRecovery)
                     self._observe_recovered_policy(owner, record.entry, is_repetition)
             elif isinstance(record.entry, ledger.RecoveryEntry):
-                if command:
-                    self._earlier_sent_holds[owner] |= self._sent_holds.pop(owner, {})
+                # A backup's log repeats its recoveries.
+                if model.record_hash not in self._recovery_hashes:
+                    self._recovery_hashes.add(model.record_hash)
+                    self._earlier_sent_holds[owner] |= self._restored_sent_holds.pop(owner, {})
             elif isinstance(record.entry, ledger.HoldEntry):
                 self._check_hold(owner, record.entry)
             elif isinstance(record.entry, ledger.SettlementEntry):
@@ -263,7 +268,7 @@ class PromiseChecker:
             hold.cost
             for hold in self._earlier_sent_holds[owner].values()
             if self._receipted_values.get((hold.run_id, owner)) != hold.commitment
-            and hold.year == year
+            and (hold.year, hold.cost) == (year, compute_expected_cost(policy, hold.epsilon))
         )
         if lost_cost:
             self._path_counts["escrow hold after a lost envelope"] += 1

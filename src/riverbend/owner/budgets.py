@@ -11,7 +11,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.epsilon import format_epsilon, validate_epsilon
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import HoldEntry, Policy, PolicyEntry, YearEntry
+from riverbend.protocol.ledger import DEFAULT_BUDGET, HoldEntry, Policy, PolicyEntry, YearEntry
 from riverbend.protocol.owner_calls import PolicyChanges
 
 TABLES = """
@@ -78,7 +78,13 @@ class Budgets:
         """Put a policy in force, without the checks of change_policy."""
         budget = self.find_budget(entry.dataset, entry.year)
         budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
-        self.save_budget(msgspec.structs.replace(budget, policy=entry.policy))
+        cost = budget.escrow_voided
+        if entry.policy.accountant != budget.policy.accountant and not budget.debit_count:
+            # Only a recovery voids escrow before the first debit. Its share of the budget stays.
+            policies = (budget.policy, entry.policy)
+            old_cap, new_cap = (compute_cap(item.accountant, DEFAULT_BUDGET) for item in policies)
+            cost = -(-cost * new_cap // old_cap)
+        self.save_budget(msgspec.structs.replace(budget, policy=entry.policy, escrow_voided=cost))
         self._ledger.append_entry(entry)
 
     def change_policy(self, author: str, dataset: str, changes: PolicyChanges) -> None:

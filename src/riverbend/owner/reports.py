@@ -11,7 +11,9 @@ from riverbend.protocol.ledger import (
     DecisionEntry,
     HoldEntry,
     LedgerRecord,
+    PolicyEntry,
     ReceiptDocument,
+    YearEntry,
     compute_record_hash,
 )
 from riverbend.protocol.schema import Schema
@@ -43,6 +45,7 @@ class ReportBuilder:
         self._position = position
         # The position of this session's last receipt that the hub has answered, or 0.
         self.confirmed_position = self._receipt_position = 0
+        self._recovered_id = state.restoration.get_recovered_id()
         self._declines: dict[str, str] = {}
         self._claims: dict[int, Answer] = {}
         # Debits whose verdict is being committed, and need no further claim unless that fails.
@@ -123,14 +126,18 @@ class ReportBuilder:
                 )
                 endorsements.append(self._sign("endorsement", encode(endorsement)))
             byte_count += len(record)
-            if byte_count > _MAX_RECORD_BYTES:
+            # No envelope leaves under an allowance that a recovery would not know of.
+            if byte_count > _MAX_RECORD_BYTES or isinstance(entry, PolicyEntry | YearEntry):
                 break
-        self.is_truncated = len(rows) == _MAX_RECORDS or byte_count > _MAX_RECORD_BYTES
+        self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
         if not records:
             return None, []
         self._receipt_position = self._position
         receipt = ReceiptDocument(
-            position=self._position, record_hash=compute_record_hash(records[-1]), records=records
+            position=self._position,
+            record_hash=compute_record_hash(records[-1]),
+            records=records,
+            recovered_id=self._recovered_id,
         )
         return self._sign("receipt", encode(receipt)), endorsements
 

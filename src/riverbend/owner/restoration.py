@@ -23,7 +23,7 @@ from riverbend.protocol.encoding import decode
 from riverbend.protocol.owner_calls import get_nonce_position
 
 TABLES = """
-CREATE TABLE recovered_receipts (record_hash BLOB PRIMARY KEY, resume_position INTEGER);
+CREATE TABLE recovered_receipts (id BLOB PRIMARY KEY, resume_position INTEGER);
 CREATE TABLE recovered_records (record_hash BLOB PRIMARY KEY) WITHOUT ROWID;
 """
 
@@ -50,10 +50,22 @@ class Restoration:
 
     def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
         """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
-        if self._ledger.has_record(receipt.position, receipt.record_hash):
+        # A receipt that follows a recovery can end with a record that precedes it.
+        if self._ledger.has_record(receipt.position, receipt.record_hash) and (
+            not receipt.recovered_id or self._find_recovery(receipt.recovered_id) is not None
+        ):
             return receipt.position
-        query = "SELECT resume_position FROM recovered_receipts WHERE record_hash = ?"
-        row = self._execute(query, (receipt.record_hash,)).fetchone()
+        return self._find_recovery(receipt.compute_id())
+
+    def get_recovered_id(self) -> bytes:
+        """Return the id of the last recovered receipt, or no bytes if there is none."""
+        query = "SELECT id FROM recovered_receipts ORDER BY rowid DESC LIMIT 1"
+        row = self._execute(query).fetchone()
+        return bytes(row[0]) if row else b""
+
+    def _find_recovery(self, receipt_id: bytes) -> int | None:
+        query = "SELECT resume_position FROM recovered_receipts WHERE id = ?"
+        row = self._execute(query, (receipt_id,)).fetchone()
         return int(row[0]) if row else None
 
     def recover_records(self, encoded_records: list[bytes]) -> None:
@@ -83,30 +95,19 @@ class Restoration:
         self._reconcile_records(records)
         self._execute(
             "INSERT INTO recovered_receipts VALUES (?, ?)",
-            (receipt.record_hash, command.resume_position),
+            (receipt.compute_id(), command.resume_position),
         )
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
 
     def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
         """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
         for dataset in self._budgets.list_datasets():
-            policy = self._budgets.get_budget(dataset).policy
-            for record in reversed(unreceipted):
-                # An allowance that was set since the restore did not govern those claims.
-                if earlier := self._find_replaced_policy(record, dataset):
-                    policy = earlier
-            self._budgets.forfeit_escrow(dataset, policy)
-
-    def _find_replaced_policy(
-        self, record: entries.LedgerRecord, dataset: str
-    ) -> entries.Policy | None:
-        """Return the policy of dataset that record replaced, unless a recovered one followed."""
-        if not isinstance(record.entry, entries.PolicyEntry) or record.entry.dataset != dataset:
-            return None
-        if self._is_recovered_after(get_policy_subject(dataset), record.position):
-            return None
-        earlier = self._ledger.find_earlier_policy(dataset, record.position)
-        return earlier.policy if earlier else None
+            self._budgets.forfeit_escrow(dataset, self._budgets.get_budget(dataset).policy)
+        for record in unreceipted:
+            if isinstance(entry := record.entry, entries.PolicyEntry) and (
+                earlier := self._ledger.find_earlier_policy(entry.dataset, record.position)
+            ):
+                self._budgets.forfeit_escrow(entry.dataset, earlier.policy)
 
     def _reconcile_records(self, records: list[entries.LedgerRecord]) -> None:
         """Repeat or undo each of the ledger's records that no receipt carries."""
@@ -150,9 +151,12 @@ class Restoration:
     def _undo_change(self, record: entries.LedgerRecord) -> None:
         """Restore the fields that a change set, unless a recovered policy has replaced them."""
         entry = record.entry
-        if isinstance(entry, entries.PolicyEntry) and (
-            policy := self._find_replaced_policy(record, entry.dataset)
+        if isinstance(entry, entries.PolicyEntry) and not self._is_recovered_after(
+            get_policy_subject(entry.dataset), record.position
         ):
+            earlier = self._ledger.find_earlier_policy(entry.dataset, record.position)
+            assert earlier is not None
+            policy = earlier.policy
             previous_position = self._ledger.position
             with self._append_as_recovered(record):
                 self._budgets.repeat_change(replace(entry, author="recovery", policy=policy))
@@ -195,6 +199,9 @@ class Restoration:
             case entries.YearEntry():
                 self._budgets.open_year(entry.year)
             case entries.PolicyEntry():
+                # An earlier recovery may have forfeited the allowance that this entry replaces.
+                if budget := self._budgets.find_budget(entry.dataset, self._budgets.year):
+                    self._budgets.forfeit_escrow(entry.dataset, budget.policy)
                 self._budgets.record_policy(entry)
                 self._mark_recovered(get_policy_subject(entry.dataset))
             case entries.DataOwnerEntry():

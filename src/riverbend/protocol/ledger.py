@@ -173,3 +173,9 @@ class ReceiptDocument(Document, frozen=True, kw_only=True):
     position: Count
     record_hash: bytes
     records: list[bytes]
+    # The id of the last receipt that the ledger had to recover, if any.
+    recovered_id: bytes = b""
+
+    def compute_id(self) -> bytes:
+        """Return a hash that identifies everything that the ledger held at this receipt."""
+        return hashlib.sha256(self.record_hash + self.recovered_id).digest()

@@ -118,8 +118,8 @@ class MemoryAnalysis:
             if isinstance(expression, Operation):
                 byte_count = max(size[1] for size in sizes)
         if arguments:
-            # An operation only chooses between texts, and a call builds one.
-            built_bytes = byte_count if isinstance(expression, Call) else 0
+            # An operation only chooses a text. A call builds one in an arena that doubles.
+            built_bytes = 2 * byte_count if isinstance(expression, Call) else 0
             self._expression_bytes += _TEXT_HEADER_BYTES + built_bytes
         return length, byte_count
 
