@@ -23,6 +23,8 @@ CREATE TABLE spending (
     PRIMARY KEY (dataset, year, scope, key)
 ) WITHOUT ROWID;
 """
+# This keeps escrow_voided within a Count.
+_MAX_FORFEITED_COST = 2**61
 
 
 def compute_share(policy: Policy, epsilon: int) -> int:
@@ -83,7 +85,7 @@ class Budgets:
             # Only a recovery voids escrow before the first debit. Its share of the budget stays.
             policies = (budget.policy, entry.policy)
             old_cap, new_cap = (compute_cap(item.accountant, DEFAULT_BUDGET) for item in policies)
-            cost = -(-cost * new_cap // old_cap)
+            cost = min(-(-cost * new_cap // old_cap), _MAX_FORFEITED_COST)
         self.save_budget(msgspec.structs.replace(budget, policy=entry.policy, escrow_voided=cost))
         self._ledger.append_entry(entry)
 
@@ -125,7 +127,9 @@ class Budgets:
         """Count the whole escrow allowance of policy as voided in the open year."""
         budget = self.get_budget(dataset)
         policy = msgspec.structs.replace(policy, accountant=budget.policy.accountant)
-        cost = max(budget.escrow_voided, compute_share(policy, policy.get_escrow_allowance()))
+        # Debits in flight cannot have exceeded the budget, whatever the allowance.
+        cost = compute_share(policy, min(policy.get_escrow_allowance(), policy.budget))
+        cost = max(budget.escrow_voided, min(cost, _MAX_FORFEITED_COST))
         self.save_budget(msgspec.structs.replace(budget, escrow_voided=cost))
 
     def list_datasets(self) -> list[str]:
