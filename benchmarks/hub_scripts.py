@@ -147,7 +147,8 @@ async def answer_runs(
         )
         for name in hospitals
     ]
-    return sum(await asyncio.gather(*scripts))
+    # Without a timeout, a failed submission would leave its owners waiting.
+    return sum(await asyncio.wait_for(asyncio.gather(*scripts), _TIMEOUT_SECONDS))
 
 
 def _sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:

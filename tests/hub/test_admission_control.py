@@ -1,11 +1,17 @@
 import collections
+import contextlib
 import itertools
 from types import SimpleNamespace
 
 import pytest
 
 from riverbend import OverloadedError
-from riverbend.hub.admission import UNTIMED_RUN_COUNT, AdmissionControl, Undecided
+from riverbend.hub.admission import (
+    MAX_HELD_RUN_COUNT,
+    UNTIMED_RUN_COUNT,
+    AdmissionControl,
+    Undecided,
+)
 
 
 class Hub:
@@ -33,11 +39,14 @@ class Hub:
         for key in list(self.inbox)[:count]:
             del self.inbox[key]
 
-    def assess_run(self, deadline_seconds=30, datasets=("a/visits", "b/visits")):
+    def assess_run(self, deadline_seconds=30, datasets=("a/visits", "b/visits"), held_seconds=10):
         run = SimpleNamespace(
             researcher="rika", datasets=datasets, deadline_milliseconds=1000 * deadline_seconds
         )
-        return self._control.assess_run(run, self.now)
+        return self._control.assess_run(run, self.now, held_seconds)
+
+    def hold_run(self):
+        return self._control.hold_run(SimpleNamespace(datasets=["a/visits"]))
 
 
 @pytest.fixture
@@ -76,6 +85,25 @@ def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):
     assert hub.assess_run() is None
     hub.add_runs(1)
     assert "2000 open runs, the limit" in str(hub.assess_run())
+
+
+def test_a_run_is_held_through_an_owners_slow_start(hub):
+    hub.answer_runs(10, 3)
+    assert isinstance(hub.assess_run(held_seconds=3), Undecided)
+    hub.answer_runs(400, 4)
+    assert hub.assess_run(held_seconds=7) is None
+
+
+def test_too_many_held_runs_are_refused_at_once(hub):
+    hub.answer_runs(10, 2)
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_HELD_RUN_COUNT):
+            assert isinstance(hub.assess_run(held_seconds=0), Undecided)
+            stack.enter_context(hub.hold_run())
+        assert isinstance(hub.assess_run(held_seconds=0), OverloadedError)
+    assert isinstance(hub.assess_run(held_seconds=0), OverloadedError)
+    hub.answer_runs(10, 5)
+    assert isinstance(hub.assess_run(held_seconds=0), Undecided)
 
 
 def test_a_silent_owner_causes_no_refusal(hub):

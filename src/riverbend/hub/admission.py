@@ -1,10 +1,14 @@
 """Admission control: a run is refused unless its owners can be expected to answer in time.
 
 A fixed limit cannot promise that, since hospitals differ in speed and statistics in cost. So an
-owner with a long queue is timed, on this replica's own clock. See journal/scale.md.
+owner with a long queue is timed, on this replica's own clock. Owners seem up to 20 times too slow
+in a burst's first seconds, so a run is first held, unless too many are. See journal/scale.md.
 """
 
 import collections
+import contextlib
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from riverbend.hub.runs import Run
@@ -24,6 +28,11 @@ _MIN_MEASUREMENT_SECONDS = 1.5
 _PERIOD_SECONDS = 4.0
 # An owner without an answer for this long is down. Runs then exclude it, which beats a refusal.
 _SILENCE_SECONDS = 3.0
+# A run is held for this share of its deadline before it is refused, and for this long at most.
+_HOLD_SHARE = 0.25
+_MAX_HOLD_SECONDS = 10.0
+# With this many runs held for one owner at one replica, they are refused without that delay.
+MAX_HELD_RUN_COUNT = 400
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1, 60
 
 
@@ -34,10 +43,12 @@ class _Measurement:
     period_start: tuple[float, int]
     # The newest run in the owner's queue when it was last seen.
     last_sequence: int = 0
+    # When MAX_HELD_RUN_COUNT was last reached.
+    overflow_time: float = -math.inf
 
 
 class Undecided:
-    """An owner's speed is not known yet. The run must be assessed again shortly."""
+    """The run must be held, and assessed again shortly."""
 
 
 class AdmissionControl:
@@ -49,8 +60,21 @@ class AdmissionControl:
         self._measurements: dict[str, _Measurement] = {}
         # Proposed but not yet applied admissions: by researcher, and in all under None.
         self.proposal_counts: collections.Counter[str | None] = collections.Counter()
+        self._held_counts: collections.Counter[str] = collections.Counter()
 
-    def assess_run(self, run: RunDocument, now: float) -> OverloadedError | Undecided | None:
+    @contextlib.contextmanager
+    def hold_run(self, run: RunDocument) -> Iterator[None]:
+        """Count run as held while the block waits to assess it again."""
+        owners = list(map(get_owner, run.datasets))
+        self._held_counts.update(owners)
+        try:
+            yield
+        finally:
+            self._held_counts.subtract(owners)
+
+    def assess_run(
+        self, run: RunDocument, now: float, held_seconds: float
+    ) -> OverloadedError | Undecided | None:
         """Return None if run may be admitted at the monotonic time now."""
         config, runs = self._config, self._state.runs
         own_count = runs.running_counts[run.researcher] + self.proposal_counts[run.researcher]
@@ -61,7 +85,7 @@ class AdmissionControl:
             return None
         refusal = undecided = None
         for owner in map(get_owner, run.datasets):
-            verdict = self._assess_owner(owner, runs.inboxes[owner], run, now)
+            verdict = self._assess_owner(owner, run, now, held_seconds)
             if len(runs.inboxes[owner]) >= capacity:
                 limit = config.max_open_runs_per_owner
                 refusal = _build_refusal(f"{owner} has {limit} open runs, the limit")
@@ -72,8 +96,9 @@ class AdmissionControl:
         return refusal or undecided
 
     def _assess_owner(
-        self, owner: str, inbox: dict[str, Run], run: RunDocument, now: float
+        self, owner: str, run: RunDocument, now: float, held_seconds: float
     ) -> OverloadedError | Undecided | None:
+        inbox, deadline_seconds = self._state.runs.inboxes[owner], run.deadline_milliseconds / 1000
         if len(inbox) < _TIMED_RUN_COUNT:
             self._measurements.pop(owner, None)
             return None
@@ -84,10 +109,15 @@ class AdmissionControl:
             return Undecided() if duration_seconds < _SILENCE_SECONDS else None
         # Answers come in batches, so the rate of a shorter measurement could be far too high.
         queue_seconds = len(inbox) * max(duration_seconds, _MIN_MEASUREMENT_SECONDS) / answer_count
-        max_queue_seconds = run.deadline_milliseconds / 1000 * _DEADLINE_SHARE
+        max_queue_seconds = deadline_seconds * _DEADLINE_SHARE
         if queue_seconds <= max_queue_seconds:
             return None
-        if duration_seconds < _MIN_MEASUREMENT_SECONDS:
+        measurement = self._measurements[owner]
+        if self._held_counts[owner] >= MAX_HELD_RUN_COUNT:
+            measurement.overflow_time = now
+        may_hold = held_seconds < min(deadline_seconds * _HOLD_SHARE, _MAX_HOLD_SECONDS)
+        may_hold &= now - measurement.overflow_time > _PERIOD_SECONDS
+        if may_hold or duration_seconds < _MIN_MEASUREMENT_SECONDS:
             return Undecided()
         # By then the queue is half as long as it may be.
         retry_seconds = min(queue_seconds - max_queue_seconds / 2, _MAX_RETRY_SECONDS)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from riverbend.hub import commands
-from riverbend.hub.admission import AdmissionControl
+from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.runs import Run
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.protocol import hub_calls
@@ -133,23 +133,29 @@ class UserApi:
 
     async def _admit_run(self, call: hub_calls.SubmitRun, document: RunDocument) -> Run:
         node, loop = self._node, asyncio.get_running_loop()
-        started_at = loop.time() - call.waited_milliseconds / 1000
+        received_at = loop.time()
+        started_at = received_at - call.waited_milliseconds / 1000
+
+        def assess_run() -> OverloadedError | Undecided | None:
+            return self._admission.assess_run(document, loop.time(), loop.time() - received_at)
+
         while True:
-            if not self._admission.assess_run(document, loop.time()):
+            if not assess_run():
                 async with self._admission_slots:
-                    if not self._admission.assess_run(document, loop.time()):
+                    if not assess_run():
                         return await self._commit_admission(call.run, document, started_at)
-            # A refusal takes a linearizable read: this replica may lack the run, or closures.
-            await self._read_barrier()
-            node.announce_progress()
-            verdict = self._admission.assess_run(document, loop.time())
-            if verdict and node.state.runs.find_run(document.compute_id()):
-                return await self._commit_admission(call.run, document, started_at)
-            if isinstance(verdict, OverloadedError):
-                self.overload_count += 1
-                raise verdict
-            if verdict:
-                await asyncio.sleep(_REASSESSMENT_SECONDS)
+            with self._admission.hold_run(document):
+                # A refusal takes a linearizable read: this replica may lack the run, or closures.
+                await self._read_barrier()
+                node.announce_progress()
+                verdict = assess_run()
+                if verdict and node.state.runs.find_run(document.compute_id()):
+                    return await self._commit_admission(call.run, document, started_at)
+                if isinstance(verdict, OverloadedError):
+                    self.overload_count += 1
+                    raise verdict
+                if verdict:
+                    await asyncio.sleep(_REASSESSMENT_SECONDS)
 
     async def _commit_admission(
         self, signed: Signed, document: RunDocument, started_at: float
