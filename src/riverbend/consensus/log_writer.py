@@ -13,6 +13,8 @@ from riverbend.consensus.storage import Storage
 
 _MAX_INLINE_BYTES = 2**16
 _MAX_INLINE_SECONDS = 0.0015
+# The limit for a replica that writes for at most a fifth of the time.
+_MAX_INFREQUENT_INLINE_SECONDS = 0.004
 # The weight of the last write in the average duration. One slow write ends inline writing.
 _SMOOTHING_FACTOR = 0.1
 
@@ -42,8 +44,12 @@ class LogWriter:
         being woken by it. That may block the event loop for at most half of the time.
         """
         pause_seconds = time.monotonic() - self._last_end_time
+        limit_seconds = max(
+            min(_MAX_INLINE_SECONDS, pause_seconds),
+            min(_MAX_INFREQUENT_INLINE_SECONDS, pause_seconds / 4),
+        )
         if (
-            self._average_seconds < min(_MAX_INLINE_SECONDS, pause_seconds)
+            self._average_seconds < limit_seconds
             and sum(entry.get_size() for entry in batch.entries) <= _MAX_INLINE_BYTES
         ):
             self._finish_batch(batch, self._write_batch(batch))
