@@ -11,6 +11,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor, reference
 from riverbend.engine.fallback import get_fallback_reason
 from riverbend.engine.operators import blocks, ranges
+from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.vectors import UnsupportedError
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import load_schema
@@ -261,3 +262,19 @@ def test_the_executor_imports_no_heavy_library():
     names = "{'duckdb', 'pyarrow', 'sqlglot'}"
     code = f"import sys, riverbend.engine.executor; print(*{names} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], cwd=ROOT, text=True).split() == []
+
+
+def test_numpy_arrays_count_towards_the_size_of_a_block(synthetic_snapshot, monkeypatch):
+    plan = compile_sql("SELECT count(*) FROM visits WHERE sqrt(total_cost) / 3 > age")
+    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 100_000)
+    monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 1000)
+    lengths, add_block = [], Aggregation.add_block
+
+    def record_block(aggregation, block):
+        lengths.append(block.length)
+        add_block(aggregation, block)
+
+    monkeypatch.setattr(Aggregation, "add_block", record_block)
+    assert assert_same_values(plan, synthetic_snapshot, {}) > 0
+    # Each row has at least four doubles. A block may be half as large again, to even out a range.
+    assert max(lengths) <= 1.5 * 100_000 / 32

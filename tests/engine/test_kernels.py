@@ -179,7 +179,14 @@ def test_selection_and_lookup(width):
         assert_equal(
             kernels.scatter_values(from_numpy(values[permutation]), from_numpy(permutation)), values
         )
-        for index_width, size in ((8, 100), (16, 700), (16, 2500), (16, 5000), (32, 70_000)):
+        for index_width, size in (
+            (8, 100),
+            (16, 700),
+            (16, 2500),
+            (16, 5000),
+            (16, 17_000),
+            (32, 70_000),
+        ):
             table, indexes = (
                 draw_values(generator, size, width),
                 draw_values(generator, length, index_width, size + 20),

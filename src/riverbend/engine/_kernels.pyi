@@ -25,6 +25,9 @@ def select_instruction_set(name: str, /) -> None: ...
 def reset_peak_bytes() -> int:
     """Return the peak bytes of live vectors since the last call, less their present bytes."""
 
+def add_peak_bytes(byte_count: int, /) -> None:
+    """Add memory that no vector holds to the next result of reset_peak_bytes."""
+
 def release_memory() -> None:
     """Return freed memory to the operating system."""
 

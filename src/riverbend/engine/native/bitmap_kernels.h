@@ -314,19 +314,22 @@ KERNEL void match_set(u64 *output, const u16 *codes, const u64 *set, u32 last, s
         const u16 *values = codes + word * 64;
         prefetch_16(codes, word * 64 + PREFETCH_DISTANCE * 32, 64);
 #ifdef AVX512
-        if (last < 4096) {
+        if (last < 16384) {
             __m512i first = _mm512_min_epu16(LOAD(values), _mm512_set1_epi16(last));
             __m512i second = _mm512_min_epu16(LOAD(values + 32), _mm512_set1_epi16(last));
             __m512i even = _mm512_add_epi8(BYTE_INDEXES, BYTE_INDEXES);
             __m512i low = _mm512_permutex2var_epi8(first, even, second);
-            __m512i high = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 4), even,
-                                                    _mm512_srli_epi16(second, 4));
-            /* The top bit of high chooses the half of the 512-byte table. */
             __m512i index = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 3), even,
                                                      _mm512_srli_epi16(second, 3));
-            __m512i bytes =
-                _mm512_mask_blend_epi8(_mm512_movepi8_mask(high), lookup_bytes(table, index),
-                                       lookup_bytes(table + 256, index));
+            /* The table is looked up in pages of 256 bytes. */
+            __m512i bytes = lookup_bytes(table, index);
+            for (u32 page = 1; page <= last >> 11; page++) {
+                __m512i pages = _mm512_permutex2var_epi8(_mm512_srli_epi16(first, 11), even,
+                                                         _mm512_srli_epi16(second, 11));
+                bytes = _mm512_mask_mov_epi8(bytes,
+                                             _mm512_cmpeq_epi8_mask(pages, _mm512_set1_epi8(page)),
+                                             lookup_bytes(table + 256 * page, index));
+            }
             __m512i bit = _mm512_permutexvar_epi8(low, _mm512_set1_epi64(0x8040201008040201));
             output[word] = _mm512_test_epi8_mask(bytes, bit);
             continue;

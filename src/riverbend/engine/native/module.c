@@ -192,6 +192,7 @@ static PyMethodDef methods[] = {
     METHOD(list_instruction_sets),
     METHOD(select_instruction_set),
     METHOD(reset_peak_bytes),
+    METHOD(add_peak_bytes),
     METHOD(map_vector),
     METHOD(copy_vector),
     METHOD(fill_vector),

@@ -4,10 +4,19 @@ static int is_bit_width(u64 number) {
     return number == 1 || number == 8 || number == 16 || number == 32 || number == 64;
 }
 
+static size_t external_byte_count;
+
 FUNCTION(reset_peak_bytes) {
-    size_t growth = peak_byte_count - live_byte_count;
+    size_t growth = peak_byte_count - live_byte_count + external_byte_count;
     peak_byte_count = live_byte_count;
+    external_byte_count = 0;
     return PyLong_FromSize_t(growth);
+}
+
+FUNCTION(add_peak_bytes) {
+    PARSE("n");
+    external_byte_count += arguments[0].number;
+    Py_RETURN_NONE;
 }
 
 FUNCTION(release_memory) {

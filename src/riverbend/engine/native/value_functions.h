@@ -256,7 +256,8 @@ FUNCTION(gather_values) {
     }
     size_t entry_count = indexes.bit_width == 8 ? MIN(table.length, 256) : table.length;
     int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
-                        length >= 2048 + 8 * entry_count && entry_count <= MAX_TRANSLATED_LENGTH &&
+                        table.bit_width <= 32 && length >= 2048 + 8 * entry_count &&
+                        entry_count <= MAX_TRANSLATED_LENGTH &&
                         entry_count * table.bit_width / 8 <= kernels->max_translated_bytes;
     COMPUTE(length, table.bit_width, {
         if (is_translated)

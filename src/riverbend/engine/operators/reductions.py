@@ -18,7 +18,7 @@ from riverbend.engine.operators.ordering import (
 )
 from riverbend.engine.operators.rows import Rows, filter_rows, select_rows
 from riverbend.engine.scalars.arithmetic import add_constant, combine_terms
-from riverbend.engine.scalars.arrays import Array, Values
+from riverbend.engine.scalars.arrays import Array, Values, evaluate_operation
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import create_boolean
 from riverbend.engine.scalars.encodings import (
@@ -53,6 +53,7 @@ from riverbend.engine.vectors import (
     to_numpy,
     widen_vector,
 )
+from riverbend.protocol.expressions import Operation
 from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
 
 
@@ -68,6 +69,8 @@ class Reduction:
     is_sorted: bool = False
     sort_keys: Sequence[Operand] = field(default_factory=list)
     fraction: float = 0.0
+    # For quantile_cont: the cast of the argument to a double, which is applied after sorting.
+    cast: Operation | None = None
 
     @property
     def empty_code(self) -> int:
@@ -116,7 +119,15 @@ class ReductionBinder:
         conjuncts = [self._binder.bind_condition(aggregate.condition)]
         if aggregate.argument is None:
             return self._bind_count("count", conjuncts)
-        term = self._binder.bind_term(aggregate.argument)
+        expression, cast = aggregate.argument, None
+        if (
+            function == "quantile_cont"
+            and isinstance(expression, Operation)
+            and expression.operator == "cast"
+            and expression.arguments[0].type.kind in ("integer", "decimal")
+        ):
+            cast, expression = expression, expression.arguments[0]
+        term = self._binder.bind_term(expression)
         argument = to_operand(term)
         if function in ("first", "last"):
             order_by = aggregate.order_by if isinstance(aggregate, Aggregate) else ()
@@ -129,6 +140,7 @@ class ReductionBinder:
         if result := self._bind_flag(function, term, conjuncts):
             return result
         column = self.bind_value(function, argument, conjuncts)
+        self.reductions[column].cast = cast
         self.reductions[column].fraction = (
             aggregate.fraction if isinstance(aggregate, Aggregate) else 0.0
         )
@@ -281,9 +293,13 @@ def _compute_quantiles(reduction: Reduction, argument: Operand, rows: Rows) -> V
         return gather_at(np.maximum(counts - np.floor(counts - counts * reduction.fraction), 1) - 1)
     ranks = (counts - 1) * reduction.fraction
     weights = ranks - np.floor(ranks)
-    low, high = (
-        argument.encoding.decode_vector(gather_at(item)).values
+    arrays = [
+        argument.encoding.decode_vector(gather_at(item))
         for item in (np.floor(ranks), np.ceil(ranks))
+    ]
+    low, high = (
+        (evaluate_operation(reduction.cast, [item]) if reduction.cast else item).values
+        for item in arrays
     )
     # DuckDB fuses this multiplication and addition, which decides the last bit.
     values = call_math_function("fma", low, 1 - weights, high * weights)

@@ -406,8 +406,15 @@ def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
     def compute_array(rows: RowSource) -> Array:
         return _evaluate_function(function, [read_array(rows) for read_array in readers])
 
+    def compute_codes(rows: RowSource) -> Vector:
+        array = compute_array(rows)
+        kernels.add_peak_bytes(array.values.nbytes)
+        return encoding.encode_vector(array, rows.length)
+
     def compute_bitmap(expected: bool, rows: RowSource) -> Vector:
-        return from_numpy(np.broadcast_to(compute_array(rows).match_truth(expected), rows.length))
+        matches = compute_array(rows).match_truth(expected)
+        is_whole = len(matches) == rows.length
+        return from_numpy(matches if is_whole else np.broadcast_to(matches, rows.length))
 
     if function.type.kind == "boolean":
         operand = create_boolean(
@@ -415,8 +422,6 @@ def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
         )
     else:
         encoding = _choose_result_encoding(function, arguments)
-        operand = Operand(
-            encoding, tokens, lambda rows: encoding.encode_vector(compute_array(rows), rows.length)
-        )
+        operand = Operand(encoding, tokens, compute_codes)
     operand.compute_array = compute_array
     return operand

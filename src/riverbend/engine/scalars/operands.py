@@ -80,6 +80,7 @@ class Operand:
                 if self.compute_array
                 else self.encoding.decode_vector(rows.get_vector(self))
             )
+            kernels.add_peak_bytes(array.values.nbytes)
         return array
 
 
