@@ -6,7 +6,7 @@ recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
 import msgspec
 
 from riverbend.node.store import Command, StoreRevocations
-from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import (
     ChangeStartEntry,
@@ -169,3 +169,9 @@ OwnerCommand = (
     | FinishRecovery
     | StoreRevocations
 )
+_DEBIT_TAGS = tuple(encode(command.__struct_config__.tag) for command in (Hold, Settle))
+
+
+def is_debit_command(command: bytes) -> bool:
+    """Tell whether command encodes a Hold or a Settle. Its tag follows a one-byte array header."""
+    return command.startswith(_DEBIT_TAGS, 1)

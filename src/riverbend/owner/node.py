@@ -12,6 +12,7 @@ from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
 from riverbend.node.waiters import Waiters
 from riverbend.owner.api import OwnerApi
+from riverbend.owner.commands import is_debit_command
 from riverbend.owner.dispatcher import Dispatcher
 from riverbend.owner.peers import Peers
 from riverbend.owner.session import serve_as_leader
@@ -61,6 +62,7 @@ class OwnerNode(Node):
         self._seen_position = 0
         self._prepared_position = 0
         self.replica.on_role_change = self._handle_role_change
+        self.replica.is_deferrable = is_debit_command
         self.replica.on_restored = self.handle_applied
         self.workers.on_worker_started = self._prepare_recent_statistics
 
