@@ -130,8 +130,8 @@ halves when the other is busy, so instruction counts matter more than latencies.
 | Runs are reduced without storing the scan | 56 to 45 ms |
 | NumPy's values are cached per block, and its lookups use the kernels | 32 to 21 ms |
 
-The holdout's mean had barely moved at that point, so 54 further statistics were written to look for weak
-paths. Most took 5 to 30 ms. These did not:
+Then 54 further statistics were written to look for weak paths, the second half of them because an
+intermediate run had shown little gain in the holdout's mean. Most took 5 to 30 ms. These did not:
 
 | Weak path | Change | That statistic, separate runs |
 |---|---|---|
