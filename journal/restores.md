@@ -72,6 +72,9 @@ deliberate bug that the seeds must catch.
   year, so the hub has it before any envelope under it leaves. This costs a round trip only after such a change.
 - Twice, the new check counted envelopes of a restore that no receipt could reveal, which is the stated exception.
 
+A later seed restored a backup with an uncommitted opening of a year, and the recovered policy stayed in the old year.
+It now continues in the open one.
+
 One older check changed. It required the last committed budget to hold, even that of a delayed change which the
 recovery now undoes. It now skips a change whose start is receipted and which a receipted policy followed.
 

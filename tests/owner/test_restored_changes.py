@@ -92,6 +92,15 @@ def test_no_prefix_of_the_receipts_after_a_recovery_undoes_a_change(owner):
     assert second.get_budget().policy.request_cap == UNIT
 
 
+def test_a_recovered_policy_continues_in_a_year_that_the_backup_opened_early(owner):
+    restored, position = copy_owner(owner), owner.state.ledger.position
+    owner.set_policy(budget=2 * UNIT)
+    for ledger in (owner, restored):
+        ledger.apply(commands.OpenYear, 2028)
+    recover_ledger(restored, list_records(owner, position), position)
+    assert restored.get_budget(2028).policy.budget == 2 * UNIT
+
+
 def send_receipts(owner, position):
     """Return the receipts that a new session sends."""
     reports = ReportBuilder(owner.state, lambda _, payload: Signed(payload, b"", b""), 1, position)

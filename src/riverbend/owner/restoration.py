@@ -204,6 +204,11 @@ class Restoration:
                     self._budgets.forfeit_escrow(entry.dataset, budget.policy)
                 self._budgets.record_policy(entry)
                 self._mark_recovered(get_policy_subject(entry.dataset))
+                if entry.year < self._budgets.year:
+                    # The backup held an uncommitted OpenYear, which the lost history applied later.
+                    fields = entries.Policy.__struct_fields__
+                    self._budgets.repeat_change(replace(entry, changed_fields=fields))
+                    self._mark_recovered(get_policy_subject(entry.dataset))
             case entries.DataOwnerEntry():
                 self._governance.set_data_owner(entry)
                 self._mark_recovered(get_data_owner_subject(entry.name))
