@@ -75,6 +75,16 @@ mean p99 of four bursts, at two engine speeds.
 0.5 s and 0.15 s were chosen. The prefetch depth, the shortest part and more workers each moved p99 by under 5%. Giving
 large hospitals more of the workers or a higher priority made it worse, because those of middle size then finish last.
 
+With those limits and the rewritten kernels, batches were switched off and on in six alternating pairs of slices:
+
+| | Workers, CPU s | Owner replicas, CPU s | p50, s | p99, s |
+|---|--:|--:|--:|--:|
+| Without | 18.3 (16.6 to 19.5) | 3.5 | 2.07 | 2.62 (2.43 to 2.80) |
+| With | 15.2 (14.5 to 16.9) | 2.9 | 1.77 | 2.42 (2.24 to 2.74) |
+
+The engine alone, on all cores of an idle Zen 3 machine with blocks of 3 MB, took 17.2 ms per 30 million rows singly and
+12.9 ms in batches of four. Before the kernels were rewritten, batches had saved that machine's workers only about 3%.
+
 ## What failed
 
 - **Huge pages for the scratch heap** (commit 5dcc5f0). Two processes time-sliced on one core showed 1 to 4% less CPU, and
