@@ -18,7 +18,7 @@ from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.errors import OverloadedError
 
 # An owner may have this many open runs whatever its speed, so that a burst is never delayed.
-UNTIMED_RUN_COUNT = 600
+UNTIMED_RUN_COUNT = 900
 # Past that, the expected time in its queue may be this share of a new run's deadline.
 _DEADLINE_SHARE = 0.5
 # An owner's answers are timed while it has this many open runs.
@@ -32,7 +32,7 @@ _SILENCE_SECONDS = 3.0
 _HOLD_SHARE = 0.25
 _MAX_HOLD_SECONDS = 10.0
 # With this many runs held for one owner at one replica, they are refused without that delay.
-MAX_HELD_RUN_COUNT = 400
+MAX_HELD_RUN_COUNT = 300
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1, 60
 
 
