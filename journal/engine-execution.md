@@ -155,6 +155,21 @@ intermediate run had shown little gain in the holdout's mean. Most took 5 to 30 
 - **Merging partitions of up to 30% of the rows** gained 9% on one statistic and lost 7% on another.
 - **Clearing the bound's excess one word at a time** instead of two gained nothing by itself.
 
+### Block size with every core busy
+
+The block sizes above were compared on a few cores, and that misled. On an otherwise idle Zen 3 machine
+(AVX2, 512 KB of L2) with all 32 cores running the examples, one run of each size gave these CPU times in
+ms per 30 million rows:
+
+| Block | 0.75 MB | 1.5 MB | 3 MB | 6 MB |
+|---|--:|--:|--:|--:|
+| One run at a time | 14.1 | 15.2 | 17.2 | 19.5 |
+| Batches of four | 12.4 | 11.2 | 12.9 | 15.6 |
+
+Probably the intermediates no longer fit a core's share of the L3 cache. A block now takes twice the L2
+cache, and three times in a batch: 1 and 1.5 MB there, and 2 and 3 MB on the AVX-512 machine, which was not
+measured with all cores busy. On one of its cores, 2 MB took 2% longer than 3 MB.
+
 ### What remains
 
 The mix still reads 33 MB, a roofline of 1.1 to 1.5 ms. In its profile, first reads of columns take a third,

@@ -26,7 +26,8 @@ from riverbend.protocol.release import MAX_PATIENT_COUNT
 from riverbend.query.plan import Plan, walk_plan
 
 # A block grows or shrinks until its intermediate results take about this many bytes.
-TARGET_BLOCK_BYTES = 3 << 20
+# Twice the L2 cache, within the sizes that were measured (journal/engine-execution.md).
+TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 << 10), 1 << 20)
 FIRST_BLOCK_ROW_COUNT = 1 << 18
 _MAX_ATTEMPT_COUNT = 3
 # A function that DuckDB evaluates reports a failed allocation as one of the last two.
@@ -196,7 +197,9 @@ def _add_block(
                 raise UnsupportedError("one patient has too many pairs of rows") from None
             row_count = max(length // 4, 1)
             continue
-        byte_count = kernels.reset_peak_bytes() + is_shared * block.stored_byte_count // 2
+        byte_count = kernels.reset_peak_bytes()
+        if is_shared:
+            byte_count = (2 * byte_count + block.stored_byte_count) // 3
         suitable_count = length * TARGET_BLOCK_BYTES // max(byte_count, 1)
         return last, max(min(suitable_count, 8 * max(row_count, length)), 1)
 

@@ -3,6 +3,7 @@
 #include "vector.h"
 
 #include <math.h>
+#include <unistd.h>
 
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
 #define MAX_REPLICATED_CELL_COUNT 1024
@@ -193,6 +194,7 @@ static PyMethodDef methods[] = {
     METHOD(select_instruction_set),
     METHOD(reset_peak_bytes),
     METHOD(add_peak_bytes),
+    METHOD(get_l2_cache_bytes),
     METHOD(map_vector),
     METHOD(copy_vector),
     METHOD(fill_vector),

@@ -19,6 +19,14 @@ FUNCTION(add_peak_bytes) {
     Py_RETURN_NONE;
 }
 
+FUNCTION(get_l2_cache_bytes) {
+#ifdef _SC_LEVEL2_CACHE_SIZE
+    return PyLong_FromLong(MAX(sysconf(_SC_LEVEL2_CACHE_SIZE), 0));
+#else
+    return PyLong_FromLong(0);
+#endif
+}
+
 FUNCTION(release_memory) {
     trim_allocator();
     Py_RETURN_NONE;
