@@ -102,7 +102,7 @@ clusters that took turns on the same 5 cores, so compare only within a row.
 | Followers apply holds and settlements after the burst | Followers per run during a burst of 500, 5 hospitals | 1.07 to 1.35 ms | 0.44 to 0.53 ms |
 
 The last change saves no CPU time: it moves the work past the end of a burst that lasts under 5 s, and out of the
-benchmark's CPU figures. Its effect on p99 was smaller than the noise of that measurement. Only process and fault tests
+benchmark's CPU figures. Its effect on p99 was smaller than the noise of that measurement. Only unit and fault tests
 cover it, since the simulator has its own driver. The two settlement changes are within the noise. Two more changes were
 not measured alone: an idle owner's pull waits 0.6 s instead of 0.3 s, and a busy leader polls only a peer that has left
 a task unanswered for 0.1 s.
@@ -125,7 +125,7 @@ it gets a task, which it then delays by up to 1.4 s. A new year can open 5 s lat
 | Nine times the escrow allowance, to see whether waiting for settlements limits a burst | p99 0.94 s against 0.86: it does not |
 | Slower idle heartbeats | Not tried: they would shorten the margin of the election timeout, or lengthen failover |
 
-**What remains.** The profile is flat: no function has more than 4% of the owner replicas' time. One run on 5 hospitals
+**What remains.** The profile is flat: no Python function takes over 4% of the owner replicas' time. One run on 5 hospitals
 and 5 cores takes 16 ms with tracing, against 5.4 ms for Flower:
 
 | Step | ms |
@@ -140,4 +140,4 @@ Committing each report at once, instead of gathering them, measured 1.2 ms less,
 hub's replicas. Computing a candidate while its admission commits could hide about 2 ms, and was not built. Neither would
 close the gap.
 
-In a Burst, about half of the owner replicas' wake-ups carry tasks to and from workers, and a sixth belong to consensus.
+In a Burst, about half of the owner replicas' wake-ups carry tasks to and from workers, and a quarter are for consensus.
