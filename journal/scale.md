@@ -74,7 +74,7 @@ which the machine's drift could explain. The indexes by run id and by researcher
 | Two groups by request id | 3.0, 3.2 | 20, 20 | 1.8, 2.0 |
 | Four groups | 2.0 | 30 | 0.7 |
 
-Each pair of rows, and the last three, were measured together, except that the fourth row has two series.
+Rows 1 and 2 were measured together, and so were rows 5 and 6. The others are minutes apart, and row 4 has two series.
 
 - **No gateways** (`experiments/hub_without_gateways.patch`) saves a hop and up to a fifth of the CPU, but puts 4 s of
   handshakes on the thread that also runs consensus. With one gateway per replica and no spare core the waits are
