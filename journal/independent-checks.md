@@ -86,7 +86,7 @@ derived again from the brief and the manual, by a checker that wrote none of the
 | 5 | Each released partial has exactly one debit | Brief | `one_debit_per_run`, `released_partials_are_charged`, `debits_match_admitted_runs` (now also researcher and parameters) |
 | 6 | At most one partial per run and owner; retries return it | Brief | `one_envelope_per_run`, `released_partial_is_the_stored_one`, **`released_partials_were_sent`** |
 | 7 | A result lists exactly its contributors, and is computed only from them | Brief | `results_list_every_owner`, `result_state_matches_contributors`, `results_combine_only_contributors`, `results_match_hub_verdicts` |
-| 8 | A late owner is excluded and not charged; none is dropped silently | Brief | `excluded_owners_are_not_charged`, `exclusions_have_a_cause`, `holds_are_resolved` |
+| 8 | A late owner is excluded and not charged; none is dropped silently | Brief | **`runs_close_at_their_deadline`**, `excluded_owners_are_not_charged`, `exclusions_have_a_cause`, `holds_are_resolved` |
 | 9 | A partition delays or refuses, and never wrongly accepts | Brief | `decisions_have_a_cause`, `acknowledged_writes_are_found`, `run_refusals_have_a_cause` |
 | 10 | Status reads reflect all acknowledged decisions | Brief | `reads_reflect_decisions`, `request_reads_are_monotonic`, `run_reads_are_monotonic`, `budget_reads_are_linearizable`, **`listings_are_current`** |
 | 11 | Only noised values leave, at the documented scale, each sample once | Brief, privacy | `partials_are_within_their_noise` (now also a sample of all 40 statistics, with the mean noise), `partials_are_noised`, **`noise_is_never_reused`** |
@@ -100,7 +100,7 @@ derived again from the brief and the manual, by a checker that wrote none of the
 | 19 | A result reads the same each time, and reading it is free | API, privacy | `results_never_change` (now also rows and intervals), `one_debit_per_run` |
 | 20 | The ledger is one hash chain, every view of it agrees, and its export verifies | Audit | `ledger_is_hash_chained`, `debit_list_matches_the_ledger`, **`spending_matches_the_ledger`**, **`audit_exports_verify`** |
 | 21 | Lost disks within the limit lose nothing; a restored hospital gives back no receipted debit | Guarantees, consensus | All rules under disk losses and `--restores`; `superseded_debits_are_replaced` |
-| 22 | With the hub available, an escrow run ends within a second of its deadline | Guarantees | `runs_end_by_their_deadline` in the pause tests. A soak only prints the overruns, since it saturates its clients' cores too |
+| 22 | With the hub available, an escrow run ends within a second of its deadline | Guarantees | `runs_end_by_their_deadline` in the pause tests. In a soak, **`runs_close_at_their_deadline`** checks the closure. The clients' overruns are only printed, since their cores are saturated too |
 
 No history can show these, so they have [other tests](../docs/guarantees.md#promises): the sensitivity bounds, the zCDP
 accountant, forged and replayed documents, revoked certificates, the memory bound, clock jumps and the new year,

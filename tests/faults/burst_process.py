@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from tests.faults.history import HistoryWriter
+from tests.faults.history import MAX_CLOSURE_SECONDS, HistoryWriter
 from tests.faults.ledgers import record_export, record_ledger
 from tests.faults.recorder import Profiles, Recorder
 from tests.faults.workload import RunPlan, retry_call
@@ -30,6 +30,7 @@ _PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.evalu
 _REPEATED_SUBMISSION_SHARE = 0.05
 _PINNED_READ_SHARE = 0.1
 _MAX_READ_DELAY_SECONDS = 3.0
+_TIMER_ERROR_SECONDS = 0.01
 _MAX_CONCURRENT_FINAL_READS = 8
 
 
@@ -136,7 +137,12 @@ class _JobRunner:
         if operation.error == "UnavailableError":
             operation = await retry_call(functools.partial(recorder.submit_run, run))
         if not operation.error:
-            await retry_call(functools.partial(recorder.read_result, run))
+            result = asyncio.ensure_future(retry_call(functools.partial(recorder.read_result, run)))
+            delay_seconds = run.deadline_seconds + MAX_CLOSURE_SECONDS + _TIMER_ERROR_SECONDS
+            await asyncio.wait([result], timeout=delay_seconds)
+            if not result.done():
+                await recorder.read_run(run)
+            await result
         return not operation.error
 
     async def _read_status(self, recorder, run, address):

@@ -84,7 +84,9 @@ class BurstFaults:
         # Half are drawn by size, since the largest hospitals have the most runs in flight.
         groups = self._random.choices(hospitals, weights, k=count)
         groups += self._random.sample(hospitals, count)
-        groups += [HUB_GROUP] * (self._random.random() < _HUB_FAULT_SHARE)
+        # Deadlines hold only while the hub is available, so half of the short ones spare it.
+        is_hub_spared = has_short_deadline(index) and index % 2
+        groups += [HUB_GROUP] * (self._random.random() < _HUB_FAULT_SHARE and not is_hub_spared)
         for group in groups:
             self._start_fault(group, GroupFaults.run_fault, self._draw_time(start_time))
 

@@ -17,6 +17,8 @@ import msgspec
 FORMAT_VERSION = 2
 # After these errors an operation may still take effect, at any later time.
 INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
+# While the hub is available, a run closes at most this long after its deadline.
+MAX_CLOSURE_SECONDS = 1.0
 # A partial of one value, or the digest of a longer one.
 PartialView = list[int] | str
 

@@ -215,6 +215,13 @@ def repeat_long_partial(history):
     add_copy("result", run_id="another run", view=view)(history)
 
 
+def add_late_read(history, paused_name="first-1"):
+    history.result.completed_at = 18.5
+    fields = {"run_id": "run", "view": history.run.view, **build_interval(17.6)}
+    history.additions.append(model.RunRead(**fields))
+    history.additions.append(model.Fault(injected_at=7, action="pause", targets=[paused_name]))
+
+
 def combine_mutations(*mutations):
     def mutate(history):
         for mutation in mutations:
@@ -353,6 +360,7 @@ BAD_HISTORIES = [
     ("strict_envelopes_follow_acceptance", set_field("envelope.sent_at", 7.5)),
     ("released_partials_were_sent", set_field("envelope", None)),
     ("released_partials_were_sent", set_field("envelope.sent_at", 17)),
+    ("runs_close_at_their_deadline", add_late_read),
     ("hub_verdicts_are_final", add_copy("refusal", outcome="accepted")),
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
     ("voids_follow_a_refusal", set_field("refusal", None)),
@@ -409,6 +417,12 @@ def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     history = build_history()
     history.late_ledger.entries[0].limit = EPSILON
     mutate(history)
+    assert Report(list_events(history)).violations == []
+
+
+def test_a_fault_of_the_hub_excuses_a_late_closure():
+    history = build_history()
+    add_late_read(history, "hub-1")
     assert Report(list_events(history)).violations == []
 
 

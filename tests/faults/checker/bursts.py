@@ -5,11 +5,9 @@ import collections
 import math
 import statistics
 
-from riverbend.protocol.config import HUB_GROUP
 from tests.faults import history
 
 _REPAIRS = ("start", "resume", "heal", "set_disk_faults")
-_HUB_RECOVERY_SECONDS = 5.0
 
 
 def _list_runs(index, burst):
@@ -20,24 +18,21 @@ def _list_waits(index, burst):
     return sorted(
         run.results[0].completed_at - run.submitted_at if run.results else math.inf
         for run in _list_runs(index, burst)
+        if not run.is_refused
     )
 
 
 def _list_deadline_overruns(index):
     """Return how late each escrow run ended that met its deadline while the hub had no fault."""
-    hub_times = sorted(
-        fault.injected_at
-        for fault in index.list_events(history.Fault)
-        if fault.targets and fault.targets[0].startswith(HUB_GROUP)
-    )
     overruns = []
     for run in index.runs.values():
         if not run.result or "deadline" not in run.result.excluded.values():
             continue
         ended_at = run.results[0].completed_at
-        first = bisect.bisect(hub_times, run.submitted_at - _HUB_RECOVERY_SECONDS)
         holds = [index.ledgers[name].holds.get(run.id) for name in index.ledgers]
-        if first == bisect.bisect(hub_times, ended_at) and all(h.is_escrow for h in holds if h):
+        if index.is_hub_undisturbed(run.submitted_at, ended_at) and all(
+            h.is_escrow for h in holds if h
+        ):
             overruns.append(ended_at - run.first_seen_at - run.submission.deadline_seconds)
     return overruns
 

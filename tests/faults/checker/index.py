@@ -2,13 +2,16 @@
 
 import bisect
 import collections
+import functools
 import itertools
 import math
 from typing import NamedTuple
 
+from riverbend.protocol.config import HUB_GROUP
 from tests.faults import history
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
+_HUB_RECOVERY_SECONDS = 5.0
 
 
 class Violation(NamedTuple):
@@ -220,6 +223,22 @@ class HistoryIndex:
             [event for event in events if not self._is_lost_answer(event)],
             history.OwnerAnswer,
             lambda item: (item.owner, item.run_id),
+        )
+
+    @functools.cached_property
+    def _hub_fault_times(self):
+        faults = self.list_events(history.Fault)
+        times = [
+            item.injected_at for item in faults if "".join(item.targets[:1]).startswith(HUB_GROUP)
+        ]
+        return sorted(times) if faults else None
+
+    def is_hub_undisturbed(self, start_time, end_time):
+        """Return whether the history records its faults, and none hit the hub in or near a span."""
+        times = self._hub_fault_times
+        return times is not None and (
+            bisect.bisect(times, start_time - _HUB_RECOVERY_SECONDS)
+            == bisect.bisect(times, end_time)
         )
 
     def list_events(self, event_type):

@@ -14,6 +14,7 @@ _CHECKS = (
     governance.check_revocations,
     runs.check_errors,
     runs.check_run_reads,
+    runs.check_closures,
     runs.check_results,
     runs.check_exclusions,
     runs.check_values,
@@ -83,6 +84,9 @@ class Report:
             claims = [answer.commitment for answer in answers if not answer.decline_reason]
             counts["Claim sent"] += len(claims)
             counts["Claim repeated"] += len(claims) - len(set(claims))
+        counts["RunRead 1 s after the deadline, hub undisturbed"] = len(
+            list(runs.list_late_reads(self.index))
+        )
         return counts
 
     def __str__(self):

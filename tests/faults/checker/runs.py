@@ -187,6 +187,25 @@ def check_listings(index):
                     yield Violation("listings_are_current", key, (state, listing, operation))
 
 
+def list_late_reads(index):
+    """Yield each read that an undisturbed hub must answer with a closed run."""
+    for run in index.runs.values():
+        closed_at = (
+            run.first_seen_at + run.submission.deadline_seconds + history.MAX_CLOSURE_SECONDS
+        )
+        for operation in run.observations:
+            is_late = operation.invoked_at > closed_at and not operation.view.result
+            if is_late and index.is_hub_undisturbed(run.submitted_at, operation.completed_at):
+                yield operation
+
+
+def check_closures(index):
+    """Unlike check_deadlines, this does not depend on the speed of the recorder."""
+    for operation in list_late_reads(index):
+        if operation.view.state == "running":
+            yield Violation("runs_close_at_their_deadline", operation.run_id, operation)
+
+
 def check_deadlines(index, slack_seconds):
     """Hold each run to its deadline, counted from the acknowledgment of its submission."""
     for run in index.runs.values():
