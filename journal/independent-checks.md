@@ -96,7 +96,7 @@ derived again from the brief and the manual, by a checker that wrote none of the
 | 15 | A run refused with `ConflictError` or `OverloadedError` has no effect | Guarantees, API | `refused_runs_spend_nothing`, `run_count_is_current` |
 | 16 | `max_runs` and the caps per request and researcher hold | Guarantees | `max_runs_is_enforced`, **`debits_stay_within_caps`** |
 | 17 | An acknowledged change of policy is in force | Guarantees | **`budget_changes_take_effect`**, `budget_reads_are_linearizable` |
-| 18 | Every admitted run ends, and only documented errors occur | Guarantees, API | `admitted_runs_end`, `errors_are_documented`, `ledgers_are_recorded`; no node crashes |
+| 18 | Every admitted run ends, service resumes after faults, and only documented errors occur | Guarantees, API | `admitted_runs_end`, **`repaired_owners_answer`**, `errors_are_documented`, `ledgers_are_recorded`; no node crashes |
 | 19 | A result reads the same each time, and reading it is free | API, privacy | `results_never_change` (now also rows and intervals), `one_debit_per_run` |
 | 20 | The ledger is one hash chain, every view of it agrees, and its export verifies | Audit | `ledger_is_hash_chained`, `debit_list_matches_the_ledger`, **`spending_matches_the_ledger`**, **`audit_exports_verify`** |
 | 21 | Lost disks within the limit lose nothing; a restored hospital gives back no receipted debit | Guarantees, consensus | All rules under disk losses and `--restores`; `superseded_debits_are_replaced` |

@@ -20,6 +20,7 @@ from tests.faults.bursts import (
     BurstWorkload,
     has_short_deadline,
 )
+from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS
 from tests.faults.scenario import run_scenario
 from tests.faults.soak import GroupFaults
 
@@ -167,6 +168,7 @@ async def run_burst_soak(
                 await faults.run_burst(index)
         await faults.wait_for_repairs()
         await scenario.faults.repair_all()
-        print(f"{time.strftime('%X')} repaired; reading the final state", flush=True)
+        print(f"{time.strftime('%X')} repaired; a last burst, then the final state", flush=True)
+        await workload.run_final_burst(RECOVERY_TIMEOUT_SECONDS)
         await _record_value_check(scenario)
     return scenario.report

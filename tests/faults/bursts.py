@@ -109,7 +109,7 @@ class BurstWorkload(Workload):
             yield index
             await asyncio.sleep(max(0, min(next_time, end_time) - time.monotonic()))
 
-    def start_burst(self, index):
+    def start_burst(self, index, is_final=False):
         """Return the monotonic time at which the burst starts."""
         traffic = self._traffic
         if has_short_deadline(index):
@@ -127,7 +127,8 @@ class BurstWorkload(Workload):
                 self._run_ids[dataset].add(run.id)
                 demands[dataset] += run.epsilon
         run_ids = [run.id for share in shares.values() for _, run in share]
-        self.recorder.writer.append(history.Burst(started_at=start_time, run_ids=run_ids))
+        burst = history.Burst(started_at=start_time, run_ids=run_ids, is_final=is_final)
+        self.recorder.writer.append(burst)
         self._burst_tasks.append(self.start_task(self._execute_shares(shares)))
         for dataset, demand in demands.items():
             if dataset not in self._budget_tasks or self._budget_tasks[dataset].done():
@@ -137,6 +138,12 @@ class BurstWorkload(Workload):
         if index % _BURSTS_PER_REVOCATION:
             self.start_task(self._revoke_statistic(self.random.choice(planned_runs), start_time))
         return start_time
+
+    async def run_final_burst(self, timeout_seconds):
+        """Repeat the first burst after all others. If one stalls, finish reports it."""
+        if not (await asyncio.wait(self._burst_tasks, timeout=timeout_seconds))[1]:
+            self.start_burst(0, is_final=True)
+            await asyncio.wait(self._burst_tasks, timeout=timeout_seconds)
 
     async def _execute_shares(self, shares):
         await asyncio.gather(*(item.run_job(ExecuteRuns(runs)) for item, runs in shares.items()))

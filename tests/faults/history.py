@@ -200,6 +200,8 @@ class Burst(Record, kw_only=True):
 
     started_at: float
     run_ids: list[str]
+    # True if every fault was repaired and every earlier burst had ended.
+    is_final: bool = False
 
 
 class ValueCheck(Record, kw_only=True):

@@ -19,7 +19,7 @@ async def test_a_short_soak_breaks_no_promise(tmp_path):
 async def test_bursts_with_faults_break_no_promise(tmp_path):
     options = BurstOptions(row_counts=[3000] * 3, run_count=40, interval_seconds=2, process_count=2)
     report = await run_burst_soak(tmp_path, 0, 1, RUNS_PER_SECOND, options, None)
-    assert report.counts["Burst run"] == 40 and report.counts["Exclusion budget_exhausted"]
+    assert report.counts["Burst run"] == 80 and report.counts["Exclusion budget_exhausted"]
     assert report.counts["Partial compared with its exact values"]
 
 

@@ -15,6 +15,7 @@ _CHECKS = (
     runs.check_errors,
     runs.check_run_reads,
     runs.check_closures,
+    runs.check_recovery,
     runs.check_results,
     runs.check_exclusions,
     runs.check_values,

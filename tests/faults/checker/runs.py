@@ -206,6 +206,14 @@ def check_closures(index):
             yield Violation("runs_close_at_their_deadline", operation.run_id, operation)
 
 
+def check_recovery(index):
+    """An owner that a fault has left stalled would otherwise pass as merely late."""
+    for burst in index.list_events(history.Burst):
+        for run in (index.runs[key] for key in burst.run_ids if burst.is_final):
+            if not run.result or "deadline" in run.result.excluded.values():
+                yield Violation("repaired_owners_answer", run.id, run.operations[-1])
+
+
 def check_deadlines(index, slack_seconds):
     """Hold each run to its deadline, counted from the acknowledgment of its submission."""
     for run in index.runs.values():
