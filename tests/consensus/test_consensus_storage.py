@@ -44,7 +44,7 @@ def load_state(root):
         return stored
 
 
-def get_standing(stored):
+def get_disk_status(stored):
     return choose_hard_state(stored, new_nonce=8).disk_status
 
 
@@ -112,18 +112,18 @@ def test_record_beyond_the_witness_is_kept(root):
     with open_storage(root) as (storage, _):
         storage.log.write_batch(WriteBatch(HARD_STATE, None, [Entry(5, 1)]))
     stored = load_state(root)
-    assert (get_standing(stored), stored.log.last_index) == (DiskStatus.ACTIVE, 5)
+    assert (get_disk_status(stored), stored.log.last_index) == (DiskStatus.ACTIVE, 5)
 
 
 def test_disk_without_a_witness_recovers(root):
     shutil.rmtree(root / "witness")
-    assert get_standing(load_state(root)) is DiskStatus.RECOVERING
+    assert get_disk_status(load_state(root)) is DiskStatus.RECOVERING
 
 
 def test_witness_of_another_boot_is_ignored(root, monkeypatch):
     (root / "boot_id").write_text("another boot")
     monkeypatch.setattr(witness, "_BOOT_ID_PATH", root / "boot_id")
-    assert get_standing(load_state(root)) is DiskStatus.RECOVERING
+    assert get_disk_status(load_state(root)) is DiskStatus.RECOVERING
 
 
 def test_old_disk_is_stale(root):
@@ -131,7 +131,7 @@ def test_old_disk_is_stale(root):
     with open_storage(root) as (storage, _):
         write_entries(storage, [5])
     shutil.copytree(root / "backup", root / "consensus", dirs_exist_ok=True)
-    assert get_standing(load_state(root)) is DiskStatus.STALE
+    assert get_disk_status(load_state(root)) is DiskStatus.STALE
 
 
 @pytest.mark.parametrize(("pattern", "stride"), [("log-*", 3), ("manifest", 1), ("state-*", 199)])
@@ -140,7 +140,7 @@ def test_flipped_bit_makes_the_disk_stale(root, pattern, stride):
     for offset in range(0, get_used_size(path), stride):
         copy = shutil.copytree(root, root.with_name("copy"))
         flip_bit(copy / "consensus" / path.name, offset)
-        assert get_standing(load_state(copy)) is DiskStatus.STALE, offset
+        assert get_disk_status(load_state(copy)) is DiskStatus.STALE, offset
         shutil.rmtree(copy)
 
 
@@ -157,7 +157,7 @@ def test_damage_before_the_last_record_is_not_a_torn_write(root):
     shutil.rmtree(root / "witness")
     flip_bit(get_segment(root), get_used_size(get_segment(root)) // 2)
     stored = load_state(root)
-    assert (get_standing(stored), stored.log.last_index) == (DiskStatus.STALE, 0)
+    assert (get_disk_status(stored), stored.log.last_index) == (DiskStatus.STALE, 0)
     assert (root / "consensus" / "damaged" / "manifest").exists()
 
 
@@ -175,7 +175,7 @@ def test_torn_last_record_is_dropped(root, lost_range):
         stream.seek(offset + start)
         stream.write(bytes(end - start)) if end else stream.truncate()
     with open_storage(root) as (storage, stored):
-        assert (get_standing(stored), stored.log.last_index) == (DiskStatus.ACTIVE, 4)
+        assert (get_disk_status(stored), stored.log.last_index) == (DiskStatus.ACTIVE, 4)
         write_entries(storage, [5])
     assert load_state(root).log.last_index == 5
 
@@ -269,7 +269,7 @@ def test_crash_at_any_step_of_a_checkpoint_leaves_the_old_or_the_new_state(root,
     outcomes = []
     for directory in crash_directories:
         with open_storage(directory) as (storage, stored):
-            assert get_standing(stored) is DiskStatus.ACTIVE
+            assert get_disk_status(stored) is DiskStatus.ACTIVE
             outcomes.append((stored.snapshot.position.index, count_rows(storage.state)))
     assert [outcome for outcome, _ in itertools.groupby(outcomes)] == [(2, 2), (4, 102)]
 
@@ -339,7 +339,7 @@ def test_unknown_format_version_is_refused_and_left_alone(root, monkeypatch):
     with pytest.raises(InvalidRequestError, match="format version 1"):
         load_state(root)
     monkeypatch.undo()
-    assert get_standing(load_state(root)) is DiskStatus.ACTIVE
+    assert get_disk_status(load_state(root)) is DiskStatus.ACTIVE
 
 
 def test_directory_is_locked(root):

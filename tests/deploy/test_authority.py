@@ -1,3 +1,4 @@
+import os
 import stat
 from pathlib import Path
 
@@ -103,3 +104,12 @@ def test_a_certificate_of_another_authority_is_not_renewed(authority, tmp_path):
 def test_invalid_subjects_are_refused(name, role, group, expected_message):
     with pytest.raises(InvalidRequestError, match=expected_message):
         create_subject(name, role, group)
+
+
+def test_a_certificate_is_recorded_durably_before_it_is_returned(authority, tmp_path, monkeypatch):
+    request = create_request(tmp_path / "site")
+    synced_inodes = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.append(os.fstat(file).st_ino))
+    authority.sign_request(request)
+    record_path = authority.directory / "issued" / "rika.pem"
+    assert synced_inodes == [record_path.stat().st_ino, record_path.parent.stat().st_ino]

@@ -1,10 +1,12 @@
 import itertools
 import sqlite3
+from types import SimpleNamespace
 
 import pytest
 
-from riverbend import ConflictError, PermissionDeniedError
+from riverbend import ConflictError, NotFoundError, PermissionDeniedError
 from riverbend.hub import commands
+from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import HubState
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -13,7 +15,7 @@ from riverbend.protocol.documents import (
     compute_request_id,
 )
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Answer, Outcome, Report
+from riverbend.protocol.hub_calls import Answer, ListRuns, Outcome, Report
 from riverbend.protocol.schema import load_default_schema
 from tests.owner.state_harness import build_request, wrap_document
 
@@ -152,3 +154,17 @@ def test_an_older_session_changes_nothing(hub):
     result = hub.report("a", old_session, answers=[Answer(run.id, partial=b"value")])
     assert isinstance(result, ConflictError)
     assert hub.get_status(run).answers == ["pending", "pending"]
+
+
+def test_runs_are_paged_only_from_a_run_of_the_caller(hub):
+    first, second = hub.admit_run("first"), hub.admit_run("second")
+
+    def list_run_ids(name, before):
+        call = ListRuns(None, None, before, 10)
+        return [row.id for row in Catalog(hub.state).list_runs(SimpleNamespace(name=name), call)]
+
+    assert list_run_ids("rika", None) == [second.id, first.id]
+    assert list_run_ids("rika", second.id) == [first.id]
+    for name, before in (("rika", "0" * 64), ("other", second.id)):
+        with pytest.raises(NotFoundError, match="has no run"):
+            list_run_ids(name, before)

@@ -72,8 +72,8 @@ def test_a_removed_data_owner_achieves_nothing_before_the_recovery(owner):
     positions = [restored.decide(name, "approve", DEPUTY) for name in ("pending", "approved")]
     recover_ledger(restored, list_records(owner, position), position)
     assert restored.get_budget().policy == Policy(researcher_cap=UNIT)
-    assert not restored.state.governance.get_standing("pending", DATASET).approval_position
-    assert restored.state.governance.get_standing("approved", DATASET).approval_position
+    assert not restored.state.governance.get_request_record("pending", DATASET).approval_position
+    assert restored.state.governance.get_request_record("approved", DATASET).approval_position
     assert not set(positions) & dict(list_records(restored, position)).keys()
 
 

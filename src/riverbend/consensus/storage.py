@@ -1,7 +1,6 @@
 """A replica's consensus directory and witness, and what they say about the disk at start."""
 
 import datetime
-import fcntl
 import logging
 import os
 import shutil
@@ -18,7 +17,7 @@ from riverbend.consensus.records import HardState, Position, WriteBatch
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.files import replace_file, sync_path
+from riverbend.protocol.files import replace_file, sync_path, try_lock_file
 
 _logger = logging.getLogger(__name__)
 
@@ -37,10 +36,8 @@ class Storage:
         """Lock, verify and read the directory. Damaged files are set aside, leaving it empty."""
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock_descriptor = os.open(self._directory, os.O_RDONLY)
-        try:
-            fcntl.flock(self._lock_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InvalidRequestError(f"another process is using {self._directory}") from None
+        if not try_lock_file(self._lock_descriptor):
+            raise InvalidRequestError(f"another process is using {self._directory}")
         try:
             return self._read_files(is_damaged=False)
         except DamagedStorageError as error:

@@ -290,8 +290,11 @@ class CertificateAuthority:
             .add_extension(self._key_identifier, critical=False)
             .sign(self._private_key, None)
         )
+        # Only a recorded certificate can be revoked, so the record must be durable first.
         with self._get_record_path(subject.name).open("ab") as record:
             record.write(certificate.public_bytes(_PEM))
+        sync_path(self._get_record_path(subject.name))
+        sync_path(self.directory / "issued")
         return certificate
 
     def _load_revocation_list(self) -> x509.CertificateRevocationList:

@@ -6,7 +6,6 @@ replica is just a replica with an old disk, so it takes no part in a majority un
 
 import contextlib
 import datetime
-import fcntl
 import os
 import shutil
 import tarfile
@@ -26,7 +25,7 @@ from riverbend.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
-from riverbend.protocol.files import hash_file, sync_path
+from riverbend.protocol.files import hash_file, sync_path, try_lock_file
 
 _DESCRIPTION_NAME = "backup.json"
 # The state comes before the log, so that the copied log reaches at least as far as the state.
@@ -116,10 +115,8 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
 @contextlib.contextmanager
 def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
     with config.lock_path.open("a") as lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"{config.name} is running; stop it first") from None
+        if not try_lock_file(lock_file.fileno()):
+            raise ConflictError(f"{config.name} is running; stop it first")
         yield
 
 

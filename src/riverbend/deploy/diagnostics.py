@@ -128,7 +128,7 @@ def _check_snapshots(directory: Path) -> Iterator[Finding]:
         try:
             snapshot = open_snapshot(path)
             snapshot.verify()
-        except SnapshotError as error:
+        except (OSError, SnapshotError) as error:
             yield Finding(check, "failed", f"{error}; a restart fetches it from a peer")
         else:
             yield Finding(check, "ok", f"{snapshot.row_count:,} rows of {snapshot.schema.table}")

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from riverbend.protocol.config import get_node_role
 from riverbend.protocol.errors import ConflictError, UnavailableError
+from riverbend.protocol.files import try_lock_file
 
 _POLL_SECONDS = 0.02
 _TERMINATE_TIMEOUT_SECONDS = 10.0
@@ -42,9 +43,7 @@ class NodeProcess:
     def start(self, command: list[str], environment: Mapping[str, str]) -> int:
         """Run command as the leader of a new process group, and return its pid."""
         with self._pid_path.open("a") as pid_file, self.log_path.open("ab") as log_file:
-            if not _poll(
-                lambda: _try_lock(pid_file.fileno(), fcntl.LOCK_EX), _LOCK_TIMEOUT_SECONDS
-            ):
+            if not _poll(lambda: try_lock_file(pid_file.fileno()), _LOCK_TIMEOUT_SECONDS):
                 raise ConflictError(
                     f"{self._pid_path.parent.name} is already running, with pid {self.get_pid()}"
                 )
@@ -71,7 +70,7 @@ class NodeProcess:
         except FileNotFoundError:
             return None
         with pid_file:
-            if _try_lock(pid_file.fileno(), fcntl.LOCK_SH):
+            if try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
                 self._reap_child()
                 return None
             content = pid_file.read()
@@ -124,14 +123,6 @@ def _signal_groups(process_group_ids: Iterable[int], signal_number: int) -> None
         # macOS reports a group of zombies as a permission error.
         with contextlib.suppress(ProcessLookupError, PermissionError):
             os.killpg(process_group_id, signal_number)
-
-
-def _try_lock(descriptor: int, operation: int) -> bool:
-    try:
-        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True
 
 
 def _poll(condition: Callable[[], bool], timeout_seconds: float) -> bool:

@@ -1,7 +1,6 @@
 """Writing the keys, configurations and profiles of a whole network into one directory."""
 
 import math
-import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Literal
@@ -19,6 +18,7 @@ from riverbend.deploy.configuration import (
 )
 from riverbend.deploy.files import write_config
 from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig, get_node_role
+from riverbend.protocol.cores import count_cores
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Schema, load_default_schema
@@ -138,7 +138,7 @@ def provision_network(
     """Write authority/, keys/, nodes/ and profiles/. members gives addresses by node name."""
     node_groups = settings.get_node_groups()
     # Nodes on other machines derive their worker count from their own CPU count.
-    worker_counts = {} if members else plan_worker_counts(settings, row_counts, _count_cores())
+    worker_counts = {} if members else plan_worker_counts(settings, row_counts, count_cores())
     if members is None:
         addresses = iter(choose_addresses(2 * len(node_groups)))
         members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
@@ -198,9 +198,3 @@ def _list_users(settings: ClusterSettings) -> list[tuple[str, str, str]]:
         users.append((f"{hospital}-operator", "operator", hospital))
         users += [(name, "data_owner", hospital) for name in get_data_owner_names(hospital)]
     return users
-
-
-def _count_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1

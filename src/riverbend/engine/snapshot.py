@@ -1,7 +1,6 @@
 """Opens a snapshot as read-only memory mappings, and decodes its rows."""
 
 import contextlib
-import hashlib
 import mmap
 import os
 from collections.abc import Collection, Iterator
@@ -19,6 +18,7 @@ from riverbend.engine.snapshot_format import (
     SnapshotError,
     StoredColumn,
     parse_manifest,
+    verify_segment_hashes,
 )
 from riverbend.engine.snapshot_validation import validate_arrays, validate_manifest
 from riverbend.protocol.schema import Column
@@ -95,9 +95,8 @@ class Snapshot:
 
     def verify(self) -> None:
         """Raise SnapshotError unless every file has its SHA-256 and is consistent with itself."""
+        verify_segment_hashes(self.directory, self.manifest)
         for segment in self.segments:
-            if hashlib.sha256(segment.mapping).hexdigest() != segment.description.sha256:
-                raise SnapshotError(f"{segment.path} does not match its SHA-256 in the manifest")
             validate_arrays(self.manifest, segment)
 
     def prefault(self) -> None:

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from riverbend.engine.arrow_columns import Array, read_stored_values
+from riverbend.engine.scalars.arrays import to_months
 from riverbend.engine.snapshot_format import MONTH_SUFFIX, StoredColumn, get_bit_width
 from riverbend.engine.snapshot_identifiers import (
     hash_identifiers,
@@ -15,7 +16,7 @@ from riverbend.engine.snapshot_identifiers import (
     rank_identifiers,
     rank_integers,
 )
-from riverbend.engine.snapshot_layout import Layout, convert_to_months, list_ranked_identifiers
+from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Column
 from riverbend.protocol.text import quote_value
@@ -136,7 +137,7 @@ class BlockEncoder:
         month = self._layout.columns.get(self._schema.order_column + MONTH_SUFFIX)
         if month:
             date = self._layout.columns[self._schema.order_column]
-            months = convert_to_months(np.arange(date.value_count) + date.minimum) - month.minimum
+            months = to_months(np.arange(date.value_count) + date.minimum) - month.minimum
             table = _narrow_codes(np.append(months, month.value_count), month)
             codes[month.name] = table[codes[date.name]]
 

@@ -29,9 +29,13 @@ A projection copies rows, ordered by (partition, row number). For the projection
 """
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
+from riverbend.protocol.cores import count_cores
+from riverbend.protocol.files import hash_file
 from riverbend.protocol.schema import Schema
 
 FORMAT_VERSION = 1
@@ -41,6 +45,7 @@ FILE_PADDING = 512
 MAX_PLANE_COUNT = 3
 # The name suffix of the derived column that holds order_column as months since January 1970.
 MONTH_SUFFIX = ".month"
+_MAX_HASHING_THREADS = 8
 VALIDITY_SUFFIX = "#valid"
 
 
@@ -141,3 +146,15 @@ def parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
         return msgspec.json.decode(content, type=Manifest)
     except (RecursionError, msgspec.MsgspecError) as error:
         raise ValueError(str(error)) from None
+
+
+def verify_segment_hashes(directory: Path, manifest: Manifest) -> None:
+    """Raise SnapshotError unless each segment file in directory has its SHA-256.
+
+    The files are hashed in parallel: one core needs over 3 s for 150 million rows.
+    """
+    paths = [directory / segment.file_name for segment in manifest.segments]
+    with ThreadPoolExecutor(min(count_cores(), _MAX_HASHING_THREADS)) as pool:
+        for segment, digest in zip(manifest.segments, pool.map(hash_file, paths), strict=True):
+            if digest != segment.sha256:
+                raise SnapshotError(f"the SHA-256 of {segment.file_name} is wrong")

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from riverbend.engine.arrow_columns import Array
+from riverbend.engine.scalars.arrays import to_months
 from riverbend.engine.snapshot_format import (
     MONTH_SUFFIX,
     Projection,
@@ -50,7 +50,7 @@ def plan_layout(
         elif column.name != schema.privacy_unit:
             columns[column.name] = _plan_column(column.name, column, 0, rank_count)
     if schema.order_column and (column := schema.get_column(schema.order_column)).type == "date":
-        first, last = convert_to_months(np.array([column.minimum, column.maximum])).tolist()
+        first, last = to_months(np.array([column.minimum, column.maximum])).tolist()
         if last - first < _MAX_MONTH_COUNT:
             name = column.name + MONTH_SUFFIX
             columns[name] = _plan_column(name, column, first, last - first + 1)
@@ -65,11 +65,6 @@ def list_ranked_identifiers(schema: Schema) -> list[str]:
         for column in schema.columns
         if column.type == "identifier" and column.name != schema.privacy_unit
     ]
-
-
-def convert_to_months(days: Array) -> Array:
-    """Return the months since January 1970 of days since 1970-01-01."""
-    return days.astype("datetime64[D]").astype("datetime64[M]").astype(np.int64)
 
 
 def _plan_column(

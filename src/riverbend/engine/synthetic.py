@@ -29,6 +29,7 @@ from riverbend.engine.synthetic_data.segments import (
     plan_synthetic_layout,
     write_synthetic_segment,
 )
+from riverbend.protocol.cores import count_cores
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Schema
 
@@ -163,7 +164,7 @@ def _write_in_workers(
 
 def _count_usable_cores() -> int:
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(len(os.sched_getaffinity(0)), memory_bytes // _MEMORY_BYTES_PER_WORKER)
+    return min(count_cores(), memory_bytes // _MEMORY_BYTES_PER_WORKER)
 
 
 def _split_segments(row_count: int) -> list[tuple[int, int]]:

@@ -114,20 +114,28 @@ class Catalog:
 
     def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
         """Answer ListRuns."""
+        before = self._find_own_run(caller, call.before) if call.before else 2**62
         rows = self._state.store.execute(
             "SELECT runs.id, title, COALESCE(closed_runs.state, 'running'), admitted_at, document"
             " FROM runs LEFT JOIN closed_runs USING (sequence)"
             " JOIN requests ON requests.id = request_id WHERE researcher = :name"
-            " AND runs.sequence < COALESCE((SELECT sequence FROM runs WHERE id = :before), 1 << 62)"
+            " AND runs.sequence < :last"
             " AND (:request_id IS NULL OR request_id = :request_id)"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
             " ORDER BY runs.sequence DESC LIMIT :limit",
-            msgspec.structs.asdict(call) | {"name": caller.name},
+            msgspec.structs.asdict(call) | {"last": before, "name": caller.name},
         )
         return [
             hub_calls.RunRow(run_id, title, state, admitted_at, decode(document, Signed).payload)
             for run_id, title, state, admitted_at, document in rows
         ]
+
+    def _find_own_run(self, caller: Identity, run_id: str) -> int:
+        query = "SELECT sequence FROM runs WHERE id = ? AND researcher = ?"
+        row = self._state.store.execute(query, (run_id, caller.name)).fetchone()
+        if row is None:
+            raise NotFoundError(f"{caller.name} has no run with the id {quote_value(run_id)}")
+        return int(row[0])
 
     def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         """Answer ResolveId."""

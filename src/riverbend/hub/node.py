@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import os
 import socket
 from typing import Any
 
@@ -20,6 +19,7 @@ from riverbend.node.histogram import DurationHistogram
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol.config import NodeConfig
+from riverbend.protocol.cores import count_cores
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.transport.monitoring import Metric, Sample
@@ -59,7 +59,7 @@ class HubNode(Node):
         """Bind the API address, and share it among the gateways."""
         self._track_deadlines()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
-        default_count = min(max((os.cpu_count() or 1) - 1, 1), _MAX_DEFAULT_GATEWAY_COUNT)
+        default_count = min(max(count_cores() - 1, 1), _MAX_DEFAULT_GATEWAY_COUNT)
         self._gateway_tasks = [
             self.start_task(self._supervise_gateway(listener))
             for _ in range(self.config.worker_count or default_count)

@@ -2,7 +2,6 @@
 
 import abc
 import asyncio
-import fcntl
 import gc
 import logging
 import signal
@@ -28,6 +27,7 @@ from riverbend.protocol.config import (
 )
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.protocol.files import try_lock_file
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.transport.identity import ROLES, Credentials, Identity
 from riverbend.transport.monitoring import Metric, Sample, configure_logging, start_monitoring
@@ -226,10 +226,8 @@ def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
         configure_logging(config.name)
         Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
         with config.lock_path.open("a") as lock_file:
-            try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise InvalidRequestError(f"another node uses {config.data_directory}") from None
+            if not try_lock_file(lock_file.fileno()):
+                raise InvalidRequestError(f"another node uses {config.data_directory}")
             sys.exit(uvloop.run(serve(config_path, config)))
     except (RiverbendError, OSError) as error:
         _logger.critical("cannot run the node: %s", error)

@@ -233,8 +233,8 @@ class OwnerApi:
         node = self._node
         if not node.snapshots.has_snapshot(call.snapshot_id):
             raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")
-        standing = self._state.governance.get_standing(call.request_id, call.dataset)
-        if not standing.integration_position:
+        record = self._state.governance.get_request_record(call.request_id, call.dataset)
+        if not record.integration_position:
             await node.replica.read_barrier()
         return msgspec.Raw(await node.workers.submit_task(call))
 

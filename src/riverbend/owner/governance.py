@@ -35,7 +35,7 @@ CREATE INDEX requests_by_integration ON requests (integration_position);
 """
 
 
-class RequestStanding(NamedTuple):
+class RequestRecord(NamedTuple):
     """A request on one dataset. Each position is that of a ledger entry, or 0 if there is none."""
 
     approval_position: int = 0
@@ -109,14 +109,14 @@ class Governance:
         snapshot_ids = {row[0] for row in self._store.execute("SELECT id FROM replaced_snapshots")}
         return snapshot_ids - {entry.snapshot_id for entry in self.datasets.values()}
 
-    def get_standing(self, request_id: str, dataset: str) -> RequestStanding:
+    def get_request_record(self, request_id: str, dataset: str) -> RequestRecord:
         """Return what this ledger says of a request."""
         row = self._store.execute(
             "SELECT approval_position, block_position, integration_position, epsilon, max_runs,"
             " debit_count FROM requests WHERE id = ? AND dataset = ?",
             (request_id, dataset),
         ).fetchone()
-        return RequestStanding(*row or ())
+        return RequestRecord(*row or ())
 
     def count_debit(self, request_id: str, dataset: str, increment: int = 1) -> None:
         """Add increment to the number of debits that count toward a request's max_runs."""
@@ -137,12 +137,12 @@ class Governance:
     def record_decision(self, entry: DecisionEntry) -> int:
         """Record a decision unless an earlier one repeats or overrides it. A block is final."""
         decision = decode(entry.decision.payload, DecisionDocument)
-        standing = self.get_standing(decision.request_id, decision.dataset)
+        record = self.get_request_record(decision.request_id, decision.dataset)
         is_approval = decision.kind == "approve"
         # A recovered approval replaces one that was made since the restore, and may be annulled.
-        is_repeated = is_approval and standing.approval_position and not self._ledger.is_recovering
-        if standing.block_position or is_repeated:
-            return standing.block_position or standing.approval_position
+        is_repeated = is_approval and record.approval_position and not self._ledger.is_recovering
+        if record.block_position or is_repeated:
+            return record.block_position or record.approval_position
         column = "approval_position" if is_approval else "block_position"
         position = self._ledger.append_entry(entry)
         self._store.execute(
@@ -166,11 +166,11 @@ class Governance:
     def integrate_request(self, entry: IntegrationEntry, dataset: str) -> None:
         """Apply Integrate."""
         request_id = compute_request_id(entry.request.payload)
-        standing = self.get_standing(request_id, dataset)
-        if standing.integration_position:
+        record = self.get_request_record(request_id, dataset)
+        if record.integration_position:
             return
         draft = decode(entry.request.payload, RequestDocument).draft
-        if not standing.approval_position or dataset not in draft.datasets:
+        if not record.approval_position or dataset not in draft.datasets:
             raise ConflictError(f"this ledger holds no approval of request {request_id}")
         self._store.execute(
             "UPDATE requests SET integration_position = ?, epsilon = ?, max_runs = ?"
@@ -189,7 +189,7 @@ class Governance:
 
     def read_integrated_request(self, request_id: str, dataset: str) -> bytes:
         """Return the encoded RequestDocument. Workers get code from here and nowhere else."""
-        position = self.get_standing(request_id, dataset).integration_position
+        position = self.get_request_record(request_id, dataset).integration_position
         entry = self._ledger.read_entry(position) if position else None
         if not isinstance(entry, IntegrationEntry):
             raise ConflictError(f"request {request_id} is not integrated here")

@@ -5,7 +5,6 @@ import collections
 import contextlib
 import logging
 import math
-import os
 from collections.abc import Callable
 
 from riverbend.node.base import Node, create_gauge
@@ -21,6 +20,7 @@ from riverbend.owner.state import OwnerState
 from riverbend.owner.worker_pool import MAX_PREPARED_COUNT, WorkerPool
 from riverbend.privacy.accountant import convert_to_epsilon
 from riverbend.protocol.config import HUB_GROUP, NodeConfig
+from riverbend.protocol.cores import count_cores
 from riverbend.protocol.errors import PermissionDeniedError, RiverbendError
 from riverbend.transport.group import GroupClient
 from riverbend.transport.monitoring import Metric, Sample
@@ -46,7 +46,7 @@ class OwnerNode(Node):
         self.peers = Peers(config, self.credentials, self.replica)
         self.workers = WorkerPool(
             config_path,
-            config.worker_count or len(os.sched_getaffinity(0)),
+            config.worker_count or count_cores(),
             lambda *key: self.state.governance.read_integrated_request(*key),
         )
         self.dispatcher = Dispatcher(self.workers, self.peers, self.snapshots)

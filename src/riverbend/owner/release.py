@@ -53,7 +53,7 @@ class ReleaseRule:
         """Return why the run cannot be debited now, or None if it can."""
         if state := self._debits.find_state(run.run_id):
             return HELD if state == "held" else "already_answered"
-        request = self._governance.get_standing(run.request_id, run.dataset)
+        request = self._governance.get_request_record(run.request_id, run.dataset)
         if request.block_position:
             return "revoked"
         if not request.integration_position:

@@ -62,8 +62,8 @@ class Scheduler:
         governance = self._node.state.governance
         for request_id in request_ids:
             for dataset in governance.datasets:
-                standing = governance.get_standing(request_id, dataset)
-                if standing.approval_position and not standing.integration_position:
+                record = governance.get_request_record(request_id, dataset)
+                if record.approval_position and not record.integration_position:
                     self._start_integration(request_id, dataset)
 
     async def _serve_run(
@@ -125,7 +125,7 @@ class Scheduler:
         """Return whether the request is now integrated here, or None if that is unknown."""
         node = self._node
         governance = node.state.governance
-        if not governance.get_standing(request_id, dataset).approval_position:
+        if not governance.get_request_record(request_id, dataset).approval_position:
             return False
         try:
             integration = await self._session.call_hub(hub_calls.GetIntegration(request_id))

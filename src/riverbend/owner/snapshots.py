@@ -12,22 +12,25 @@ import os
 import shutil
 import time
 from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import msgspec
 
-from riverbend.engine.snapshot_format import MANIFEST_NAME, Manifest, parse_manifest
+from riverbend.engine.snapshot_format import (
+    MANIFEST_NAME,
+    Manifest,
+    SnapshotError,
+    parse_manifest,
+    verify_segment_hashes,
+)
 from riverbend.owner import tasks
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.errors import NotFoundError, UnavailableError
-from riverbend.protocol.files import hash_file, sync_path
+from riverbend.protocol.files import sync_path
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
 from riverbend.transport.group import Endpoint
 
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
-_MAX_HASHING_THREADS = 8
 _STAGING_PREFIX = "staging-"
 
 
@@ -36,15 +39,6 @@ def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
     for segment in manifest.segments:
         msgspec.convert(segment.file_name, FileName)
     return manifest
-
-
-def _verify_segments(directory: Path, manifest: Manifest) -> None:
-    """Hash the files in parallel: one core needs over 3 s for 150 million rows."""
-    paths = [directory / segment.file_name for segment in manifest.segments]
-    with ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_HASHING_THREADS)) as pool:
-        for segment, digest in zip(manifest.segments, pool.map(hash_file, paths), strict=True):
-            if digest != segment.sha256:
-                raise ValueError(f"the SHA-256 of {segment.file_name} is wrong")
 
 
 class SnapshotStore:
@@ -94,8 +88,8 @@ class SnapshotStore:
                 continue
             try:
                 manifest = _parse_manifest((path / MANIFEST_NAME).read_bytes(), snapshot_id)
-                _verify_segments(path, manifest)
-            except (OSError, ValueError, msgspec.DecodeError) as error:
+                verify_segment_hashes(path, manifest)
+            except (OSError, ValueError, SnapshotError, msgspec.DecodeError) as error:
                 _logger.error("a snapshot is damaged", extra={"path": path, "reason": str(error)})
                 continue
             if path != final_path:

@@ -1,5 +1,6 @@
-"""Reading, hashing and durably writing whole files."""
+"""Reading, hashing, locking and durably writing whole files."""
 
+import fcntl
 import hashlib
 import os
 from pathlib import Path
@@ -19,6 +20,15 @@ def hash_file(path: Path) -> str:
     """Return the hexadecimal SHA-256 of a file of any size."""
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def try_lock_file(descriptor: int, operation: int = fcntl.LOCK_EX) -> bool:
+    """Take a flock without blocking, and return False if another holder prevents it."""
+    try:
+        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def sync_path(path: Path) -> None:

@@ -31,7 +31,7 @@ RESTORED_REASON = "restored"
 
 
 class Decision(msgspec.Struct, frozen=True):
-    """The standing of one dataset in a request."""
+    """The state of one dataset in a request."""
 
     state: DecisionState
     data_owner: str = ""
