@@ -29,7 +29,8 @@ Not done:
 
 - `os._exit` after flushing gained 10 to 25 ms, and would skip every finalizer.
 - The Python API leaves the collector and OpenBLAS's threads alone, since the process is the user's. Its first run
-  therefore takes about 0.1 s longer than the command's.
+  therefore takes about 0.1 s longer than the command's. Importing NumPy also makes each OpenBLAS thread spin briefly: 3 CPU s
+  on 32 cores, once per process. `OPENBLAS_NUM_THREADS=1` avoids that.
 - Means without NumPy would need a second implementation of the intervals.
 - A wrong guess: the aggregator is not the clients' cost in Burst. Once warm it takes 0.9 ms per result over the 40
   examples, under 0.5 of the clients' 7 to 9 CPU s.
@@ -81,7 +82,17 @@ replica from 26 to 38 MB.
 | SQLite's cache filled its 16 MB. This was most of the median's growth. | 2 MB; the kernel caches the files |
 | An object per log record, over 20,000 of them, each pinning a block of a burst's freed memory | Four arrays |
 
-The last two were not measured apart. OpenDP does not leak: 10,000 calls added 8 KB.
+With two hospitals that each take part in every run, idle memory after 10,000, 30,000 and 50,000 runs was then 86, 87 and
+86 MB at the median, and 66 to 68 MB for a hub node; after 100,000 it was 85 MB. A leader that has had 1,500 runs open
+keeps 10 MB more than a follower, and no more after that. Fragmented allocator arenas are the likely cause.
+
+Bursts before and after a history cannot be compared on a busy machine: one such pair differed by 70% in p99 and 10% in
+CPU, the clients' included. So an old cluster (45,000 runs per hospital, the mean of a month) and a new one took eight
+bursts each in alternation. Their mean p99 was 4.34 and 4.25 s, and their nodes used 5.3 and 5.4 CPU s. The cause of the
+earlier 20% was therefore not isolated; the gateways' garbage is a candidate.
+
+The last two changes in the table were not measured apart. OpenDP does not leak: 10,000 calls added 8 KB.
 
 A restart of the largest hospital was not slow because of history. It hashed 5.2 GB of snapshot on one core, about 3.3 s. The
-segments are now hashed by up to eight threads.
+segments are now hashed by up to eight threads. On the three shared cores that restart took 3.3 to 4.1 s; a hospital
+of 100,000 rows with 45,000 runs took 1.2 s.
