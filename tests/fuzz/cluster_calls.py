@@ -80,14 +80,15 @@ class CallGenerator:
             hub_calls.ListRequests("pending", "rika", None, request_id, 10),
             hub_calls.WithdrawRequest(request_id),
             hub_calls.ResolveId(rng.choice(["request", "run"]), request_id[:4]),
-            hub_calls.GetRunStatus(self._run_ids[-1]),
+            hub_calls.GetRunStatus(self._run_ids[-1], rng.random() < 0.5, 0.01),
             hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),
             hub_calls.ListDatasets([DATASET]),
         ]
         node_calls = [
             hub_calls.OpenSession(rng.randbytes(16)),
             hub_calls.ListReceipts(100),
-            hub_calls.PullWork(0, 0, 0),
+            hub_calls.PullWork(0, 0, 0, 0.01),
+            hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, 1, self._run_ids[-1]),
             hub_calls.GetIntegration(request_id),
             *[report] * 5,
         ]
@@ -121,8 +122,14 @@ class CallGenerator:
             owner_calls.PublishDataset(nonce, DATASET, snapshot_id, 10**9),
         ]
         signed_run = self._credentials["researcher"].sign("run", encode(run))
+        runs = [signed_run] * rng.choice([1, 2, tasks.MAX_BATCH_COUNT])
+        task = tasks.ComputePartials(self._request_id, DATASET, self._snapshot_id, runs)
+        # Most of these lengths differ from that of the statistic's exact values.
+        exact_parts = [rng.randbytes(8 * len(runs) * rng.randrange(100))] * 2
         peer_calls = [
-            tasks.ComputePartials(self._request_id, DATASET, self._snapshot_id, [signed_run]),
+            task,
+            replace(task, part_index=1, part_count=2),
+            replace(task, exact_parts=exact_parts),
             tasks.GetPeerStatus(),
             tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
         ]

@@ -12,6 +12,7 @@ from riverbend.protocol.release import validate_release
 from riverbend.protocol.request_file import load_request_draft, validate_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.query.plan import Plan
 from tests.fuzz.corpus import PATHS
 from tests.fuzz.mutation import mutate_value
 from tests.query.harness import make_statistic
@@ -122,5 +123,7 @@ def run_case(rng):
     document = RequestDocument(author="rika", draft=draft, release=plan.release, columns_read=())
     assert decode(encode(document), RequestDocument).release == plan.release
     validate_release(plan.release)
+    # A worker receives its plans from the planner process.
+    assert decode(encode(plan), Plan) == plan
     get_fallback_reason(plan)
     return ["accepted"]

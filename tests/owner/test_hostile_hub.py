@@ -281,6 +281,14 @@ def test_the_parts_of_a_batch_are_added_run_by_run(scenario):
     assert [round(read_value(candidate) / 10**6) for candidate in candidates] == [11, 22, 33]
 
 
+@pytest.mark.parametrize("byte_count", [0, 7, 16])
+def test_part_of_another_length_is_refused(scenario, byte_count):
+    with pytest.raises(riverbend.RiverbendError, match="exact_parts must have 8 bytes"):
+        compute_partials(
+            scenario, [scenario.create_run("12")], exact_parts=[bytes(8), bytes(byte_count)]
+        )
+
+
 @pytest.mark.parametrize("index", range(3))
 def test_every_run_of_a_batch_is_checked(scenario, index):
     runs = [scenario.create_run("12") for _ in range(3)]

@@ -64,9 +64,15 @@ class _CheckedRun:
 
 
 def _compute_exact_values(
-    prepared: PreparedStatistic, task: tasks.ComputePartials, runs: list[_CheckedRun]
+    prepared: PreparedStatistic,
+    task: tasks.ComputePartials,
+    runs: list[_CheckedRun],
+    value_count: int,
 ) -> list[NDArray[np.int64]]:
     if task.exact_parts:
+        byte_count = len(runs) * value_count * np.dtype(np.int64).itemsize
+        if any(len(part) != byte_count for part in task.exact_parts):
+            raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
         parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
         return list(np.sum(parts, 0).reshape(len(runs), -1))
     batch = [run.parameters for run in runs]
@@ -154,12 +160,12 @@ class _Worker:
         started_at = time.thread_time()
         statistic = self._plans.get_statistic((task.request_id, task.snapshot_id))
         runs = [self._check_run(signed, task.request_id, statistic.limits) for signed in task.runs]
+        release = statistic.limits.request.release
         scan_started_at = time.thread_time()
-        exact_values = _compute_exact_values(statistic.prepared, task, runs)
+        exact_values = _compute_exact_values(statistic.prepared, task, runs, release.value_count)
         scan_seconds = time.thread_time() - scan_started_at
         if task.part_count > 1:
             return tasks.Computed([], np.concatenate(exact_values).tobytes(), scan_seconds, 0.0)
-        release = statistic.limits.request.release
         candidates = [
             self._create_candidate(run, add_noise(release, values, run.document.epsilon))
             for run, values in zip(runs, exact_values, strict=True)
