@@ -36,8 +36,15 @@ def test_commands_import_no_compute_library_before_they_need_it(name):
 def test_every_command_has_help_and_is_in_the_manual(cli, name):
     manual = (Path(__file__).parents[2] / "docs" / "cli.md").read_text()
     for command in list_commands(name):
-        assert f"Usage: riverbend {command}" in cli.run(*command.split(), "--help").stdout
+        help_text = " ".join(cli.run(*command.split(), "--help").stdout.split())
+        assert f"Usage: riverbend {command}" in help_text
+        assert 'default: ""' not in help_text
         assert re.search(rf"^\| `{command}[ `]", manual, re.MULTILINE), command
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_help_truncates_no_summary(cli, name):
+    assert not re.search(r"[a-z,]\.\.\.$", cli.run(name, "--help").stdout, re.MULTILINE)
 
 
 def test_unreadable_profile_gives_one_line(cli, tmp_path):

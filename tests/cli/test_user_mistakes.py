@@ -86,6 +86,23 @@ def test_arguments_of_the_wrong_type_are_invalid(cluster, request_id):
         assert run.datasets == REQUEST["datasets"]
 
 
+@pytest.mark.parametrize(
+    ("user", "command", "expected_message"),
+    [
+        ("rika", "request wait {request_id} --timeout nan", "got nan"),
+        ("rika", "run wait {run_id} --timeout nan", "got nan"),
+        ("admin", "group wait --timeout nan", "got nan"),
+        ("hospital-01-owner-1", f"dataset budget --year {2**64}", "year must be from 1"),
+        ("hospital-01-owner-1", f"dataset budget --year {2**64} --by day", "year must be from 1"),
+    ],
+)
+def test_number_out_of_range_is_invalid(
+    cli, get_profile, request_id, user, command, expected_message
+):
+    arguments = command.format(request_id=request_id, run_id="0" * 32).split()
+    assert expected_message in cli.read_error(3, *arguments, get_profile(user))
+
+
 def test_revision_at_the_end_of_a_file_is_explained():
     with pytest.raises(riverbend.InvalidRequestError, match=r"revision is inside \[keys\]"):
         load_request_draft(REQUEST | {"keys": {"revision": 2}})

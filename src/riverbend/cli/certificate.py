@@ -38,7 +38,11 @@ role_option = click.option(
     "--role", type=click.Choice(get_args(Role)), required=True, help="owner is a hospital's node."
 )
 group_option = click.option(
-    "--group", default="", metavar="NAME", help='The hospital, or "hub" for an operator of the hub.'
+    "--group",
+    default="",
+    show_default=False,
+    metavar="NAME",
+    help='The hospital, or "hub" for an operator of the hub.',
 )
 days_option = click.option(
     "--days",

@@ -10,6 +10,7 @@ from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import format_option, profile_option
 from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
+from riverbend.client.base import check_timeout
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.configuration import parse_member
 from riverbend.protocol.errors import UnavailableError
@@ -42,6 +43,7 @@ def show_status(profile: Path, output_format: OutputFormat) -> None:
 @format_option
 def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputFormat) -> None:
     """Wait until every replica is healthy, and so one of them can be stopped."""
+    check_timeout(timeout_seconds)
     deadline = time.monotonic() + timeout_seconds
     with connect(profile) as client, show_progress("Asking the replicas") as on_progress:
         while True:

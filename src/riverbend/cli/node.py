@@ -66,12 +66,22 @@ backup_argument = click.argument(
 )
 @private_key_option
 @proxy_option
-@click.option("--peer-proxy", default="", metavar="URL", help="For the group's links.")
 @click.option(
-    "--listen-host", default="", metavar="HOST", help="Default: the host of the node's own address."
+    "--peer-proxy", default="", show_default=False, metavar="URL", help="For the group's links."
 )
 @click.option(
-    "--metrics-address", default="", metavar="HOST:PORT", help="Serve /metrics and /health here."
+    "--listen-host",
+    default="",
+    show_default=False,
+    metavar="HOST",
+    help="Default: the host of the node's own address.",
+)
+@click.option(
+    "--metrics-address",
+    default="",
+    show_default=False,
+    metavar="HOST:PORT",
+    help="Serve /metrics and /health here.",
 )
 @click.option(
     "--workers",

@@ -82,6 +82,7 @@ private_key_option = click.option(
 proxy_option = click.option(
     "--proxy",
     default="",
+    show_default=False,
     metavar="URL",
     help="An HTTP CONNECT proxy: http://[user:password@]host:port.",
 )

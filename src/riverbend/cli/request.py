@@ -62,7 +62,9 @@ author_option = click.option("--author", metavar="NAME", help="Only this researc
 all_option = click.option(
     "--all", "select_all", is_flag=True, help="Every request that awaits your decision."
 )
-reason_option = click.option("--reason", default="", help="Shown to the request's author.")
+reason_option = click.option(
+    "--reason", default="", show_default=False, help="Shown to the request's author."
+)
 
 
 @command.command("check")

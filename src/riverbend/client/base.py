@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import re
 from collections.abc import Callable, Sequence
@@ -34,6 +35,12 @@ _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
 
 
+def check_timeout(timeout_seconds: float | None) -> None:
+    """Raise InvalidRequestError if timeout_seconds is NaN, which no timer can be ordered by."""
+    if timeout_seconds is not None and math.isnan(timeout_seconds):
+        raise InvalidRequestError("the timeout must be a number of seconds, got nan")
+
+
 class BaseClient:
     """name, role and group are those of the profile's certificate.
 
@@ -44,6 +51,7 @@ class BaseClient:
     def __init__(
         self, profile: str | os.PathLike[str], address: str | None, timeout_seconds: float
     ) -> None:
+        check_timeout(timeout_seconds)
         self.profile = load_config(profile, Profile)
         self.credentials = Credentials(self.profile)
         identity = self.credentials.identity
@@ -167,6 +175,7 @@ class BaseClient:
         on_progress: Callable[[models.Request], None] | None = None,
     ) -> models.Request:
         """Return the request once it is no longer pending, or raise UnavailableError."""
+        check_timeout(timeout_seconds)
         try:
             async with asyncio.timeout(timeout_seconds):
                 request = await self.get_request(request_id)

@@ -26,6 +26,11 @@ from riverbend.protocol.text import check_prose, quote_value
 PolicyAmount = Epsilon | Literal["default"] | None
 
 
+def _check_year(year: int | None) -> None:
+    if year is not None:
+        check_count(year, "year", 2**61)
+
+
 class DataOwnerClient(BaseClient):
     """The calls of the data_owner role. A decision returns only after the hub has committed it."""
 
@@ -86,10 +91,12 @@ class DataOwnerClient(BaseClient):
 
     async def get_budget(self, dataset: str, year: int | None = None) -> models.Budget:
         """Return a dataset's budget from its hospital's log, by default for the open year."""
+        _check_year(year)
         return models.build_budget(await self.call_hospital(owner_calls.GetBudget(dataset, year)))
 
     async def get_spending(self, dataset: str, year: int | None = None) -> models.Spending:
         """Return a dataset's spending by day, researcher and request."""
+        _check_year(year)
         rows = await self.call_hospital(owner_calls.GetSpending(dataset, year))
         return models.build_spending(rows)
 

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from riverbend.client import models
-from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient
+from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument
@@ -270,6 +270,7 @@ class ResearcherClient(BaseClient):
         provisional returns a "delivering" run's answer from the owners that have delivered.
         After timeout_seconds, UnavailableError is raised and the run continues.
         """
+        check_timeout(timeout_seconds)
         states = ("delivering", *hub_calls.FINAL_RUN_STATES)[0 if provisional else 1 :]
         run, started_at = None, time.monotonic()
         max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
