@@ -61,3 +61,18 @@ A misspelled collaborator is accepted, and correcting her makes a new request th
 The hub has no list of researchers to check against: a certificate alone admits one. Refusing or flagging the names that
 it has not seen would hit exactly the new colleague who has not connected yet, and would let anybody probe for members.
 So names stay unchecked, and `request submit` repeats them with that warning while nothing is approved.
+
+## Repeat after the port to Click
+
+The port changed every command, so the trial was repeated on a fresh clone: `make demo`, the README's study, each role's
+guide, every `--help`, and mistakes on purpose. `riverbend demo` also ran outside the checkout, from a wheel and from a
+git URL. Every documented command that was tried worked. The commands were scripted, so no prompt was answered.
+
+| Found | Fix |
+|---|---|
+| `request wait --timeout nan` ended in a traceback, and `group wait` accepted it | The client refuses a NaN timeout |
+| `dataset budget --year` with 20 digits ended in a traceback | The client checks the range |
+| Click truncated command summaries, as in "all further runs of..." | The group wraps the first sentence |
+| Six option definitions showed `[default: ""]` | An empty default is not shown |
+
+Left as it is: range errors of `--deadline`, `--days` and `dry-run --rows` name the Python parameter, such as `row_count`.

@@ -137,3 +137,22 @@ Bugs were put into copies of the product, several to a copy, and soaked for 25 t
 
 The zeros are from soaks of five bursts or fewer. They led to the outages above, and to an earlier power loss of the
 whole network. The second figure is from the soak with those changes.
+
+## Fuzzers, repeated after the wire changes
+
+Batches, session cursors, `StartChange` and the planner process came after the campaigns above. Every call type was
+already generated, since the generator asserts that. But some new fields only had defaults to mutate, so it now also
+sends batches, parts, `exact_parts`, cursors and waits. The `sql` target also requires that a plan survives encoding,
+because a worker receives it from the planner. The planner's own pipe is private to a worker and is not fuzzed.
+
+| Target, with new seeds | Cases | Failures |
+|---|---|---|
+| `frames` | 20,000 streams | 0 |
+| `hub_state`, `owner_state` | 22,234 and 23,370 applied commands | 0 |
+| `releases` | 8,000 requests | 0 |
+| `sql` | 10,000 statements, 4,000 of them with the new check | 0 |
+| `cluster` | 6,000 cases, then 10,000 after the fix | 1, then 0 |
+| Damaged snapshots (`test_engine_damage.py`) | 4 seeds on each of 3 instruction sets | 0 |
+
+The failure: a peer's `exact_parts` of another length raised `ValueError` in the worker. The call was refused and no
+process ended, but it was logged as an internal error. The worker now checks the length.
