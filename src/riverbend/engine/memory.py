@@ -6,6 +6,7 @@ import mmap
 import os
 import resource
 import sys
+import threading
 import weakref
 from collections.abc import Iterator
 
@@ -19,6 +20,9 @@ MAX_EXECUTION_BYTES = 2 << 30
 MAX_STATIC_TABLE_BYTES = 512 << 20
 _STATM_DATA_INDEX = 5
 
+# Both limits are per process, and a client's dry runs execute in threads. Without the lock, one
+# thread would restore the RLIMIT_DATA that another has set, and the process would keep it.
+_lock = threading.RLock()
 # The entry count and the byte count of each statistic's static cache, when last measured.
 _cache_sizes: weakref.WeakKeyDictionary[object, tuple[int, int]] = weakref.WeakKeyDictionary()
 
@@ -38,25 +42,27 @@ def limit_allocations() -> Iterator[None]:
     if sys.platform != "linux":
         yield
         return
-    fields = os.pread(_open_memory_status(os.getpid()), 256, 0).split()
-    used_bytes = int(fields[_STATM_DATA_INDEX]) * mmap.PAGESIZE
-    previous_limits = soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
-    if soft_limit == resource.RLIM_INFINITY or soft_limit > used_bytes + MAX_EXECUTION_BYTES:
-        resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + MAX_EXECUTION_BYTES, hard_limit))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_DATA, previous_limits)
+    with _lock:
+        fields = os.pread(_open_memory_status(os.getpid()), 256, 0).split()
+        used_bytes = int(fields[_STATM_DATA_INDEX]) * mmap.PAGESIZE
+        previous_limits = soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
+        if soft_limit == resource.RLIM_INFINITY or soft_limit > used_bytes + MAX_EXECUTION_BYTES:
+            resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + MAX_EXECUTION_BYTES, hard_limit))
+        try:
+            yield
+        finally:
+            resource.setrlimit(resource.RLIMIT_DATA, previous_limits)
 
 
 def limit_static_cache(statistic: object, cache: StaticCache) -> None:
     """Clear the cache of statistic if it takes the process past MAX_STATIC_TABLE_BYTES."""
     if _cache_sizes.get(statistic, (0, 0))[0] == len(cache):
         return
-    _cache_sizes[statistic] = len(cache), sum(map(_count_bytes, cache.values()))
-    if sum(byte_count for _, byte_count in _cache_sizes.values()) > MAX_STATIC_TABLE_BYTES:
-        cache.clear()
-        del _cache_sizes[statistic]
+    with _lock:
+        _cache_sizes[statistic] = len(cache), sum(map(_count_bytes, cache.values()))
+        if sum(byte_count for _, byte_count in _cache_sizes.values()) > MAX_STATIC_TABLE_BYTES:
+            cache.clear()
+            del _cache_sizes[statistic]
 
 
 def _count_bytes(table: object) -> int:

@@ -11,7 +11,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 
 # Truth tables for combine_bits.
-AND, OR, AND_NOT, OR_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b1011, 0b0101
+AND, OR, AND_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b0101
 # Operators for scan_runs.
 SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
 # Functions of compute_doubles, by number.
