@@ -15,13 +15,14 @@ from pathlib import Path
 from typing import Any
 
 import riverbend
+from benchmarks.duckdb_cache import create_cache_file
 from benchmarks.workload import ApprovedStatistic, find_request_files
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.cluster_data import get_data_seed, link_snapshot
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.deploy.watchdog import Watchdog
-from riverbend.engine.reference import CACHE_SUFFIX, create_cache_file
+from riverbend.engine.reference import CACHE_SUFFIX
 from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshots
 from riverbend.protocol.errors import InvalidRequestError

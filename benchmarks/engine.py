@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from benchmarks.duckdb_cache import create_cache_file
 from benchmarks.engine_traffic import count_snapshot_bytes
 from benchmarks.machine import describe_hardware
 from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
@@ -122,7 +123,7 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
     paths = sorted(options.requests.glob("*/*.toml")) or sorted(options.requests.glob("*.toml"))
     paths = [path for path in paths if fnmatch.fnmatch(path.stem, options.only)]
     if options.checks:
-        reference.create_cache_file(snapshot)
+        create_cache_file(snapshot)
     kernels.select_instruction_set(options.instruction_set)
     snapshot.prefault()
     timer = Timer()

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from benchmarks.duckdb_cache import create_cache_file
 from riverbend.engine import executor, memory, reference
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
@@ -67,7 +68,7 @@ def test_a_low_limit_is_a_warning():
 def test_one_patient_may_exceed_the_memory_limit_of_duckdb(tmp_path, monkeypatch):
     snapshot = write_wide_patients([2, 1000, 1000], tmp_path)
     monkeypatch.setattr(reference, "_CACHE_MEMORY_LIMIT", "20MB")
-    reference.create_cache_file(snapshot)
+    create_cache_file(snapshot)
     statistic = reference.prepare_statistic(compile_sql(f"SELECT COUNT(*) FROM {PAIRS}"), snapshot)
     assert statistic.execute({}).tolist() == [4 + 50 + 50]
 

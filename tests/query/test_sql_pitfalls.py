@@ -6,6 +6,7 @@ from decimal import Decimal
 
 import pytest
 
+from benchmarks.duckdb_cache import create_cache_file
 from riverbend.engine import reference
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.release import MAX_PATIENT_COUNT
@@ -216,7 +217,7 @@ def test_the_cache_file_gives_the_same_values_as_the_snapshot(tmp_path):
         "SELECT sex, count(DISTINCT patient_id), avg(hba1c) FROM visits GROUP BY 1", 2
     )
     expected = execute_plan(plan, snapshot)
-    assert reference.create_cache_file(snapshot) == reference.create_cache_file(snapshot)
+    assert create_cache_file(snapshot) == create_cache_file(snapshot)
     snapshot.read_batches = None
     prepared = reference.prepare_statistic(plan, snapshot)
     assert sum(prepared.execute({}, index, 3) for index in range(3)).tolist() == expected

@@ -6,7 +6,8 @@ import random
 import numpy as np
 import pytest
 
-from riverbend.engine.reference import create_cache_file, prepare_statistic
+from benchmarks.duckdb_cache import create_cache_file
+from riverbend.engine.reference import prepare_statistic
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.release import MAX_SENSITIVITY
 from tests.query.generated_expressions import PARAMETER_DOMAINS

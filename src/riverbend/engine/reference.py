@@ -1,12 +1,11 @@
 """The reference executor: DuckDB runs the checked plan, rendered as SQL.
 
 It is the oracle for the native engine, its fallback, and the benchmark's baseline. It reads the
-snapshot's cache file if `create_cache_file` has made one, and otherwise decodes one segment at a
-time, which is slower but needs no disk space.
+snapshot's cache file if benchmarks/duckdb_cache.py has made one, and otherwise decodes one segment
+at a time, which is slower but needs no disk space.
 """
 
 import contextlib
-import fcntl
 import functools
 import os
 from collections.abc import Iterator
@@ -102,7 +101,7 @@ class ReferenceStatistic:
         database = (
             _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
         )
-        rows_sql = _render_stored_rows(self._snapshot.schema, self._plan.columns_read)
+        rows_sql = render_stored_rows(self._snapshot.schema, self._plan.columns_read)
         columns = self._plan.columns_read
         batches = iter(()) if has_cache else self._snapshot.read_batches(columns, patients)
         with database.cursor() as cursor:
@@ -162,35 +161,6 @@ def get_cache_path(snapshot: Snapshot) -> Path:
     return snapshot.directory.with_name(snapshot.directory.name + CACHE_SUFFIX)
 
 
-def create_cache_file(snapshot: Snapshot) -> Path:
-    """Copy `snapshot` into DuckDB's own storage, unless another process has, and return the path.
-
-    The file never changes, so replicas on one machine can share it by hard link.
-    """
-    import duckdb
-
-    path = get_cache_path(snapshot)
-    partial_path = path.with_name(path.name + ".partial")
-    names = tuple(column.name for column in snapshot.schema.columns)
-    rows_sql = _render_stored_rows(snapshot.schema, names)
-    directory_descriptor = os.open(snapshot.directory, os.O_RDONLY)
-    try:
-        fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
-        if path.exists() or not snapshot.row_count:
-            return path
-        for stale_path in (partial_path, Path(f"{partial_path}.wal")):
-            stale_path.unlink(missing_ok=True)
-        with duckdb.connect(partial_path, config={"threads": 1, "memory_limit": "1GB"}) as database:
-            for index, batch in enumerate(snapshot.read_batches()):
-                database.register("batch", batch)
-                command = "INSERT INTO stored_rows" if index else "CREATE TABLE stored_rows AS"
-                database.execute(f"{command} {rows_sql}")
-        partial_path.chmod(0o600)
-        return partial_path.rename(path)
-    finally:
-        os.close(directory_descriptor)
-
-
 @functools.cache
 def _open_database(process_id: int) -> "duckdb.DuckDBPyConnection":
     return connect_duckdb().execute(f"SET memory_limit = '{_MEMORY_LIMIT}'")
@@ -201,7 +171,7 @@ def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection"
     return connect_duckdb(str(path)).execute(f"SET memory_limit = '{_CACHE_MEMORY_LIMIT}'")
 
 
-def _render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:
+def render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:
     """Return SQL that converts the Arrow table `batch` to the plan's representation."""
     items = [f'"{schema.privacy_unit}" * {2**SEED_BITS} + _seed AS _patient', "_ordinal"]
     for column in map(schema.get_column, names):
