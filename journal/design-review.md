@@ -10,6 +10,11 @@ list equal names and parameters that no caller sets.
 A second review, also by a model, read the Python under `src`, the C kernels and the console's templates,
 and repeated the clone detector and vulture. It did not read the tests or the benchmarks.
 
+A third review, again by a model, followed about 7,000 new lines of speed and restore work. It read most of the changes
+to `owner`, `hub`, `consensus`, `transport`, `privacy`, `aggregator` and `client`, and the engine's executor, blocks and
+memory limits. It did not read the new C kernels, most operators, or the changes to `query` and the commands, and it ran no
+new differential statements. It found no wrong result and no leak, and [three other defects](#defects-outside-sql).
+
 ## Wrong results
 
 The second review compared 267 statements, written around suspicious code, with plain DuckDB on 5,000
@@ -71,6 +76,14 @@ ran out of memory, so it counts as a join.
 **What remained.** The limit counted rows, not bytes; `memory-bound.md` closes that. A streamed join stays slow
 (12 s for that mean). A dry run does not count the patients that are left out.
 
+## Defects outside SQL
+
+| Defect | Now |
+|---|---|
+| Dry runs moved from DuckDB to the kernels, which set `RLIMIT_DATA` for the process and restore it afterwards. A worker has one thread, but a client executes dry runs in several. If two overlapped, the second restored the first one's limit, and the user's notebook or console kept it. | Executions in one process take a lock. |
+| The authority did not sync its record of an issued certificate. After a power loss that certificate could not be revoked. | The file and its directory are synced before the certificate is returned. |
+| `list_runs` took an unknown `before` for none, and returned the newest runs again. | It raises `NotFoundError`, as `list_requests` does, and also for another researcher's run. |
+
 ## Logic that was written twice
 
 | Logic | Copies | Now |
@@ -78,6 +91,9 @@ ran out of memory, so it counts as a join.
 | Parsing a user's TOML | 3 | `protocol/toml_files.py`. The copies had diverged: only request files were guarded against tomllib's quadratic cost on dotted keys. The first review missed the copy for profiles and node configurations |
 | A relation's column names; the largest decimal scale; the code that a data owner approves in the console | 2 or more each | `get_output_names`; `MAX_SCALE`; one template macro |
 | Syncing a path; replacing, reading and hashing a file | 3; 2 each | `protocol/files.py` |
+| A non-blocking `flock` | 4 | `try_lock_file` |
+| The core count | 5 | `count_cores`. Two copies ignored CPU affinity |
+| Checking a snapshot's hashes; converting dates to months | 2 each | `verify_segment_hashes`; `to_months` |
 | The paths within a data directory | 10 | Properties of `NodeConfig` |
 | A node's role from its group | 4 | `get_node_role` |
 | Paging, counting approvals, awaited owners, short ids, plurals, loading a certificate, a quantile's rank, an existence test, the constants 0 and 1 | 2 to 6 each | One function or constant each |
@@ -87,11 +103,19 @@ signatures; equal names found the real copies. One dead method and three paramet
 removed. The second review found 60 pairs, and no copied logic in the first 40. Vulture found no dead function.
 Reading found dead branches: casts to lists, which the parser refuses earlier.
 
+In the third review the detector reported 11 pairs in the new lines: import lists, command signatures, struct fields and constructors. A count
+of each name's uses found one dead constant. The writer of the DuckDB cache file, which only benchmarks and tests
+called, moved to `benchmarks/`.
+
 ## Kept on purpose
 
 - The audit's replay and the fault checker repeat the budget rules, and the DuckDB rendering repeats the
   kernels. Each is a check only because it is separate.
 - The aggregator has its own operators, because each value carries up to 999 replicates.
+- `engine/reference.py` still reads a DuckDB cache file that the product never writes. The benchmarks' DuckDB
+  baseline would otherwise be timed while it decodes another engine's format.
+- `engine/lazy.py` repeats `functools.cached_property`, which takes a lock on Python 3.11.
+- `transport/tls_records.py` calls OpenSSL through pyOpenSSL's private handles; `tls.md` has the gain.
 - The terminal table is not Rich's, which cuts ids at the terminal's width.
 - The audit export replaces its file without `protocol/files.py`, because it needs a private temporary file.
 - The command line, the notebook display and the console each word their own messages.

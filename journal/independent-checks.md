@@ -73,23 +73,23 @@ member that is added at a valid address, which the deployment tests cover.
 The [history checker](fault-checks.md) had only seen 50 to 80 runs a second of one count. Batched holds, queued
 computations, admission control and a full escrow allowance all need a burst. So the runner now records the
 benchmark's own bursts, with [faults in the middle of each](../docs/guarantees.md#under-burst). The list below was
-derived again from the brief and the manual, by a checker that wrote none of the product. New rules are in bold.
+derived again from the requirements and the manual, by a model that wrote none of the product. New rules are in bold.
 
 ### The promises
 
 | | Promise | Source | Rules |
 |--:|---|---|---|
-| 1 | Code runs only if its exact hash was integrated after every dataset approved it | Brief | `runs_follow_integration`, `integration_follows_approval`, `holds_follow_integration`, **`logged_decisions_were_sent`**, **`reported_decisions_are_logged`** |
-| 2 | `rejected`, `integrated` and `withdrawn` are final | Brief | `request_outcome_is_unique`, `request_state_follows_from_decisions` |
-| 3 | Saved debits never exceed the budget | Brief | `debits_stay_within_budget`, **`debits_cost_their_epsilon`** |
-| 4 | A debit is saved on a majority before its partial leaves | Brief | `claims_have_a_saved_debit`, `replicas_agree_on_the_ledger`, under power losses |
-| 5 | Each released partial has exactly one debit | Brief | `one_debit_per_run`, `released_partials_are_charged`, `debits_match_admitted_runs` (now also researcher and parameters) |
-| 6 | At most one partial per run and owner; retries return it | Brief | `one_envelope_per_run`, `released_partial_is_the_stored_one`, **`released_partials_were_sent`** |
-| 7 | A result lists exactly its contributors, and is computed only from them | Brief | `results_list_every_owner`, `result_state_matches_contributors`, `results_combine_only_contributors`, `results_match_hub_verdicts` |
-| 8 | A late owner is excluded and not charged; none is dropped silently | Brief | **`runs_close_at_their_deadline`**, `excluded_owners_are_not_charged`, `exclusions_have_a_cause`, `holds_are_resolved` |
-| 9 | A partition delays or refuses, and never wrongly accepts | Brief | `decisions_have_a_cause`, `acknowledged_writes_are_found`, `run_refusals_have_a_cause` |
-| 10 | Status reads reflect all acknowledged decisions | Brief | `reads_reflect_decisions`, `request_reads_are_monotonic`, `run_reads_are_monotonic`, `budget_reads_are_linearizable`, **`listings_are_current`** |
-| 11 | Only noised values leave, at the documented scale, each sample once | Brief, privacy | `partials_are_within_their_noise` (now also a sample of all 40 statistics, with the mean noise), `partials_are_noised`, **`noise_is_never_reused`** |
+| 1 | Code runs only if its exact hash was integrated after every dataset approved it | Requirements | `runs_follow_integration`, `integration_follows_approval`, `holds_follow_integration`, **`logged_decisions_were_sent`**, **`reported_decisions_are_logged`** |
+| 2 | `rejected`, `integrated` and `withdrawn` are final | Requirements | `request_outcome_is_unique`, `request_state_follows_from_decisions` |
+| 3 | Saved debits never exceed the budget | Requirements | `debits_stay_within_budget`, **`debits_cost_their_epsilon`** |
+| 4 | A debit is saved on a majority before its partial leaves | Requirements | `claims_have_a_saved_debit`, `replicas_agree_on_the_ledger`, under power losses |
+| 5 | Each released partial has exactly one debit | Requirements | `one_debit_per_run`, `released_partials_are_charged`, `debits_match_admitted_runs` (now also researcher and parameters) |
+| 6 | At most one partial per run and owner; retries return it | Requirements | `one_envelope_per_run`, `released_partial_is_the_stored_one`, **`released_partials_were_sent`** |
+| 7 | A result lists exactly its contributors, and is computed only from them | Requirements | `results_list_every_owner`, `result_state_matches_contributors`, `results_combine_only_contributors`, `results_match_hub_verdicts` |
+| 8 | A late owner is excluded and not charged; none is dropped silently | Requirements | **`runs_close_at_their_deadline`**, `excluded_owners_are_not_charged`, `exclusions_have_a_cause`, `holds_are_resolved` |
+| 9 | A partition delays or refuses, and never wrongly accepts | Requirements | `decisions_have_a_cause`, `acknowledged_writes_are_found`, `run_refusals_have_a_cause` |
+| 10 | Status reads reflect all acknowledged decisions | Requirements | `reads_reflect_decisions`, `request_reads_are_monotonic`, `run_reads_are_monotonic`, `budget_reads_are_linearizable`, **`listings_are_current`** |
+| 11 | Only noised values leave, at the documented scale, each sample once | Requirements, privacy | `partials_are_within_their_noise` (now also a sample of all 40 statistics, with the mean noise), `partials_are_noised`, **`noise_is_never_reused`** |
 | 12 | A rejection or revocation blocks new debits once committed | Guarantees | `no_hold_follows_a_refusal`, `revocation_blocks_later_runs` |
 | 13 | A hold is voided only on the hub's refusal, which is final, and its value is never shown | Guarantees | `voids_follow_a_refusal`, `hub_verdicts_are_final`, `settlements_are_final`, `unsettled_values_are_hidden` |
 | 14 | Escrow stays within its allowance; a strict partial leaves only after settlement | Guarantees | `escrow_stays_within_allowance`, `strict_envelopes_follow_acceptance` |
