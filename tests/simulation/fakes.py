@@ -66,6 +66,8 @@ class ReplicaAdapter:
         self._process = get_process()
         self._replica = self._process.replica
         self._process.deployment.groups[config.group].announces_commits = announces_commits
+        self.is_deferrable = lambda _: False
+        self._replica.is_deferrable = lambda command: self.is_deferrable(command)
 
     @property
     def is_leader(self):

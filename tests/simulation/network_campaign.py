@@ -22,6 +22,7 @@ RARE_PATHS = (
     "answer request_cap",
     "answer researcher_cap",
     "answer revoked",
+    "apply deferred",
     "basic hold",
     "batch of runs",
     "budget set before recovery",
