@@ -131,12 +131,41 @@ Bugs were put into copies of the product, several to a copy, and soaked for 25 t
 | Revocation is checked only at proposal | `no_hold_follows_a_refusal` | 0, then 14 |
 | A refused debit is kept | `excluded_owners_are_not_charged` | 0, then 6 |
 | The log is not synced | `acknowledged_writes_are_found` | 0, then 3,578 |
-| Voided escrow is forgotten | `escrow_stays_within_allowance` | 0; not repeated |
+| Voided escrow is forgotten | `escrow_stays_within_allowance` | Missed in three soaks of at most 25 voids; the simulation catches it |
+| Runs close at twice their deadline | `runs_close_at_their_deadline` | 129 |
 | A noise sample is reused | `noise_is_never_reused` | 11 |
 | An owner reads without a barrier | `budget_reads_are_linearizable` | 24 |
 
 The zeros are from soaks of five bursts or fewer. They led to the outages above, and to an earlier power loss of the
-whole network. The second figure is from the soak with those changes.
+whole network. The second figure is from the soak with those changes. A first rule for the deadline judged late
+claims, and had nothing to judge, because owners stop holding before a deadline. It now reads each open run 1 s after it.
+
+### Campaign while the code changed
+
+Ten soaks on successive commits, 26 minutes in all, had no violation, stall or crash. Each burst had 500 runs. All but
+the full-size row of 32 cores ran on 8 cores that other work saturated, so many owners missed their deadlines.
+
+| Hospitals, rows | Seconds | Bursts | Debits settled | Voided | Recovered |
+|---|--:|--:|--:|--:|--:|
+| 8, at most 400,000; four soaks | 675 | 46 | 127,097 | 1,235 | |
+| 6 to 12, with whole hospitals restored; three soaks | 510 | 34 | 83,502 | 1,435 | 1,181 |
+| 6 of 4 replicas, and a hub of 5 | 200 | 15 | 26,505 | 88 | |
+| 40, 1.2 billion | 45 | 2 | 1,824 | 2 | |
+| 40, 1.2 billion, on 32 cores of a shared machine | 130 | 11 | 59,605 | 251 | |
+
+In the last row, each burst's final submission came 1.0 to 1.3 s after its start, and the best burst's p99 was 4.3 s, so
+the taps and recorders throttle little. It took 2.4 GB of disk, and 31 s from the last repair to the verdict. Admission
+control refused 689 of its 5,500 runs, when bursts overlapped behind a fault. One escrow run's result reached its client
+1.4 s after its deadline; the rule on closure did not exist yet.
+
+### Review of the changes made meanwhile
+
+| Change | Verdict |
+|---|---|
+| The simulation accepts that a recovery undoes a delayed change of a budget | Right: only a change without a receipt, so never an acknowledged one, which another checker covers |
+| Its check of lost envelopes skips those of another accountant | An exception that the guarantees did not state. They now do |
+| That check forgets the envelopes of a restore that a second restore follows before any recovery | A gap in the check, still open |
+| Followers apply debits late | Safe, because a read completes only at its read index. The simulation did not run that code, and now does: 35,616 deferrals in 160 seeds, without a failure |
 
 ## Fuzzers, repeated after the wire changes
 
