@@ -57,7 +57,7 @@ def test_vouching_recovers_the_hub_from_a_lagging_survivor(network):
         shutil.rmtree(network.get_data_directory(name))
     for name in ("hub-1", "hub-2", "hub-4"):
         network.control_service(name, "start")
-    wait_until(lambda: "old, empty or damaged" in str(network.get_group("admin")["hub-1"]))
+    wait_until(lambda: "old, empty or damaged" in str(network.get_group("admin").get("hub-1")))
     network.run_operation("Recover a lost quorum", AT_THE_HUB)
     assert network.run_request(request_id).state == "complete"
     assert network.get_spent() == spent + EPSILON

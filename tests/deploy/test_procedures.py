@@ -91,7 +91,7 @@ def test_vouching_recovers_a_lost_quorum_with_its_debits(network):
         shutil.rmtree(network.get_data_directory(name))
     for name in ("hospital-01-2", "hospital-01-4"):
         network.control_service(name, "start")
-    wait_until(lambda: "old, empty or damaged" in str(network.get_group()["hospital-01-1"]))
+    wait_until(lambda: "old, empty or damaged" in str(network.get_group().get("hospital-01-1")))
     assert network.run_shell(OPERATOR, "riverbend group wait --timeout 1").returncode == 7
     network.run_operation("Recover a lost quorum")
     assert network.run_request(network.create_request(["hospital-01"])).state == "complete"
@@ -135,7 +135,7 @@ def test_rebooted_majority_waits_for_a_new_machine_with_the_lost_name(network):
     network.reboot_machines("hospital-01-1", "hospital-01-2", "hospital-01-4")
     for name in ("hospital-01-1", "hospital-01-2"):
         network.control_service(name, "start")
-    wait_until(lambda: "hospital-01-4" in str(network.get_group()["hospital-01-1"]))
+    wait_until(lambda: "hospital-01-4" in str(network.get_group().get("hospital-01-1")))
     assert network.run_shell(OPERATOR, "riverbend group wait --timeout 1").returncode == 7
     shutil.rmtree(network.get_data_directory("hospital-01-4"))
     network.control_service("hospital-01-4", "start")
