@@ -23,6 +23,8 @@ _TERMINATE_TIMEOUT_SECONDS = 10.0
 _KILL_TIMEOUT_SECONDS = 60.0
 # A node that was just killed, or a concurrent get_pid, holds the lock for a moment.
 _LOCK_TIMEOUT_SECONDS = 2.0
+# The child writes its own pid, because its parent can be interrupted right after the fork.
+_WRITE_PID_SCRIPT = 'echo $$ > "$0" && exec "$@"'
 
 
 def get_node_command(config_path: Path, group: str) -> list[str]:
@@ -52,7 +54,7 @@ class NodeProcess:
             # Not a new session: Linux schedules sessions as equals (autogroup), so the niceness of
             # one node's workers would no longer protect another node's heartbeats.
             self._child = subprocess.Popen(
-                command,
+                ["/bin/sh", "-c", _WRITE_PID_SCRIPT, str(self._pid_path), *command],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -60,7 +62,6 @@ class NodeProcess:
                 pass_fds=[pid_file.fileno()],
                 process_group=0,
             )
-            pid_file.write(str(self._child.pid))
         return self._child.pid
 
     def get_pid(self) -> int | None:
@@ -70,11 +71,13 @@ class NodeProcess:
         except FileNotFoundError:
             return None
         with pid_file:
-            if try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
-                self._reap_child()
-                return None
-            content = pid_file.read()
-        return int(content) if content else None
+            while not try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
+                if content := pid_file.read():
+                    return int(content)
+                # The node is starting.
+                time.sleep(_POLL_SECONDS)
+        self._reap_child()
+        return None
 
     def read_last_log_line(self) -> str:
         """Return the end of the log, which names the cause of a failed start."""
