@@ -108,6 +108,9 @@ class BurstWorkload(Workload):
             next_time = time.monotonic() + self._options.interval_seconds
             yield index
             await asyncio.sleep(max(0, min(next_time, end_time) - time.monotonic()))
+            # A timer can expire up to a millisecond early.
+            if next_time >= end_time:
+                return
 
     def start_burst(self, index, is_final=False):
         """Return the monotonic time at which the burst starts."""
