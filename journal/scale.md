@@ -13,7 +13,7 @@ orders. A split hub is faster in Growth but not needed for it, and costs more CP
 
 ## First measurements
 
-`docs/performance.md` has the waits. These are the hub replicas' CPU seconds in the 8 s from a burst's start, on the
+[deployment-at-scale.md](deployment-at-scale.md#earlier-figures) has the waits. These are the hub replicas' CPU seconds in the 8 s from a burst's start, on the
 609-machine deployment, whose idle owners keep pulling throughout:
 
 | Hospitals read | Runs | Leader | Followers |
@@ -136,8 +136,8 @@ No fixed limit serves both: Growth's largest owner needs 1,300 open runs, and a 
 30 s. But the second rule refused 882 of Growth's 5,000 runs on a deployment that then finished the rest in 12 s. In a
 burst's first seconds owners are busy taking runs in, and seem 5 to 20 times too slow. So a run is now held for up to
 a quarter of its deadline first, and timing starts at 900. Refusals are quick only once a replica holds 300 runs for
-one owner, which Growth never reaches. The price is that a mild overload is refused late. That final rule has not been
-run on the deployment.
+one owner, which Growth never reaches. The price is that a mild overload is refused late. That final rule refused no run
+of Growth [on separate machines](deployment-at-scale.md).
 
 A replica has at most 128 unapplied admissions, since the others cannot see them. Switching that and the timing off
 changed nothing in the hub's benchmark (4.4 CPU s either way). Checking the limit in the state machine would be exact,
