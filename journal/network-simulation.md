@@ -110,3 +110,17 @@ refusal was right. The check now retries an overload for up to 10 s. An independ
 of that retry also excused a `ConflictError`, which was corrected.
 
 The fourth run, of seeds 500,000 to 599,999 at f8a6a05, had no failure and reached every rare path.
+
+## After the changes to restores and replication
+
+Seeds 800,000 to 819,999 at 6140a9f had two failures, both in the model of the expected budget. Their histories had
+three restores each, and in both the final budget was one that the data owner had requested last.
+
+- 813,059: the model took the recovery's own correction of the accountant for a user's change, and so expected an
+  unacknowledged raise to be undone.
+- 808,657: an unacknowledged raise reached the hub inside the repetition of another change, since a policy record holds
+  every field. `docs/guarantees.md` now says so.
+
+The first repair of the second let the model keep any change that equalled the recovered budget. An independent review
+showed with a deliberate bug that this trusted the product's output. The model now follows a repetition only if its
+budget is the one that the model already expected.

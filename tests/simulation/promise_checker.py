@@ -174,6 +174,9 @@ class PromiseChecker:
 
     def _observe_recovered_policy(self, owner, entry, is_repetition):
         changes = self._budget_changes[owner]
+        if not is_repetition and entry.author == "recovery":
+            # The restoration of an accountant is no user's change, and makes none stale.
+            return
         if not is_repetition:
             # A change that started before this receipted one, and has no receipt, must not undo it.
             changes[:] = [
@@ -186,6 +189,18 @@ class PromiseChecker:
             # Receipts carry the repetition in place of the original.
             assert entry.policy.budget in dict(changes).values(), "a recovery invented a budget"
             changes.append((self.ledgers[owner].record_hash, entry.policy.budget))
+        elif entry.author != "recovery" and entry.policy.budget == self._get_last_budget(owner):
+            # The repetition of another change also carries the budget to the hub.
+            changes.append((self.ledgers[owner].record_hash, entry.policy.budget))
+
+    def _get_last_budget(self, owner):
+        """Return the budget of the last change that the ledger or a receipt holds."""
+        return next(
+            budget
+            for record_hash, budget in reversed(self._budget_changes[owner])
+            if record_hash in self.ledgers[owner].record_hashes
+            or record_hash in self._receipted_hashes
+        )
 
     def _observe_budget_change(self, owner, budget):
         change = (self.ledgers[owner].record_hash, budget)
@@ -250,12 +265,8 @@ class PromiseChecker:
         assert blocked_ids <= model.blocked_ids, "a restore undid an acknowledged revocation"
         assert (hold.run_id, owner) not in self._receipted_values, "a run was noised again"
         assert not self._lacks_accepted_debit(owner), "a hold precedes the recovery of a debit"
-        budgets = [
-            budget
-            for record_hash, budget in self._budget_changes[owner]
-            if record_hash in model.record_hashes or record_hash in self._receipted_hashes
-        ]
-        assert policy.budget <= budgets[-1], "a restore undid the reduction of a budget"
+        last_budget = self._get_last_budget(owner)
+        assert policy.budget <= last_budget, "a restore undid the reduction of a budget"
         self.changes.check_values(owner, policy, model.listed_names)
         if hold.is_escrow:
             self._check_lost_envelopes(owner, hold.year, policy)
