@@ -106,6 +106,17 @@ No history can show these, so they have [other tests](../docs/guarantees.md#prom
 accountant, forged and replayed documents, revoked certificates, the memory bound, clock jumps and the new year,
 membership changes, and a restore of the whole hub. The speed targets belong to the benchmarks.
 
+A second reading, at commit 6140a9f, found all 60 rules in this list, each with a history in `test_checker.py` that breaks
+it. These promises were missing from it:
+
+| Promise | Tests in `tests/` |
+|---|---|
+| A paused hospital stalls no run that does not read it | `faults/test_owner_pauses.py` |
+| A group serves with any majority, and replaces a failed leader | `promises/test_failover.py`, `faults/test_leader_faults.py` |
+| A profile cannot act in another role or for another hospital | `owner/test_hostile_hub.py` |
+| Verification names a changed entry of an export | `audit/test_exports.py` |
+| Only a run's researcher can read its partials | `owner/test_envelope.py`. The hub's refusal had no test; `hub/test_run_access.py` now fails without it |
+
 ### Decisions
 
 - **Digests, not values.** A partial has up to thousands of values, so the history keeps a digest, and the values of a
@@ -166,6 +177,47 @@ control refused 689 of its 5,500 runs, when bursts overlapped behind a fault. On
 | Its check of lost envelopes skips those of another accountant | An exception that the guarantees did not state. They now do |
 | That check forgets the envelopes of a restore that a second restore follows before any recovery | A gap in the check, still open |
 | Followers apply debits late | Safe, because a read completes only at its read index. The simulation did not run that code, and now does: 35,616 deferrals in 160 seeds, without a failure |
+| The search for deliberate release bugs runs in parallel | As strict: the same seeds, order, patterns and assertions |
+| Three deployment tests poll a replica that has no name yet | As strict: a missing row cannot satisfy the condition |
+| The noise tests compare magnitudes, and number the samples | Stricter. The false-alarm rate for duplicates is now about 5e-6, where the docstring says 3e-6 |
+| `src/` from a292cf8 to 6140a9f | The release rule has only a rename. `NodeProcess.get_pid` now waits without a timeout while the pid file is locked and empty, so it would hang on a starting process that is stopped just then. Found by reading, and still open |
+
+### The final soak
+
+Commit 6140a9f, with 40 hospitals and 1.2 billion rows on 32 cores, beside a simulation campaign at idle priority. It ran
+once, and had **no violation, stall or crash**.
+
+```
+.venv/bin/python -m tests.faults soak --bursts --data-directory DATA --seconds 360 --seed 101 --seed-count 5
+```
+
+| Seeds 101 to 105 | Total |
+|---|---|
+| Minutes | 30 under faults, 41 in all |
+| Bursts of 500 runs | 168: 163 with a fault while open, and the 5 final ones |
+| Runs in bursts | 84,000: 81,334 with a fault while open, 52 refused |
+| Results, with the steady load | 93,219: 50,052 complete, 42,244 incomplete, 923 failed |
+| Debits | 1,060,735 settled, 9,734 voided; 57,951 were strict |
+| Claims | 1,151,860, of which 25,033 were repeats |
+| Exclusions | 103,757 for the deadline, 15,546 for the budget, 3,244 revoked, 1,232 for a cap |
+| Requests | 841 integrated, 279 rejected, 256 withdrawn |
+| Partials compared with exact values | 29,962, with a mean noise of 0.999 to 1.000 scales per seed |
+| Ledger exports verified | 200 |
+| Latest result past a deadline | 0.9 s, of 2,022 escrow runs that excluded a late owner while the hub had no fault. The deadline is counted from when a client first saw the run admitted |
+| A burst's p99 wait | 3.4 to 65.3 s; the median per seed was 13.2 to 24.1 s |
+
+The fault counts overlap: an outage is also a pause, cut or power loss, and a disk error or loss includes a kill.
+
+| Faults | Count |
+|---|---|
+| Processes | 399 kills, 76 shutdowns, 106 pauses, 81 kills of a node's workers |
+| Links | 178 cuts in both directions, 150 in one |
+| Power | 154 losses, 10 of them of the whole network |
+| Outages of a whole hospital | 134 |
+| Failing disks | 156 slow, 43 full, 34 with a failed fsync |
+| Lost disks | 38 damaged, 28 erased, 25 restored from a backup |
+
+No whole hospital was restored, since the command has no `--restores`.
 
 ## Fuzzers, repeated after the wire changes
 
