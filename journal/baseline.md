@@ -123,3 +123,29 @@ counts as infinitely late, and 168 had none by the deadline. Only the first one'
 was kept, and it was `deadline`. Ledgers were reconciled in every burst, with no discrepancy, but
 `--check none` means that no values were recomputed. The engine read snapshots in a5b4d2f's older
 layout, not those that it writes itself.
+
+## Why the second machine was twice as slow
+
+The engine's 8.3 to 8.6 s were not due to the older layout. That machine has only AVX2, and with its own layout dba7c95
+still took 7.9 to 9.2 s there: workers used 207 to 230 CPU s against 110, and all other processes only 15% more. The
+AVX2 kernels were mostly scalar. Debian's profile-optimized Python gained about 5% over a plain build, three starts each.
+
+| Commit, on that machine | p99, s | Workers, CPU s | Owner replicas |
+|---|---|---|---|
+| dba7c95 | 7.3 to 8.6 | 199 to 221 | 25 to 29 |
+| 45f4963: shared scans, fewer wake-ups (alternately with the row above) | 6.3 to 7.9 | 186 to 219 | 16 to 21 |
+| 9e42f91: vectorized AVX2 kernels, fewer passes | 3.9 to 4.9 | 113 to 132 | 15 to 17 |
+| 6140a9f: blocks sized by the L2 cache, deferred applying | 3.0 to 4.0 | 91 to 111 | 10 to 14 |
+
+## Three alternating starts
+
+A whole DuckDB burst takes 20 minutes, so `baseline-full-sql` ran with `--deadline 240`, alternately with 6140a9f, each on
+snapshots that it generated. It completed 29, 30 and 32 runs, and its workers used 7,262 to 7,308 CPU s. That bounds its
+p99 from below. `docs/performance.md` has the engine's figures.
+
+## The default traffic is a favourable draw
+
+All tuning used traffic seed 0. Seeds 11 and 12, first tried on the final code, make other statistics popular. Their
+workers used 97 to 131 CPU s, against 78 to 86 for seed 0 in the same minutes, and p99 was 3.9 to 4.9 s. The machine was
+slow then: 47 minutes earlier seed 0 had taken 56 to 62 CPU s. Tuning should have averaged over seeds. The dearest
+statistics read 80 to 160 MB per partial, so the next gain is in the layout.

@@ -1,4 +1,4 @@
-"""The noise and its scale. False-alarm rates are 3e-6 for duplicates, and else 1e-8 or less."""
+"""The noise and its scale. False-alarm rates are 5e-6 for duplicates, and else 1e-8 or less."""
 
 import inspect
 import itertools
