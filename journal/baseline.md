@@ -147,5 +147,5 @@ p99 from below. `docs/performance.md` has the engine's figures.
 
 All tuning used traffic seed 0. Seeds 11 and 12, first tried on the final code, make other statistics popular. Their
 workers used 97 to 131 CPU s, against 78 to 86 for seed 0 in the same minutes, and p99 was 3.9 to 4.9 s. The machine was
-slow then: 47 minutes earlier seed 0 had taken 56 to 62 CPU s. Tuning should have averaged over seeds. The dearest
+slow then: about an hour earlier seed 0 had taken 56 to 62 CPU s. Tuning should have averaged over seeds. The dearest
 statistics read 80 to 160 MB per partial, so the next gain is in the layout.
