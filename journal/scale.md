@@ -111,7 +111,8 @@ The last 200-hospital run was slower although it used the same CPU time. Other w
 control are both candidates, and were not separated. Its second burst had 15 refusals, so the limit below was raised.
 
 At 6140a9f, with all 32 cores, 200 hospitals had a p99 of 13.4 and 12.2 s, with every run complete and none refused. Per
-partial, workers used 2.1 ms, owner replicas 2.1 and hub replicas 0.24. On a second machine, whose host was overloaded, 12,
+partial, workers used 2.1 ms, owner replicas 2.1 and hub replicas 0.24. A time limit ended that run before its final
+verdict on the ledgers. On a second machine, whose host was overloaded, 12,
 40 and 100 hospitals had 0.5, 3.0 to 3.8 and 10.3 to 11.7 s, and 200 had not finished a burst after 280 s.
 
 ## The first burst
