@@ -69,3 +69,13 @@ A repeated `run submit` could reuse the earlier result by default, which saves b
 Python client makes a new run for each call without an idempotency key, and a script that runs
 after each import would silently get old data. So a terminal asks, with reuse as the default answer,
 and a script gets a note and `--reuse`.
+
+## Who writes the pid file
+
+The test that interrupts the demo failed twice under load, at least once with a process left over. The launcher wrote the
+pid after the fork, so an interrupt in between left a locked, empty file, which counted as a stopped node. That cause was
+read from the code, not reproduced. The child now writes its own pid, and a reader waits for it, without a timeout. Six
+concurrent repeats of the test's two cases passed.
+
+Faster commands also exposed a race in the procedure tests: `group status` answered before a starting replica had a name.
+The polls now continue until it has one.
