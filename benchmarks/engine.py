@@ -8,6 +8,8 @@ read, at this core's measured bandwidth, the cache lines of the snapshot that an
 
 import argparse
 import fnmatch
+import functools
+import operator
 import random
 import statistics
 import sys
@@ -85,9 +87,16 @@ def measure_statistic(
     statistic = load_request_draft(path).statistic
     plan = compile_statistic(statistic, snapshot.schema)
     generator = random.Random(f"{options.seed} {path.stem}")
-    runs = [draw_parameters(statistic, generator) for _ in range(options.runs + 1)]
+    batches = [
+        [draw_parameters(statistic, generator) for _ in range(options.batch_size)]
+        for _ in range(options.runs + 1)
+    ]
+    runs = [batch[0] for batch in batches]
     prepared = executor.prepare_statistic(plan, snapshot)
-    first, *times = (timer.measure_seconds(lambda: prepared.execute(run)) for run in runs)  # noqa: B023
+    first, *times = (
+        timer.measure_seconds(functools.partial(prepared.execute_batch, batch)) / len(batch)
+        for batch in batches
+    )
     byte_count = statistics.mean(count_snapshot_bytes(snapshot, prepared, run) for run in runs[1:4])
     oracle, duckdb_times, is_correct = reference.prepare_statistic(plan, snapshot), [], True
     for run in runs[: options.checks]:
@@ -147,9 +156,9 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
         print_row(
             path.stem, result._asdict().__getitem__, "" if result.is_correct else "  WRONG ANSWER"
         )
-    print_row(
-        "mean of the mix", lambda key: compute_mix_mean(results, lambda item: getattr(item, key))
-    )
+    print_row("mean of the mix", lambda key: compute_mix_mean(results, operator.attrgetter(key)))
+    print_row("plain mean", lambda key: statistics.mean(getattr(item, key) for item in results))
+    print_row("maximum", lambda key: max(getattr(item, key) for item in results))
     return all(result.is_correct for result in results)
 
 
@@ -172,6 +181,9 @@ def main() -> int:
     )
     parser.add_argument("--snapshot", type=Path, help="an existing snapshot, instead of new data")
     parser.add_argument("--runs", type=int, default=10, help="timed executions of each statistic")
+    parser.add_argument(
+        "--batch-size", type=int, default=1, help="runs in an execution; times are for one run"
+    )
     parser.add_argument("--checks", type=int, default=2, help="executions that DuckDB repeats")
     names = kernels.list_instruction_sets()
     parser.add_argument("--instruction-set", choices=names, default=names[0])
