@@ -98,7 +98,15 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--active-hospitals", type=parse_count, help="read only this many, of all sizes"
     )
-    parser.add_argument("--traffic-seed", type=int, default=0)
+    parser.add_argument(
+        "--traffic-seed",
+        type=int,
+        nargs="+",
+        default=[0],
+        metavar="SEED",
+        help="a burst's seed decides which statistics are popular; one SEED increases by 1 with "
+        "each burst, and several are used in turn, so `11 11` repeats one mix",
+    )
     parser.add_argument(
         "--rate-multiplier",
         type=parse_count,
@@ -151,8 +159,9 @@ def build_settings(arguments: argparse.Namespace) -> ClusterSettings:
     )
 
 
-def build_traffic(arguments: argparse.Namespace) -> Traffic:
-    """Return the burst that the traffic options describe."""
+def build_traffic(arguments: argparse.Namespace, burst_number: int = 0) -> Traffic:
+    """Return the burst that the traffic options describe. A series counts burst_number from 0."""
+    seeds = arguments.traffic_seed
     return Traffic(
         run_count=arguments.runs * arguments.rate_multiplier,
         window_seconds=arguments.window,
@@ -160,5 +169,5 @@ def build_traffic(arguments: argparse.Namespace) -> Traffic:
         max_epsilon=max(arguments.epsilon),
         deadline_seconds=arguments.deadline,
         all_hospitals_share=arguments.all_hospitals_share,
-        seed=arguments.traffic_seed,
+        seed=seeds[burst_number % len(seeds)] if len(seeds) > 1 else seeds[0] + burst_number,
     )

@@ -20,7 +20,7 @@ from benchmarks.machine import (
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
-from benchmarks.workload import plan_burst, select_datasets
+from benchmarks.workload import describe_mix, plan_burst, select_datasets
 from riverbend.deploy.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
@@ -50,11 +50,12 @@ def run_bursts(
     """Measure and print each burst, and save its runs in the cluster's bursts/ directory.
 
     Bursts are numbered over the cluster's life, so a reused cluster also gets fresh parameters.
+    Traffic seeds restart with each series, so two series with equal options have equal mixes.
     """
     output_directory = cluster.directory / "bursts"
     output_directory.mkdir(exist_ok=True)
     first_index = len(list(output_directory.iterdir()))
-    traffic, row_counts = build_traffic(arguments), get_row_counts(cluster)
+    row_counts = get_row_counts(cluster)
     active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
@@ -63,6 +64,7 @@ def run_bursts(
         _wait_until_planned(cluster)
         start_times = arguments.start_at or [None] * arguments.bursts
         for index, start_time in enumerate(start_times, first_index):
+            traffic = build_traffic(arguments, index - first_index)
             runs = plan_burst(traffic, statistics, active_row_counts, index)
             record = measure_burst(
                 cluster,
@@ -75,6 +77,7 @@ def run_bursts(
                 barrier,
             )
             print_burst(f"burst {index + 1}", cluster, record)
+            print(f"  traffic seed {traffic.seed}: {describe_mix(runs)}")
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
             (output_directory / f"{index + 1}.json").write_bytes(msgspec.json.encode(outcomes))
             records.append(record)

@@ -1,5 +1,6 @@
 """The traffic of a burst: who runs which statistic on which hospitals, with what, and when."""
 
+import collections
 import datetime
 import fnmatch
 import itertools
@@ -21,6 +22,7 @@ SELECTIVE_COUNTS = "count_*"
 _USUAL_HOSPITAL_COUNT = 12
 _SMALL_HOSPITAL_COUNT = 3
 _SMALL_RUN_SHARE = 0.15
+_DESCRIBED_STATISTIC_COUNT = 4
 _EPSILON_STEP = Decimal("0.0001")
 
 
@@ -137,6 +139,14 @@ def plan_burst(
         )
         for offset, statistic, size in zip(offsets, chosen_statistics, sizes, strict=True)
     ]
+
+
+def describe_mix(runs: Sequence[PlannedRun]) -> str:
+    """Return the most popular statistics with their run counts."""
+    counts = collections.Counter(run.statistic for run in runs)
+    return ", ".join(
+        f"{count} {name}" for name, count in counts.most_common(_DESCRIBED_STATISTIC_COUNT)
+    )
 
 
 def _get_zipf_weights(count: int) -> list[float]:

@@ -1,5 +1,6 @@
 """The benchmarks' workload has the stated shape, and their checks find each kind of error."""
 
+import argparse
 import collections
 import datetime
 import math
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks import options
 from benchmarks.latency import compute_percentile
 from benchmarks.ledgers import compare_debits
 from benchmarks.load import Outcome
@@ -80,6 +82,23 @@ def test_parameters_are_valid_fresh_and_reproducible():
     assert plan_burst(Traffic(), STATISTICS, ROW_COUNTS, 0) == RUNS
     runs = RUNS + plan_burst(Traffic(), STATISTICS, ROW_COUNTS, 1)
     assert len({(run.statistic, str(run.parameters)) for run in runs}) > 800
+
+
+@pytest.mark.parametrize(
+    ("option_text", "expected_seeds"),
+    [("", [0, 1, 2]), ("--traffic-seed 11", [11, 12, 13]), ("--traffic-seed 5 9", [5, 9, 5])],
+)
+def test_each_burst_has_the_mix_of_its_traffic_seed(option_text, expected_seeds):
+    def count_statistics(traffic, burst_index):
+        runs = plan_burst(traffic, STATISTICS, ROW_COUNTS, burst_index)
+        return collections.Counter(run.statistic for run in runs)
+
+    parser = argparse.ArgumentParser()
+    options.add_traffic_options(parser)
+    arguments = options.parse_arguments(parser, option_text.split())
+    mixes = [count_statistics(options.build_traffic(arguments, n), n) for n in range(3)]
+    assert mixes == [count_statistics(Traffic(seed=seed), 7) for seed in expected_seeds]
+    assert mixes[0] != mixes[1]
 
 
 def test_matching_ledgers_have_no_problem():
