@@ -150,7 +150,11 @@ class PromiseChecker:
 
     def observe_restore(self, owner):
         self.restore_counts[owner] += 1
-        self._restored_sent_holds[owner] = self._sent_holds.pop(owner, {})
+        # Without an envelope in between, the next recovery answers for both restores.
+        if sent_holds := self._sent_holds.pop(owner, None):
+            self._restored_sent_holds[owner] = sent_holds
+        elif self._restored_sent_holds.get(owner):
+            self._path_counts["restore before the recovery from another"] += 1
         self.ledgers[owner] = LedgerModel()
         self._applied_indexes[owner] = 0
 
