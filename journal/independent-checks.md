@@ -175,12 +175,12 @@ control refused 689 of its 5,500 runs, when bursts overlapped behind a fault. On
 |---|---|
 | The simulation accepts that a recovery undoes a delayed change of a budget | Right: only a change without a receipt, so never an acknowledged one, which another checker covers |
 | Its check of lost envelopes skips those of another accountant | An exception that the guarantees did not state. They now do |
-| That check forgets the envelopes of a restore that a second restore follows before any recovery | A gap in the check, still open |
+| That check forgets the envelopes of a restore that a second restore follows before any recovery | A gap in the check, since closed: it keeps them. 1,500 seeds passed, and 200 of them had 29 such restores |
 | Followers apply debits late | Safe, because a read completes only at its read index. The simulation did not run that code, and now does: 35,616 deferrals in 160 seeds, without a failure |
 | The search for deliberate release bugs runs in parallel | As strict: the same seeds, order, patterns and assertions |
 | Three deployment tests poll a replica that has no name yet | As strict: a missing row cannot satisfy the condition |
 | The noise tests compare magnitudes, and number the samples | Stricter. The false-alarm rate for duplicates is now about 5e-6, where the docstring says 3e-6 |
-| `src/` from a292cf8 to 6140a9f | The release rule has only a rename. `NodeProcess.get_pid` now waits without a timeout while the pid file is locked and empty, so it would hang on a starting process that is stopped just then. Found by reading, and still open |
+| `src/` from a292cf8 to 6140a9f | The release rule has only a rename. `NodeProcess.get_pid` waited without a timeout while the pid file was locked and empty, so it would hang on a starting process that is stopped just then. Found by reading; it now gives up after 30 s |
 
 ### The final soak
 

@@ -23,6 +23,7 @@ _TERMINATE_TIMEOUT_SECONDS = 10.0
 _KILL_TIMEOUT_SECONDS = 60.0
 # A node that was just killed, or a concurrent get_pid, holds the lock for a moment.
 _LOCK_TIMEOUT_SECONDS = 2.0
+_PID_TIMEOUT_SECONDS = 30.0
 # The child writes its own pid, because its parent can be interrupted right after the fork.
 _WRITE_PID_SCRIPT = 'echo $$ > "$0" && exec "$@"'
 
@@ -49,8 +50,8 @@ class NodeProcess:
                 raise ConflictError(
                     f"{self._pid_path.parent.name} is already running, with pid {self.get_pid()}"
                 )
-            self._reap_child()
             pid_file.truncate(0)
+            self._reap_child()
             # Not a new session: Linux schedules sessions as equals (autogroup), so the niceness of
             # one node's workers would no longer protect another node's heartbeats.
             self._child = subprocess.Popen(
@@ -70,10 +71,16 @@ class NodeProcess:
             pid_file = self._pid_path.open()
         except FileNotFoundError:
             return None
+        deadline = time.monotonic() + _PID_TIMEOUT_SECONDS
         with pid_file:
             while not try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
                 if content := pid_file.read():
                     return int(content)
+                if time.monotonic() > deadline:
+                    raise UnavailableError(
+                        f"a process has locked {self._pid_path}, but has not written its pid "
+                        f"within {_PID_TIMEOUT_SECONDS:g} s"
+                    )
                 # The node is starting.
                 time.sleep(_POLL_SECONDS)
         self._reap_child()
