@@ -8,26 +8,15 @@ import statistics
 import subprocess
 import sys
 import time
-import tomllib
-from collections.abc import Sequence
-from decimal import Decimal
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from benchmarks import options
-from benchmarks.deployment import approve_requests, get_row_counts, run_cluster
+from benchmarks.deployment import approve_examples, get_row_counts, run_cluster
 from benchmarks.machine import describe_hardware
 from benchmarks.workload import EXAMPLES_DIRECTORY, PlannedRun, Traffic, plan_burst
 from riverbend.deploy.cluster import LocalCluster
 
-# A mean, a plain count, quantiles, HAVING with ORDER BY, window functions, and 5,184 cells.
-_EXAMPLES = (
-    "diabetes",
-    "single_pass/count_code_list",
-    "single_pass/hba1c_quartiles",
-    "single_pass/top_diagnosis_chapters",
-    "temporal/kaplan_meier",
-    "single_pass/surveillance_cube",
-)
 _COMMAND = str(Path(sys.executable).with_name("riverbend"))
 _API_SCRIPT = """
 import json, sys, riverbend
@@ -45,26 +34,24 @@ def _build_submission(cluster: LocalCluster, run: PlannedRun) -> list[str]:
     return [*command, "--profile", str(cluster.get_profile_path(run.researcher))]
 
 
-def build_commands(cluster: LocalCluster) -> dict[str, list[str]]:
-    """Integrate the examples, and return each command line by its label."""
-    paths = {Path(name).name: EXAMPLES_DIRECTORY / f"{name}.toml" for name in _EXAMPLES}
-    requests = {
-        ("single_pass", name): tomllib.loads(path.read_text(), parse_float=Decimal)
-        for name, path in paths.items()
-    }
-    runs = [
-        plan_burst(Traffic(run_count=1), [statistic], get_row_counts(cluster), 0)[0]
-        for statistic in asyncio.run(approve_requests(cluster, requests))
+def plan_runs(cluster: LocalCluster, patterns: Sequence[str]) -> list[PlannedRun]:
+    """Integrate the matching examples, and return one run of each."""
+    traffic = Traffic(run_count=1)
+    return [
+        plan_burst(traffic, [statistic], get_row_counts(cluster), 0)[0]
+        for statistic in asyncio.run(approve_examples(cluster, patterns))
     ]
-    run = runs[0]
+
+
+def build_other_commands(cluster: LocalCluster, run: PlannedRun) -> dict[str, list[str]]:
+    """Return the command lines other than `run submit`, by label."""
     profile = str(cluster.get_profile_path(run.researcher))
     data_owner_profile = str(cluster.get_profile_path(f"{cluster.hospitals[0]}-owner-1"))
     request_path = cluster.directory / "diabetes.toml"
     # The example names twelve datasets, and the cluster may have fewer.
-    lines = paths["diabetes"].read_text().split("]\n", 1)[1]
+    lines = (EXAMPLES_DIRECTORY / "diabetes.toml").read_text().split("]\n", 1)[1]
     request_path.write_text(f'title = "x"\npurpose = "x"\ndatasets = {cluster.datasets}\n{lines}')
     commands = {"--help": [_COMMAND, "--help"]}
-    commands |= {f"run submit {item.statistic}": _build_submission(cluster, item) for item in runs}
     for label, argument, profile_path in (
         ("run list", [], profile),
         ("request check", [str(request_path)], profile),
@@ -87,31 +74,54 @@ def measure_command(command: Sequence[str]) -> tuple[float, float]:
     wall_seconds = time.perf_counter() - started_at
     after = resource.getrusage(resource.RUSAGE_CHILDREN)
     if process.returncode or "\nExcluded: " in process.stdout:
-        raise RuntimeError(f"{command} failed: {process.stdout}{process.stderr}")
+        raise RuntimeError(
+            f"{command} failed with exit code {process.returncode}: "
+            f"{process.stdout}{process.stderr}"
+        )
     return wall_seconds, after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+
+
+def report_commands(commands: Mapping[str, Sequence[str]], repeat_count: int) -> dict[str, float]:
+    """Print each command's times, and return its median wall time by label.
+
+    The commands alternate, so that a slow period of the host affects all of them alike.
+    """
+    rounds = [list(map(measure_command, commands.values())) for _ in range(repeat_count + 1)]
+    medians = {}
+    # The first round writes the bytecode caches, and waits until the workers have planned.
+    for label, *samples in zip(commands, *rounds[1:], strict=True):
+        wall_seconds, cpu_seconds = zip(*samples, strict=True)
+        medians[label] = statistics.median(wall_seconds)
+        print(
+            f"{label:40} {medians[label]:7.3f} {max(wall_seconds):7.3f} "
+            f"{statistics.median(cpu_seconds):7.3f}"
+        )
+    return medians
 
 
 def main(argument_list: Sequence[str] | None = None) -> int:
     """Run the benchmark. It raises if a command fails."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.commands", description=__doc__)
     options.add_size_options(parser)
+    options.add_statistics_option(parser)
     parser.set_defaults(rows=600_000, hospitals=12, researchers=11)
     parser.add_argument("--repeats", type=options.parse_count, default=5)
     parser.add_argument("--directory", type=Path, help="keep the cluster here, and reuse it")
     arguments = options.parse_arguments(parser, argument_list)
     with run_cluster(options.build_settings(arguments), arguments.directory) as cluster:
-        print(f"{'seconds':36} {'median':>7} {'maximum':>7} {'CPU':>7}")
-        commands = build_commands(cluster)
-        for command in commands.values():
-            # This writes the bytecode caches, and waits until the workers have planned.
-            measure_command(command)
-        for label, command in commands.items():
-            samples = [measure_command(command) for _ in range(arguments.repeats)]
-            wall_seconds, cpu_seconds = zip(*samples, strict=True)
-            print(
-                f"{label:36} {statistics.median(wall_seconds):7.3f} {max(wall_seconds):7.3f} "
-                f"{statistics.median(cpu_seconds):7.3f}"
-            )
+        runs = plan_runs(cluster, arguments.statistics)
+        print(f"{'seconds':40} {'median':>7} {'maximum':>7} {'CPU':>7}")
+        submissions = {
+            f"run submit {run.statistic}": _build_submission(cluster, run) for run in runs
+        }
+        medians = report_commands(submissions, arguments.repeats)
+        report_commands(build_other_commands(cluster, runs[0]), arguments.repeats)
+        slowest_label = max(medians, key=medians.__getitem__)
+        print(
+            f"run submit of {len(medians)} examples: median "
+            f"{statistics.median(medians.values()):.3f} s, slowest {medians[slowest_label]:.3f} s "
+            f"({slowest_label.split()[-1]})"
+        )
         print(describe_hardware(cluster.directory))
     return 0
 

@@ -115,8 +115,9 @@ def test_hub():
 
 
 def test_commands():
-    output = run_benchmark(f"commands {SIZES} --repeats 1")
-    assert re.search(r"^run submit diabetes( +\d+\.\d+){3}$", output, re.MULTILINE)
+    output = run_benchmark(f"commands {SIZES} --repeats 1 --statistics odds_ratio care_gap")
+    assert re.search(r"^run submit odds_ratio( +\d+\.\d+){3}$", output, re.MULTILINE)
+    assert re.search(r"^run submit of 2 examples: median .+, slowest ", output, re.MULTILINE)
 
 
 def test_resources():
