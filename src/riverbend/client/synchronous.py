@@ -7,8 +7,6 @@ import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import uvloop
-
 from riverbend.client.asynchronous import AsyncClient
 
 Parameters = ParamSpec("Parameters")
@@ -17,8 +15,12 @@ T = TypeVar("T")
 
 @functools.cache
 def _get_loop(_process_id: int) -> asyncio.AbstractEventLoop:
-    """Return the loop that all clients of a process share. A forked child starts its own."""
-    loop = uvloop.new_event_loop()
+    """Return the loop that all clients of a process share. A forked child starts its own.
+
+    It is never uvloop, whatever the event loop policy: in a daemon thread, uvloop causes a
+    segmentation fault if an event arrives after the interpreter has been finalized.
+    """
+    loop = asyncio.SelectorEventLoop()
     threading.Thread(target=loop.run_forever, name="riverbend", daemon=True).start()
     return loop
 
