@@ -53,6 +53,8 @@ _MIN_RESERVE, _MAX_RESERVE = 2048, 32_768
 # A timer that is this late shows that other processes need the CPU, so drawing noise pauses.
 _MAX_TIMER_DELAY_SECONDS = 0.01
 _REFILL_PAUSE_SECONDS = 0.5
+# Without a sleep between batches, a worker would keep its core for a whole time slice.
+_REFILL_INTERVAL_SECONDS = 0.001
 
 
 @dataclass(slots=True)
@@ -128,14 +130,15 @@ class _Worker:
         self._refill_noise(time.monotonic() + delay_seconds)
 
     def _refill_noise(self, due_time: float) -> None:
-        """Draw one short batch per loop iteration, while no process waits for this core."""
+        """Draw one short batch per timer, while no process waits for this core."""
         loop, now = asyncio.get_running_loop(), time.monotonic()
         if now < self._last_task_time + _IDLE_SECONDS:
             self._release_memory()
         elif now > due_time + _MAX_TIMER_DELAY_SECONDS:
             loop.call_later(_REFILL_PAUSE_SECONDS, self._refill_noise, now + _REFILL_PAUSE_SECONDS)
         elif refill_reserve(self._reserve_count):
-            loop.call_soon(self._refill_noise, now)
+            due_time = time.monotonic() + _REFILL_INTERVAL_SECONDS
+            loop.call_later(_REFILL_INTERVAL_SECONDS, self._refill_noise, due_time)
         else:
             self._is_idle_work_scheduled = False
 
