@@ -65,9 +65,31 @@ def _list_used_elements(name: str, position: int, arguments: tuple[Any, ...]) ->
         lows, highs = (to_numpy(item).astype(np.int64) for item in arguments[1:])
         lengths = np.maximum(highs - lows, 0)
         return np.repeat(lows - np.cumsum(lengths) + lengths, lengths) + np.arange(lengths.sum())
+    if name == "match_tree":
+        return _list_tree_words(*arguments[:8]) if position == 0 else np.zeros(0, np.int64)
     if name == "search_ranges" and position == 0:
         return to_numpy(arguments[2]).astype(np.int64)
     if name in ("gather_values", "rank_bits") and position < len(arguments) - 1:
         indexes = to_numpy(arguments[-1]).astype(np.int64)
         return indexes // 64 if position == 1 else indexes
     return np.arange(0, vector.length, step)
+
+
+def _list_tree_words(*arguments: Any) -> NDArray[np.int64]:
+    """Return the words that match_tree reads, if the block's rows are typical of the segment."""
+    _, _, node_vector, leaves, first_row, length, low, high = arguments
+    nodes = to_numpy(node_vector).reshape(-1, 3).astype(np.int64)
+    row_count, visited = 64 * nodes[min(1, len(nodes) - 1), 1], set()
+    for edge in np.searchsorted(to_numpy(leaves), [low, high + 1]):
+        index, first, end = 0, 0, leaves.length
+        while first < edge < end:
+            visited.add(index)
+            split = nodes[index, 0]
+            index += 1 if edge < split else split - first
+            first, end = (first, split) if edge < split else (split, end)
+    words = [np.zeros(0, np.int64)]
+    for index in visited:
+        first, size = nodes[index, 1], nodes[index + 1, 1] - nodes[index, 1]
+        start, end = (size * row // row_count for row in (first_row, first_row + length))
+        words.append(np.arange(first + start, first + end))
+    return np.concatenate(words)

@@ -61,10 +61,11 @@ def test_derived_arrays_agree_with_the_rows(tmp_path):
         assert list(np.diff(segment.read_array(f"{prefix}/offsets"))) == list(map(len, groups))
         expected_starts = np.concatenate([np.diff(patients[g], prepend=-1) != 0 for g in groups])
         assert (segment.read_array(f"{prefix}/starts") == expected_starts).all()
-        for name in segment.description.arrays:
-            if name.partition("#")[0] in projection.columns:
-                copied_codes = segment.read_array(f"{prefix}/{name}")
-                assert (copied_codes == segment.read_array(name)[rows]).all()
+        for column in map(snapshot.columns.get, projection.columns):
+            suffixes = [f"#{bit}" for bit in range(column.plane_count)] or [""]
+            for suffix in suffixes + ["#valid"] * column.has_validity:
+                copied_codes = segment.read_array(f"{prefix}/{column.name}{suffix}")
+                assert (copied_codes == segment.read_array(column.name + suffix)[rows]).all()
 
 
 def test_removing_a_patient_changes_no_other_patients_order_or_seed(tmp_path):

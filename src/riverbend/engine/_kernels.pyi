@@ -88,6 +88,20 @@ def match_range(
 def match_set(codes: Vector, members: Vector, /) -> Vector:
     """Return the bit of members for each code, modulo 2**16."""
 
+def match_tree(
+    words: Vector,
+    ranks: Vector,
+    nodes: Vector,
+    leaves: Vector,
+    first_row: int,
+    length: int,
+    low: int,
+    high: int,
+    mask: Vector | int,
+    /,
+) -> Vector:
+    """Like match_range, for `length` rows of a wavelet tree (see snapshot_trees.py)."""
+
 def match_planes(
     truth_table: int, mask: Vector | int, a: Vector, b: Vector, c: Vector, /
 ) -> Vector:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from riverbend.engine.snapshot_format import (
     FILE_PADDING,
     MANIFEST_NAME,
+    SPARSE_SUFFIXES,
     Manifest,
     Segment,
     SnapshotError,
@@ -59,9 +60,17 @@ class MappedSegment:
     def read_array(self, name: str) -> NDArray[Any]:
         """Return the array called name. A bitmap is unpacked to one byte per bit.
 
-        The array of an identifier is computed if the segment leaves it out.
+        A sparse array is expanded, and that of an identifier is computed if it is left out.
         """
         array = self.description.arrays.get(name)
+        if array is None and name + SPARSE_SUFFIXES[0] in self.description.arrays:
+            present, _, values = (self.read_array(name + suffix) for suffix in SPARSE_SUFFIXES)
+            indexes = np.flatnonzero(present.view(np.bool_))
+            if len(indexes) != len(values) - 1:
+                raise SnapshotError(f"{name} in {self.path} has the wrong number of values")
+            codes = np.full(len(present), values[-1])
+            codes[indexes] = values[:-1]
+            return codes
         if array is None:
             return compute_ordinals(self.read_array("offsets"))
         if array.bit_width == 1:

@@ -18,6 +18,14 @@ byte i // 8. A segment's arrays are:
     NAME#valid    bitmap, per row: set where the code is not NULL, if the column has_validity
 
 An identifier's array is left out of a segment in which each code equals the row's `_ordinal`.
+An array NAME of codes in which one default code is frequent can be stored sparsely instead:
+
+    NAME#present  bitmap, per row: set where the code is not the default. If that is NULL, it shares
+                  the bytes of NAME#valid.
+    NAME#ranks    32 bits, per 64 rows: the number of bits that are set before those rows
+    NAME#values   8 to 64 bits: the codes of the rows in NAME#present, and then the default
+
+A column can also have a wavelet tree, whose arrays snapshot_trees.py lists.
 
 A projection copies rows, ordered by (partition, row number). For the projection on column P:
 
@@ -47,6 +55,10 @@ MAX_PLANE_COUNT = 3
 MONTH_SUFFIX = ".month"
 _MAX_HASHING_THREADS = 8
 VALIDITY_SUFFIX = "#valid"
+SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
+LEAVES_SUFFIX = "#leaves"
+# In the order of the arguments of the kernel match_tree.
+TREE_SUFFIXES = ("#tree", "#tree_ranks", "#nodes", LEAVES_SUFFIX)
 
 
 class SnapshotError(Exception):

@@ -14,6 +14,9 @@ from riverbend.engine.snapshot_encoding import PatientBlock
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
+    LEAVES_SUFFIX,
+    MONTH_SUFFIX,
+    SPARSE_SUFFIXES,
     VALIDITY_SUFFIX,
     Projection,
     Segment,
@@ -21,11 +24,17 @@ from riverbend.engine.snapshot_format import (
     StoredColumn,
 )
 from riverbend.engine.snapshot_layout import Layout, list_ranked_identifiers
+from riverbend.engine.snapshot_trees import build_tree, compute_ranks, find_coarse_leaves
 
 # A projection's largest partitions get a bitmap of their patients, if they have this many entries
 # per patient. For the others, deriving it from the row numbers is as fast.
 _MAX_PATIENT_BITMAP_COUNT = 32
 _MIN_ENTRIES_PER_PATIENT = 1 / 32
+# An array is stored sparsely if that saves this share of it, and this much for each of the
+# segment's rows. Smaller savings are not worth the time that expanding it takes.
+_MIN_SPARSE_SAVED_SHARE = 1 / 3
+_MIN_SPARSE_SAVED_BYTES = 0.5
+_DEFAULT_SAMPLE_SIZE = 4096
 # Linux caches a file in huge pages, which scans read faster, only where one write covers a page.
 _HUGE_PAGE_BYTES = 2 << 20
 
@@ -43,8 +52,9 @@ class WrittenSegment:
 class _ArrayWriter:
     """Appends aligned arrays to a file, and keeps their positions and the file's hash."""
 
-    def __init__(self, file: BinaryIO) -> None:
+    def __init__(self, file: BinaryIO, row_count: int) -> None:
         self._file = file
+        self._row_count = row_count
         self._pending = bytearray()
         self.digest = hashlib.sha256()
         self.arrays: dict[str, StoredArray] = {}
@@ -73,12 +83,38 @@ class _ArrayWriter:
         self.write_bytes(bytes(-self.size % ARRAY_ALIGNMENT))
 
     def write_codes(self, prefix: str, column: StoredColumn, codes: Array) -> None:
-        if not column.plane_count:
-            self.write_array(prefix + column.name, codes)
+        """Write the arrays of one column of the segment or, with its prefix, of a projection."""
         for bit in range(column.plane_count):
             self.write_array(f"{prefix}{column.name}#{bit}", codes & (1 << bit) != 0)
         if column.has_validity:
             self.write_array(prefix + column.name + VALIDITY_SUFFIX, codes < column.value_count)
+        if not column.plane_count and not self._write_sparse(prefix + column.name, column, codes):
+            self.write_array(prefix + column.name, codes)
+
+    def _write_sparse(self, name: str, column: StoredColumn, codes: Array) -> bool:
+        """Write codes sparsely if that saves enough, and return whether it does."""
+        if not len(codes):
+            return False
+        sample = codes[:: len(codes) // _DEFAULT_SAMPLE_SIZE + 1]
+        distinct_codes, counts = np.unique(sample, return_counts=True)
+        default = distinct_codes[counts.argmax()]
+        present = codes != default
+        shares_validity = column.has_validity and default == column.value_count
+        saved_bytes = (len(codes) - np.count_nonzero(present)) * codes.itemsize
+        saved_bytes -= len(codes) * (1 if shares_validity else 3) // 16
+        if saved_bytes < max(
+            _MIN_SPARSE_SAVED_SHARE * codes.nbytes, _MIN_SPARSE_SAVED_BYTES * self._row_count
+        ):
+            return False
+        present_name, ranks_name, values_name = (name + suffix for suffix in SPARSE_SUFFIXES)
+        if shares_validity:
+            self.arrays[present_name] = self.arrays[name + VALIDITY_SUFFIX]
+        else:
+            self.write_array(present_name, present)
+        indexes = np.flatnonzero(present)
+        self.write_array(ranks_name, compute_ranks(indexes, len(codes)))
+        self.write_array(values_name, np.append(codes.take(indexes), default))
+        return True
 
 
 def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> WrittenSegment:
@@ -100,16 +136,16 @@ def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> Wri
     del row_order
     patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts)
     with path.open("wb") as file:
-        writer = _ArrayWriter(file)
+        writer = _ArrayWriter(file, len(patients))
         writer.write_array("offsets", offsets.astype("<u4"))
         writer.write_array("seeds", (hashes[patient_order] >> np.uint64(48)).astype("<u2"))
-        ranks = np.searchsorted(offsets, np.arange(0, len(patients), 64))
-        writer.write_array("ranks", ranks.astype("<u4"))
+        writer.write_array("ranks", compute_ranks(offsets, len(patients)))
         writer.write_array("starts", _mark_changes(patients))
         for name, column in layout.columns.items():
             is_required = name not in list_ranked_identifiers(layout.schema) or column.has_nulls
             if is_required or not np.array_equal(codes[name], compute_ordinals(offsets)):
                 writer.write_codes("", column, codes[name])
+        _write_trees(writer, layout, codes)
         for projection in layout.projections:
             _write_projection(writer, layout, projection, codes, patients)
         writer.write_bytes(bytes(FILE_PADDING))
@@ -129,6 +165,22 @@ def _mark_changes(values: Array) -> Array:
     is_changed = np.ones(len(values), bool)
     np.not_equal(values[1:], values[:-1], out=is_changed[1:])
     return is_changed
+
+
+def _write_trees(writer: _ArrayWriter, layout: Layout, codes: dict[str, Array]) -> None:
+    """Write a wavelet tree for each array of numbers or dates of up to 16 bits.
+
+    Text is rarely tested for a range, and a sparse array already takes few bits per row.
+    """
+    for column in layout.schema.columns:
+        array = writer.arrays.get(name := column.name)
+        if column.type in ("text", "identifier") or array is None or array.bit_width > 16:
+            continue
+        for suffix, values in build_tree(codes[name]).items():
+            writer.write_array(name + suffix, values)
+        if (months := codes.get(name + MONTH_SUFFIX)) is not None:
+            leaves = find_coarse_leaves(codes[name], months)
+            writer.write_array(name + MONTH_SUFFIX + LEAVES_SUFFIX, leaves)
 
 
 def _write_projection(

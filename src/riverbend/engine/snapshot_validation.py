@@ -10,7 +10,10 @@ from numpy.typing import NDArray
 
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
+    LEAVES_SUFFIX,
     MONTH_SUFFIX,
+    SPARSE_SUFFIXES,
+    TREE_SUFFIXES,
     VALIDITY_SUFFIX,
     Manifest,
     Projection,
@@ -19,6 +22,12 @@ from riverbend.engine.snapshot_format import (
     StoredColumn,
     get_bit_width,
     get_plane_count,
+)
+from riverbend.engine.snapshot_trees import (
+    RANK_WORD_COUNT,
+    build_tree,
+    compute_ranks,
+    find_coarse_leaves,
 )
 from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import Column, validate_schema
@@ -72,9 +81,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
         and np.diff(offsets).max() <= manifest.max_patient_row_count
         and bool((np.diff(offsets, 2) >= 0).all())
         and np.array_equal(np.flatnonzero(segment.read_array("starts")), offsets[:-1])
-        and np.array_equal(
-            segment.read_array("ranks"), np.searchsorted(offsets, np.arange(0, row_count, 64))
-        ),
+        and np.array_equal(segment.read_array("ranks"), compute_ranks(offsets, row_count)),
         f"{file_name} has inconsistent patient boundaries",
     )
     for column in manifest.columns:
@@ -85,6 +92,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
         is_in_range = codes.max() < column.value_count + column.has_nulls
         _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
+    _validate_search_structures(manifest, segment)
     for projection in manifest.projections:
         prefix = f"{projection.column}/"
         rows = segment.read_array(prefix + "rows")
@@ -105,6 +113,25 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             has_entry = np.bincount(patients, minlength=len(offsets) - 1) > 0
             is_equal = np.array_equal(segment.read_array(name), has_entry)
             _require(is_equal, f"{name} in {file_name} does not match its partition")
+
+
+def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") -> None:
+    """Raise SnapshotError unless the trees, and the ranks of sparse arrays, fit their codes."""
+    names, expected = segment.description.arrays.keys(), {}
+    present_suffix, ranks_suffix, _ = SPARSE_SUFFIXES
+    for name in names:
+        if name.endswith(present_suffix):
+            present = segment.read_array(name)
+            ranks = compute_ranks(np.flatnonzero(present), len(present))
+            expected[name.removesuffix(present_suffix) + ranks_suffix] = ranks
+    for column in _list_tree_columns(manifest, segment.description):
+        codes, month = segment.read_array(column.name), column.name + MONTH_SUFFIX
+        expected |= {column.name + key: values for key, values in build_tree(codes).items()}
+        if month + LEAVES_SUFFIX in names:
+            expected[month + LEAVES_SUFFIX] = find_coarse_leaves(codes, segment.read_array(month))
+    for name, values in expected.items():
+        is_equal = np.array_equal(segment.read_array(name), values)
+        _require(is_equal, f"{name} in {segment.description.file_name} does not match its column")
 
 
 def _require(condition: bool | np.bool_, problem: str) -> None:
@@ -147,6 +174,34 @@ def _list_patient_bitmaps(projection: Projection, segment: Segment) -> list[tupl
     return [(name, index) for index, name in enumerate(names) if name in segment.arrays]
 
 
+def _list_tree_columns(manifest: Manifest, segment: Segment) -> list[StoredColumn]:
+    """Return the columns that can have a wavelet tree, and have one in segment."""
+    return [
+        column
+        for column in manifest.columns
+        if {column.name, column.name + TREE_SUFFIXES[0]} <= segment.arrays.keys()
+        and get_bit_width(column.value_count) <= 16
+    ]
+
+
+def _get_length(segment: Segment, name: str) -> int:
+    return segment.arrays[name].length if name in segment.arrays else 0
+
+
+def _list_tree_shapes(
+    manifest: Manifest, segment: Segment
+) -> Iterator[tuple[str, tuple[int, int]]]:
+    for column in _list_tree_columns(manifest, segment):
+        words, ranks, nodes, leaves = (column.name + suffix for suffix in TREE_SUFFIXES)
+        word_count, leaf_count = _get_length(segment, words), max(_get_length(segment, leaves), 1)
+        yield words, (word_count, 64)
+        yield ranks, (word_count // RANK_WORD_COUNT + 1, 32)
+        yield nodes, (3 * leaf_count, 32)
+        yield leaves, (leaf_count, 32)
+        if any(item.name == column.name + MONTH_SUFFIX for item in manifest.columns):
+            yield column.name + MONTH_SUFFIX + LEAVES_SUFFIX, (leaf_count, 32)
+
+
 def _list_array_shapes(
     manifest: Manifest, segment: Segment
 ) -> Iterator[tuple[str, tuple[int, int]]]:
@@ -154,16 +209,16 @@ def _list_array_shapes(
     yield "offsets", (segment.patient_count + 1, 32)
     yield "seeds", (segment.patient_count, 16)
     yield "ranks", (-(-segment.row_count // 64), 32)
+    yield from _list_tree_shapes(manifest, segment)
     identifiers = {column.name for column in manifest.schema.columns if column.type == "identifier"}
-    omitted = identifiers - segment.arrays.keys()
+    omitted = identifiers - {name.partition("#")[0] for name in segment.arrays}
     stored = tuple(
         column for column in manifest.columns if column.name not in omitted or column.has_nulls
     )
     tables = [("", segment.row_count, stored)]
     for projection in manifest.projections:
         prefix = f"{projection.column}/"
-        rows = segment.arrays.get(prefix + "rows")
-        entry_count = rows.length if rows else 0
+        entry_count = _get_length(segment, prefix + "rows")
         yield prefix + "offsets", (len(projection.partitions) + 1, 32)
         yield prefix + "rows", (entry_count, 32)
         for name, _ in _list_patient_bitmaps(projection, segment):
@@ -173,4 +228,10 @@ def _list_array_shapes(
     for prefix, length, columns in tables:
         yield prefix + "starts", (length, 1)
         for name, bit_width in itertools.chain(*map(_list_code_arrays, columns)):
-            yield prefix + name, (length, bit_width)
+            present, ranks, values = (prefix + name + suffix for suffix in SPARSE_SUFFIXES)
+            if bit_width > 1 and present in segment.arrays:
+                yield present, (length, 1)
+                yield ranks, (-(-length // 64), 32)
+                yield values, (max(_get_length(segment, values), 1), bit_width)
+            else:
+                yield prefix + name, (length, bit_width)

@@ -411,6 +411,7 @@ KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b,
 
 #include "plane_kernels.h"
 #include "range_kernels.h"
+#include "tree_kernels.h"
 
 /* Consecutive rows often share a cell, so they add to four tables that lie stride apart. */
 KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
@@ -434,6 +435,8 @@ const Kernels KERNELS = {
     .shift_bits = shift_bits,
     .compress_bits = compress_bits,
     .expand_bits = expand_bits,
+    .deposit_child = deposit_child,
+    .finish_match = finish_match,
     .scan_bits = scan_bits,
     .find_bits = find_bits,
     .set_bits = set_bits,

@@ -32,6 +32,8 @@ typedef uint64_t u64;
 #define PLANE_WORD_COUNT 64
 typedef u64 Plane[PLANE_WORD_COUNT];
 
+/* A result is stored, is stored inverted, or is added to the output modulo 2. */
+enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 
 /* a * a_factor + b * b_factor + constant + index * step */
@@ -89,6 +91,11 @@ typedef struct {
     void (*compress_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length,
                           int is_sparse);
     void (*expand_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
+    /* Deposits the bits of input from position on where the bits of node equal side. */
+    void (*deposit_child)(u64 *output, const u64 *input, size_t position, const u64 *node,
+                          size_t word_count, int side, enum deposit_mode mode);
+    /* Shifts bits towards index 0 in place, and keeps those in mask unless it is NULL. */
+    void (*finish_match)(u64 *bits, const u64 *mask, size_t length, int shift);
     void (*scan_bits)(u64 *output, const u64 *input, const u64 *starts, size_t length,
                       int only_first);
     void (*find_bits)(u32 *output, const u64 *input, size_t length);

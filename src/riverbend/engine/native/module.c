@@ -145,6 +145,7 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 #include "value_functions.h"
 #include "cell_functions.h"
 #include "run_functions.h"
+#include "tree_functions.h"
 
 static int list_kernels(const Kernels **supported) {
     int count = 0;
@@ -213,6 +214,7 @@ static PyMethodDef methods[] = {
     METHOD(blend_values),
     METHOD(match_range),
     METHOD(match_set),
+    METHOD(match_tree),
     METHOD(compress_vector),
     METHOD(expand_vector),
     METHOD(gather_values),

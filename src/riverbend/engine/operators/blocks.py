@@ -25,6 +25,8 @@ MIN_ROWS_PER_RANGE = 150
 MAX_RANGE_SHARE = 0.6
 # The patient of each selected row is looked up if the block has this many rows for each of them.
 _MIN_ROWS_PER_RANKED_ROW = 120
+# A smaller share of the rows is tested in the column's array, of which it needs few cache lines.
+_MIN_TREE_SEARCH_SHARE = 0.02
 
 
 class BlockTooLargeError(Exception):
@@ -62,9 +64,21 @@ class Block(Rows):
 
     def read_range(self, name: str, first: int, length: int) -> Vector:
         """Return `length` elements of one of the segment's arrays."""
-        vector = self.segment.vectors[name]
+        vector = self.segment.read_range(name, first, length)
         self.stored_byte_count += length * vector.bit_width >> 3
-        return kernels.slice_vector(vector, first, length, 0)
+        return vector
+
+    def match_stored(
+        self, column: Operand, low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        tree = self.segment.trees.get(column.stored_name)
+        if tree is None or (
+            not isinstance(mask, int)
+            and kernels.count_bits(mask) < _MIN_TREE_SEARCH_SHARE * self.length
+        ):
+            return None
+        self.stored_byte_count += self.length // 4
+        return kernels.match_tree(*tree, self.first_row, self.length, low, high, mask)
 
     def read_patient_array(self, name: str, first: int = 0, shift: int = 0) -> Vector:
         """Return the element at index + shift for each of the block's patients from `first` on."""
@@ -114,7 +128,7 @@ class Block(Rows):
             return kernels.merge_planes(0, *planes)
         if column.stored_name == ROW_NAME:
             return row_numbers
-        return kernels.gather_values(self.segment.vectors[column.stored_name], row_numbers)
+        return self.segment.gather_values(column.stored_name, row_numbers)
 
     def is_stored(self, operand: Operand | None) -> bool:
         return operand is not None and bool(operand.stored_name)
@@ -124,7 +138,7 @@ class Block(Rows):
         if operand is None:
             return False
         name = operand.planes[0].stored_name if operand.planes else operand.stored_name
-        return prefix + name in self.segment.vectors
+        return self.segment.has_array(prefix + name)
 
 
 class PatientRanges(GroupSubset):
@@ -172,8 +186,7 @@ class PatientRanges(GroupSubset):
                 add_vectors(self._ends[0], self.offsets, -1), self.starts
             )
             return add_vectors(shifts, 0, step=1)
-        stored = self._block.segment.vectors[operand.stored_name]
-        return kernels.copy_ranges(stored, *self._ends)
+        return self._block.segment.copy_ranges(operand.stored_name, *self._ends)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         is_last = mask is self.__dict__.get("ends")
@@ -273,8 +286,7 @@ class PartitionEntries(ProjectionRows):
         super().__init__(block, prefix, 0, length)
 
     def _read_array(self, name: str) -> Vector:
-        vector = self._block.segment.vectors[self._prefix + name]
-        return kernels.copy_ranges(vector, self._lows, self._highs)
+        return self._block.segment.copy_ranges(self._prefix + name, self._lows, self._highs)
 
 
 class MergedPartitions(Subset):

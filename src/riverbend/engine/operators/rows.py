@@ -109,6 +109,12 @@ class Rows:
             return kernels.merge_planes(mask, *map(self.get_vector, column.planes))
         return kernels.compress_vector(self.get_vector(column), mask)
 
+    def match_stored(
+        self, column: Operand, low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        """Return what match_range would for column, if an index of the snapshot is faster."""
+        return None
+
     def is_stored(self, operand: Operand | None) -> bool:
         """Return whether operand is read directly from the snapshot."""
         return False

@@ -7,14 +7,19 @@ from collections.abc import Iterable
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
+from riverbend.engine.operators.sparse import SparseArray
 from riverbend.engine.scalars.arrays import Values, to_months
 from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
 from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.snapshot import MappedSegment, Snapshot
 from riverbend.engine.snapshot_format import (
+    LEAVES_SUFFIX,
     MONTH_SUFFIX,
+    SPARSE_SUFFIXES,
+    TREE_SUFFIXES,
     VALIDITY_SUFFIX,
     Projection,
     SnapshotError,
@@ -39,9 +44,17 @@ class SegmentVectors:
             name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
             for name, array in segment.description.arrays.items()
         }
+        self._sparse_arrays = {
+            name: SparseArray(self.vectors, name)
+            for name in _list_array_names(self.vectors, SPARSE_SUFFIXES[0])
+        }
+        # The leading arguments of match_tree, by column.
+        self.trees = {
+            name: self._get_tree(name) for name in _list_array_names(self.vectors, LEAVES_SUFFIX)
+        }
         for column in columns:
             # Row numbers replace an increasing identifier, so this is rare.
-            if not (column.plane_count or column.is_increasing or column.name in self.vectors):
+            if not (column.plane_count or column.is_increasing or self.has_array(column.name)):
                 self.vectors[column.name] = from_numpy(
                     segment.read_array(column.name).view(np.uint32)
                 )
@@ -53,6 +66,33 @@ class SegmentVectors:
         }
         self._start_bytes = memoryview(self.vectors["starts"])
         self._small_patient_counts: dict[int, int] = {}
+
+    def _get_tree(self, name: str) -> tuple[Vector, Vector, Vector, Vector]:
+        owner = name.removesuffix(MONTH_SUFFIX)
+        words, ranks, nodes, _ = (self.vectors[owner + suffix] for suffix in TREE_SUFFIXES)
+        return words, ranks, nodes, self.vectors[name + LEAVES_SUFFIX]
+
+    def has_array(self, name: str) -> bool:
+        """Return whether the segment stores the array `name`, plainly or sparsely."""
+        return name in self.vectors or name in self._sparse_arrays
+
+    def read_range(self, name: str, first: int, length: int) -> Vector:
+        """Return `length` elements of the array `name`, from index `first` on."""
+        if name in self._sparse_arrays:
+            return self._sparse_arrays[name].read_range(first, length)
+        return kernels.slice_vector(self.vectors[name], first, length, 0)
+
+    def gather_values(self, name: str, indexes: Vector) -> Vector:
+        """Return the element of the array `name` at each of indexes."""
+        if name in self._sparse_arrays:
+            return self._sparse_arrays[name].gather_values(indexes)
+        return kernels.gather_values(self.vectors[name], indexes)
+
+    def copy_ranges(self, name: str, lows: Vector, highs: Vector) -> Vector:
+        """Return the elements of the array `name` from each of lows up to its high."""
+        if name in self._sparse_arrays:
+            return self._sparse_arrays[name].copy_ranges(lows, highs)
+        return kernels.copy_ranges(self.vectors[name], lows, highs)
 
     def count_small_patients(self, max_row_count: int) -> int:
         """Return how many patients have at most max_row_count rows. They precede the others."""
@@ -185,6 +225,10 @@ def get_storage(snapshot: Snapshot) -> Storage:
     if snapshot not in _storages:
         _storages[snapshot] = Storage(snapshot)
     return _storages[snapshot]
+
+
+def _list_array_names(names: Iterable[str], suffix: str) -> list[str]:
+    return [name.removesuffix(suffix) for name in names if name.endswith(suffix)]
 
 
 def _create_encoding(column: StoredColumn, is_text: bool) -> Encoding:

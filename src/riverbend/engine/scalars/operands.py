@@ -30,6 +30,11 @@ class RowSource(Protocol):
     def get_vector(self, operand: "Operand") -> Vector:
         """Return the codes of operand."""
 
+    def match_stored(
+        self, column: "Operand", low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        """Return what match_range would for column, if an index of the snapshot is faster."""
+
 
 class Operand:
     """A value for each row, as codes of `encoding` in a vector of any sufficient width.
@@ -204,12 +209,13 @@ def match_any(predicates: Iterable[Predicate]) -> Predicate:
 def match_codes(operand: Operand, low: int, high: int) -> Predicate:
     """Return where the code of operand is in the cyclic range from low to high."""
     bit_width = operand.encoding.bit_width
-    predicate = Predicate(
-        operand.tokens,
-        lambda rows, mask: kernels.match_range(
-            bit_width, rows.get_vector(operand), 0, low, high, mask
-        ),
-    )
+
+    def narrow(rows: RowSource, mask: Vector | int) -> Vector:
+        return rows.match_stored(operand, low % 2**bit_width, high % 2**bit_width, mask) or (
+            kernels.match_range(bit_width, rows.get_vector(operand), 0, low, high, mask)
+        )
+
+    predicate = Predicate(operand.tokens, narrow)
     predicate.source = operand
     return predicate
 

@@ -1,0 +1,79 @@
+"""Wavelet trees and sparse arrays give what the plain array of codes gives."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.operators.storage import get_storage
+from riverbend.engine.snapshot_trees import build_tree
+from riverbend.engine.vectors import from_numpy, to_numpy
+from tests.engine.cases import write_synthetic_rows
+
+pytestmark = pytest.mark.usefixtures("instruction_set")
+
+
+def draw_codes(generator, shape, length):
+    return {
+        "constant": np.full(length, 7),
+        "two values": 300 * generator.integers(0, 2, length),
+        "uniform": generator.integers(0, 600, length),
+        "sorted": np.sort(generator.integers(0, 600, length)),
+        "geometric": generator.geometric(0.5, length),
+    }[shape].astype(np.uint16)
+
+
+@pytest.mark.parametrize("shape", ["constant", "two values", "uniform", "sorted", "geometric"])
+@pytest.mark.parametrize("length", [1, 64, 65, 1024, 40_001])
+def test_tree_matches_any_range_of_any_rows(shape, length):
+    generator = np.random.default_rng(length)
+    codes = draw_codes(generator, shape, length)
+    tree = list(map(from_numpy, build_tree(codes).values()))
+    for _ in range(60):
+        first, end = sorted(generator.choice([0, length, *generator.integers(0, length, 3)], 2))
+        low, high = generator.choice([0, 65_535, *generator.integers(0, codes.max() + 2, 4)], 2)
+        part, mask = codes[first:end], generator.random(end - first) < 0.7
+        expected = (part >= low) & (part <= high) if low <= high else (part >= low) | (part <= high)
+        for argument, selected in ((0, expected), (from_numpy(mask), expected & mask)):
+            bits = kernels.match_tree(*tree, first, end - first, low, high, argument)
+            np.testing.assert_array_equal(to_numpy(bits), selected)
+            assert kernels.count_bits(bits) == selected.sum()
+
+
+def test_tree_takes_about_the_entropy_of_its_codes():
+    codes = draw_codes(np.random.default_rng(0), "geometric", 100_000)
+    assert 2 * len(codes) * 0.95 < 64 * len(build_tree(codes)["#tree"]) < 2 * len(codes) * 1.05
+
+
+def test_damaged_tree_gives_a_result_or_an_error():
+    generator, result_count = np.random.default_rng(0), 0
+    arrays = list(build_tree(draw_codes(generator, "uniform", 20_000) // 8).values())
+    for _ in range(1500):
+        damaged = [array.copy() for array in arrays]
+        array = damaged[generator.integers(len(damaged))]
+        indexes = generator.integers(0, len(array), 20)
+        array[indexes] ^= array.dtype.type(1 << generator.choice([0, 3, 6, 9, 31]))
+        if generator.random() < 0.1:
+            damaged = [item[: generator.integers(2 * len(item))] for item in damaged]
+        first, low, high = generator.integers(0, (20_000, 80, 80))
+        with contextlib.suppress(ValueError):
+            kernels.match_tree(*map(from_numpy, damaged), first, 20_000 - first, low, high, 0)
+            result_count += 1
+    assert 500 < result_count < 1500
+
+
+@pytest.mark.parametrize("name", ["length_of_stay", "hba1c", "diagnosis_code/hba1c"])
+def test_sparse_array_is_read_like_a_plain_one(name, tmp_path):
+    snapshot, generator = write_synthetic_rows(tmp_path, 6000, 10**6), np.random.default_rng(0)
+    (segment,), codes = get_storage(snapshot).segments, snapshot.segments[0].read_array(name)
+    assert name not in segment.vectors
+    ends = np.sort([0, 0, *generator.integers(0, 6000, 96), 6000, 6000]).astype(np.uint32)
+    lows, highs = ends[:-1], ends[1:]
+    for low, high in zip(lows.tolist(), highs.tolist(), strict=True):
+        assert list(to_numpy(segment.read_range(name, low, high - low))) == list(codes[low:high])
+    copied = segment.copy_ranges(name, from_numpy(lows), from_numpy(highs))
+    np.testing.assert_array_equal(to_numpy(copied), codes)
+    indexes = generator.permutation(6000).astype(np.uint32)
+    gathered = segment.gather_values(name, from_numpy(indexes))
+    np.testing.assert_array_equal(to_numpy(gathered), codes[indexes])
