@@ -109,13 +109,14 @@ async def serve_commands(config):
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
     loop.add_signal_handler(signal.SIGTERM, reader.feed_eof)
     await commands.replica.start()
-    while line := await reader.readline():
-        name, arguments = json.loads(line)
-        try:
-            reply = {"result": await getattr(commands, name)(*arguments)}
-        except RiverbendError as error:
-            reply = {"error": type(error).__name__, "message": str(error)}
-        print(json.dumps(reply), flush=True)
+    with commands.replica.subscribe_to_commits():
+        while line := await reader.readline():
+            name, arguments = json.loads(line)
+            try:
+                reply = {"result": await getattr(commands, name)(*arguments)}
+            except RiverbendError as error:
+                reply = {"error": type(error).__name__, "message": str(error)}
+            print(json.dumps(reply), flush=True)
     await commands.replica.stop()
 
 

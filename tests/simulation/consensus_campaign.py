@@ -124,7 +124,7 @@ def run_seed(seed):
         group = SimulatedGroup(
             simulation, "node", member_count, lambda _: KeyValueStore(), choose([3, 20, 1000])
         )
-        group.announces_commits = simulation.draw_chance(0.5)
+        group.subscribed_names = {name for name in group.replicas if simulation.draw_chance(0.5)}
         randomize_network(simulation)
         faults = FaultInjector(group, choose([0.15, 0.4, 1.0]), simulation.draw_chance(0.3))
         workload = Workload(group, choose([0.05, 0.2]))

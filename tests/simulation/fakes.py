@@ -60,12 +60,12 @@ class FakeCredentials:
 class ReplicaAdapter:
     """The interface of Replica, on a SimulatedReplica."""
 
-    def __init__(self, config, credentials, state_machine, announces_commits):
+    def __init__(self, config, credentials, state_machine):
         self.on_applied = self.on_role_change = self.on_restored = None
         self.members = [Member(item.name, Address(item.name), "") for item in config.members]
         self._process = get_process()
         self._replica = self._process.replica
-        self._process.deployment.groups[config.group].announces_commits = announces_commits
+        self.subscribe_to_commits = self._replica.subscribe_to_commits
         self.is_deferrable = lambda _: False
         self._replica.is_deferrable = lambda command: self.is_deferrable(command)
 

@@ -20,7 +20,8 @@ class SimulatedGroup:
         self.name = name
         self.create_state_machine = create_state_machine
         self.snapshot_interval = snapshot_interval
-        self.announces_commits = True
+        # The names of the replicas that have a subscriber whenever they run.
+        self.subscribed_names = set()
         self.checker = SafetyChecker(self)
         members = tuple(self._create_member(number + 1) for number in range(member_count))
         self.checker.members = members

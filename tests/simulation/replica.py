@@ -1,5 +1,6 @@
 """A simulated process that runs the production ConsensusNode and a StateMachine."""
 
+import contextlib
 import math
 import sqlite3
 
@@ -65,6 +66,18 @@ class SimulatedReplica:
         arguments = (name, new_member, timeout_seconds, complete)
         self._submit(complete, lambda: self.node.change_membership(*arguments))
 
+    @contextlib.contextmanager
+    def subscribe_to_commits(self):
+        node = self.node
+        if node and node.add_subscriber():
+            self._simulation.path_counts["subscription"] += 1
+            self._schedule_flush()
+        try:
+            yield
+        finally:
+            if node:
+                node.remove_subscriber()
+
     def _submit(self, complete, request):
         if self.is_running:
             self.schedule(0, request)
@@ -88,7 +101,8 @@ class SimulatedReplica:
             simulation.now,
             simulation.random.random,
         )
-        self.node.core.announces_commits = self._group.announces_commits
+        if self.name in self._group.subscribed_names:
+            self.node.add_subscriber()
         self._apply_schedule = ApplySchedule(self.node, lambda command: self.is_deferrable(command))
         disk_status = self.node.core.disk_status.name.lower()
         simulation.path_counts[f"start as {disk_status}"] += 1

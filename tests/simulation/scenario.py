@@ -10,12 +10,14 @@ from tests.simulation.scheduler import Simulation
 class Scenario:
     """A converged group whose leader is replicas[0]."""
 
-    def __init__(self, member_count, snapshot_interval=1000):
+    def __init__(self, member_count, snapshot_interval=1000, is_subscribed=True):
         self.simulation = Simulation(seed=0)
         self.network = self.simulation.network
         self.group = SimulatedGroup(
             self.simulation, "node", member_count, lambda _: KeyValueStore(), snapshot_interval
         )
+        if is_subscribed:
+            self.group.subscribed_names = set(self.group.replicas)
         self.workload = Workload(self.group, mean_interval_seconds=0.01)
         self.group.start()
         self.group.wait_until_converged()

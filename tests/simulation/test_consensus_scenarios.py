@@ -11,7 +11,11 @@ from riverbend.consensus import leadership, messages
 from riverbend.consensus.core import DivergedError
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import DEFERRED_APPEND_SECONDS, HEARTBEAT_SECONDS
+from riverbend.consensus.timing import (
+    DEFERRED_APPEND_SECONDS,
+    HEARTBEAT_SECONDS,
+    SUBSCRIPTION_SECONDS,
+)
 from riverbend.protocol.errors import ConflictError
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
 from tests.simulation.scenario import Scenario
@@ -368,12 +372,11 @@ def test_two_candidates_of_one_term_share_no_vote():
     scenario.finish()
 
 
-@pytest.mark.parametrize("announces_commits", [True, False])
-def test_follower_requests_never_wait_for_a_heartbeat(announces_commits):
-    scenario = Scenario(3)
+@pytest.mark.parametrize("is_subscribed", [True, False])
+def test_follower_requests_never_wait_for_a_heartbeat(is_subscribed):
+    scenario = Scenario(3, is_subscribed=is_subscribed)
     leader, second, third = scenario.replicas
     core = leader.node.core
-    core.announces_commits = announces_commits
     core.leadership.heartbeat_time = core.clock.now + 0.5
     scenario.commit_write(leader)
     outcomes = scenario.send_read(second)
@@ -382,14 +385,13 @@ def test_follower_requests_never_wait_for_a_heartbeat(announces_commits):
     key = scenario.send_write(second)
     scenario.run_for(DEFERRED_APPEND_SECONDS / 2)
     assert scenario.is_acknowledged(key)
-    assert (third.node.applied_index == core.commit_index) == announces_commits
+    assert (third.node.applied_index == core.commit_index) == is_subscribed
 
 
 def test_spare_follower_replaces_a_stalled_one_after_one_deferral():
-    scenario = Scenario(3)
+    scenario = Scenario(3, is_subscribed=False)
     leader, *followers = scenario.replicas
     core = leader.node.core
-    core.announces_commits = False
     core.leadership.heartbeat_time = core.clock.now + 1
     scenario.commit_write(leader)
     spare, needed = sorted(followers, key=lambda replica: replica.node.core.log.last_index)
@@ -402,10 +404,9 @@ def test_spare_follower_replaces_a_stalled_one_after_one_deferral():
 
 
 def test_followers_get_and_apply_unawaited_entries_with_the_next_heartbeat():
-    scenario = Scenario(3)
+    scenario = Scenario(3, is_subscribed=False)
     leader, *followers = scenario.replicas
     core = leader.node.core
-    core.announces_commits = False
     core.leadership.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
     start_index = core.commit_index
     for _ in range(3):
@@ -418,8 +419,33 @@ def test_followers_get_and_apply_unawaited_entries_with_the_next_heartbeat():
     assert [replica.node.applied_index for replica in followers] == [start_index + 3] * 2
 
 
+def test_a_subscription_starts_at_once_survives_an_election_and_expires():
+    scenario = Scenario(3, is_subscribed=False)
+    first, second, subscriber = scenario.replicas
+
+    def is_commit_announced(leader):
+        core = leader.node.core
+        core.leadership.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
+        scenario.commit_write(leader)
+        scenario.run_for(DEFERRED_APPEND_SECONDS / 2)
+        return subscriber.node.applied_index == core.commit_index
+
+    assert not is_commit_announced(first)
+    with subscriber.subscribe_to_commits():
+        scenario.run_for(DEFERRED_APPEND_SECONDS / 2)
+        assert subscriber.node.applied_index == first.node.core.commit_index
+        scenario.run_for(10 * SUBSCRIPTION_SECONDS)
+        assert is_commit_announced(first)
+        scenario.run_for(HEARTBEAT_SECONDS)
+        scenario.elect_leader(second)
+        assert is_commit_announced(second)
+        assert is_commit_announced(second)
+    scenario.run_for(SUBSCRIPTION_SECONDS)
+    assert not is_commit_announced(second)
+
+
 def test_idle_followers_answer_every_other_heartbeat_and_keep_their_leader():
-    scenario = Scenario(3)
+    scenario = Scenario(3, is_subscribed=False)
     leader = scenario.replicas[0]
     term = leader.node.core.term
     message_types = []

@@ -167,6 +167,8 @@ def test_a_signature_binds_payload_kind_and_role(issue):
     for kind, forged in [
         ("request", signed),
         ("run", msgspec.structs.replace(signed, payload=b"Payload")),
+        ("run", msgspec.structs.replace(signed, signature=b"")),
+        ("run", msgspec.structs.replace(signed, signature=signed.signature + b"r")),
         ("run", msgspec.structs.replace(signed, certificate=b"invalid")),
         ("decision", user.sign("decision", b"payload")),
     ]:

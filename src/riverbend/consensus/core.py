@@ -97,8 +97,6 @@ class RaftCore:
         self.leader: str | None = None
         self.leadership: Leadership | None = None
         self.election: Election | None = None
-        # If False, only the appends and commit notices that a request waits for are sent at once.
-        self.announces_commits = True
         self.is_removed = False
         self.members: tuple[Member, ...] = ()
         self.member_names: tuple[str, ...] = ()

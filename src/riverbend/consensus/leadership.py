@@ -12,6 +12,7 @@ from riverbend.consensus.timing import (
     DEFERRED_APPEND_SECONDS,
     HEARTBEAT_SECONDS,
     RESPONSE_INTERVAL_SECONDS,
+    SUBSCRIPTION_SECONDS,
 )
 from riverbend.protocol.config import Member
 
@@ -39,6 +40,8 @@ class Progress:
     sent_commit_index: int = 0
     # The last index whose commit one of the follower's own requests waits for.
     awaited_index: int = 0
+    # Until this time the follower waits for the commit of every entry.
+    subscription_deadline: float = 0.0
     # Whether the follower is active and no majority needs it, so that appends to it can wait.
     is_spare: bool = False
     # Whether the last append was cut short by MAX_APPEND_BYTES.
@@ -154,6 +157,8 @@ class Leadership:
                 self._handle_rejection(sender, progress, message)
             elif isinstance(message, messages.HeartbeatResponse):
                 progress.read_round = max(progress.read_round, message.read_round)
+            elif isinstance(message, messages.Subscribe):
+                progress.subscription_deadline = self._core.clock.now + SUBSCRIPTION_SECONDS
 
     def _handle_proposals(self, sender: str, message: messages.Propose) -> None:
         if self._transfer_deadline is not None:
@@ -228,7 +233,6 @@ class Leadership:
             self._send_heartbeats()
         if is_heartbeat_due:
             self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
-        if is_heartbeat_due or core.announces_commits:
             self._announced_index = core.commit_index
         if self._reads:
             self._release_reads()
@@ -276,7 +280,7 @@ class Leadership:
     def _may_defer_appends(self) -> bool:
         """Return whether entries commit without the spare followers, and update the deadline."""
         core = self._core
-        if core.announces_commits or self._transfer_deadline is not None:
+        if self._transfer_deadline is not None:
             return False
         if core.commit_index == core.log.last_index:
             return True
@@ -288,17 +292,17 @@ class Leadership:
 
     def _replicate_to_followers(self, is_heartbeat_due: bool) -> None:
         """Spare followers get their entries with the next heartbeat, all in one append."""
-        last_index = self._core.log.last_index
+        last_index, now = self._core.log.last_index, self._core.clock.now
         may_defer = self._may_defer_appends()
         self._has_unsent_entries = False
         for name, progress in self.followers.items():
+            if now < progress.subscription_deadline:
+                progress.awaited_index = last_index
             is_awaited = progress.awaited_index > progress.sent_commit_index
             if is_heartbeat_due or is_awaited or progress.has_backlog:
                 is_due = True
-            elif progress.is_spare and may_defer:
-                is_due = False
             else:
-                is_due = progress.next_index <= last_index or self._is_commit_notice_due(progress)
+                is_due = progress.next_index <= last_index and not (progress.is_spare and may_defer)
             if is_due and self.is_reachable(progress):
                 self._replicate(name, progress, is_heartbeat_due)
                 self._has_unsent_entries |= self._can_send_entries(progress)
@@ -339,10 +343,8 @@ class Leadership:
         return min(self._core.commit_index, max(self._announced_index, progress.awaited_index))
 
     def _is_commit_notice_due(self, progress: Progress) -> bool:
-        core = self._core
-        if progress.sent_commit_index >= min(core.commit_index, progress.next_index - 1):
-            return False
-        return core.announces_commits or progress.sent_commit_index < progress.awaited_index
+        index = min(self._core.commit_index, progress.next_index - 1, progress.awaited_index)
+        return progress.sent_commit_index < index
 
     def _announce_commit(self, name: str, index: int) -> None:
         """Tell a follower at once when index is committed, because a request there waits for it."""

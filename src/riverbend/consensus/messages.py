@@ -132,6 +132,10 @@ class MembershipResponse(Message, tag=16):
     error: str = ""
 
 
+class Subscribe(Message, tag=17):
+    """Asks for every entry and commit notice at once, for SUBSCRIPTION_SECONDS."""
+
+
 AnyMessage = (
     VoteRequest
     | VoteResponse
@@ -149,4 +153,5 @@ AnyMessage = (
     | ReadResponse
     | MembershipRequest
     | MembershipResponse
+    | Subscribe
 )

@@ -13,7 +13,7 @@ from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import HEARTBEAT_SECONDS, Clock
+from riverbend.consensus.timing import HEARTBEAT_SECONDS, SUBSCRIPTION_RENEWAL_SECONDS, Clock
 from riverbend.protocol.config import Member
 from riverbend.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 
@@ -62,6 +62,9 @@ class ConsensusNode:
         self._applied_term = stored.snapshot.position.term
         self._state_machine = state_machine
         self._requests = RequestTracker(self.core)
+        self._subscriber_count = 0
+        # The term of the last Subscribe message, and the time at which the next is due.
+        self._subscription_renewal = (0, 0.0)
 
     @property
     def is_active(self) -> bool:
@@ -97,6 +100,23 @@ class ConsensusNode:
         if self._admit_request(complete):
             deadline = self.clock.monotonic_time + timeout_seconds
             self._requests.add_membership_change(name, new_member, deadline, complete)
+
+    def add_subscriber(self) -> bool:
+        """Learn of each commit at once, until remove_subscriber. Return whether a flush is due."""
+        self._subscriber_count += 1
+        return self._renew_subscription()
+
+    def remove_subscriber(self) -> None:
+        """Undo one call of add_subscriber."""
+        self._subscriber_count -= 1
+
+    def _renew_subscription(self) -> bool:
+        core, now = self.core, self.clock.now
+        if core.leadership or not core.leader or (core.term, now) < self._subscription_renewal:
+            return False
+        self._subscription_renewal = (core.term, now + SUBSCRIPTION_RENEWAL_SECONDS)
+        core.send(core.leader, messages.Subscribe())
+        return True
 
     def _admit_request(self, complete: Completion) -> bool:
         if not self.is_active:
@@ -160,6 +180,8 @@ class ConsensusNode:
             core.leadership.flush()
             self._deliver_local_messages()
             has_more = has_more or core.leadership.has_unsent_entries()
+        elif self._subscriber_count:
+            self._renew_subscription()
         requests.complete_queries(self.applied_index)
         if core.log.cached_byte_count > _EVICTION_BYTES:
             self._evict_entries()

@@ -1,12 +1,13 @@
 """The asyncio driver: runs a ConsensusNode on real sockets, files and time."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import random
 import sqlite3
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -53,10 +54,9 @@ def _complete_future(
 class Replica:
     """One member of a replicated group. All methods and callbacks run on the event loop.
 
-    With announces_commits = False, a leader appends at once only to a majority, and followers apply
-    the commands of other replicas up to one heartbeat late. Their own proposals and reads do not
-    wait. That halves the followers' CPU time: use it where no client of a follower waits
-    for on_applied. See journal/consensus-commit-cost.md.
+    A leader appends at once only to a majority, and followers apply the commands of other replicas
+    up to one heartbeat late, which halves their CPU time. Their own proposals and reads do not
+    wait, nor does a follower with a subscriber. See journal/consensus-commit-cost.md.
 
     A storage failure or an exception from the state machine ends the process.
     """
@@ -68,11 +68,7 @@ class Replica:
     _apply_schedule: ApplySchedule
 
     def __init__(
-        self,
-        config: NodeConfig,
-        credentials: Credentials,
-        state_machine: StateMachine,
-        announces_commits: bool = True,
+        self, config: NodeConfig, credentials: Credentials, state_machine: StateMachine
     ) -> None:
         # Called after each batch of applied entries.
         self.on_applied: Callable[[], None] | None = None
@@ -83,7 +79,6 @@ class Replica:
         # Tells whether a follower may apply a command seconds late. Set it before start.
         self.is_deferrable: Callable[[bytes], bool] = lambda _: False
         self._config = config
-        self._announces_commits = announces_commits
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
         self._storage = Storage(config.consensus_directory, witness)
@@ -119,7 +114,6 @@ class Replica:
                 time.monotonic(),
                 random.Random().random,
             )
-            self._node.core.announces_commits = self._announces_commits
             self._apply_schedule = ApplySchedule(self._node, self.is_deferrable)
             self._snapshots = SnapshotManager(
                 self._storage, self._node, self._state_machine, self._schedule_flush
@@ -195,6 +189,17 @@ class Replica:
     async def read_barrier(self, timeout_seconds: float = 5.0) -> None:
         """Wait until the applied state includes everything that was committed before this call."""
         await self._submit(partial(self._node.request_read, timeout_seconds))
+
+    @contextlib.contextmanager
+    def subscribe_to_commits(self) -> Iterator[None]:
+        """Apply each commit at once during the block, for a caller that waits for on_applied."""
+        self._advance_clock()
+        if self._node.add_subscriber():
+            self._schedule_flush()
+        try:
+            yield
+        finally:
+            self._node.remove_subscriber()
 
     async def add_member(self, member: Member) -> None:
         """Bring a running replica that has joining = true up to date, then make it a member."""

@@ -18,6 +18,9 @@ CAMPAIGN_STAGGER_SECONDS = 0.02
 RESPONSE_INTERVAL_SECONDS = 0.3
 # If no entry commits for this long, a leader also appends to the followers that no majority needs.
 DEFERRED_APPEND_SECONDS = 0.03
+# How long a Subscribe message is valid, and how soon a follower sends the next. The second is
+# shorter than HEARTBEAT_SECONDS, so that each heartbeat causes a renewal.
+SUBSCRIPTION_SECONDS, SUBSCRIPTION_RENEWAL_SECONDS = 0.5, 0.2
 
 _MAX_STEP_SECONDS = MAX_TICK_SECONDS + 0.01
 _DELAY_FACTOR = 3.0

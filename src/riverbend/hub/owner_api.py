@@ -68,7 +68,11 @@ class OwnerApi:
         )
 
     async def _pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
-        node, owner = self._node, caller.group
+        with self._node.replica.subscribe_to_commits():
+            return await self._wait_for_work(caller.group, call)
+
+    async def _wait_for_work(self, owner: str, call: hub_calls.PullWork) -> hub_calls.Work:
+        node = self._node
         loop = asyncio.get_running_loop()
         started_at = self._pull_times[owner] = loop.time()
         if not self._has_cursor(owner, call):

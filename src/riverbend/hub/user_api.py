@@ -65,6 +65,10 @@ class UserApi:
             await self._read_barrier()
         return self._catalog.find_request(caller, request_id)
 
+    async def _wait_for_change(self, request_or_run_id: str, timeout_seconds: float) -> None:
+        with self._node.replica.subscribe_to_commits():
+            await self._node.waiters.wait_for_key(request_or_run_id, timeout_seconds)
+
     async def _submit_request(self, _caller: Identity, call: hub_calls.SubmitRequest) -> None:
         await self._node.commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
 
@@ -87,7 +91,7 @@ class UserApi:
         await self._read_barrier()
         sequence = self._catalog.find_request(caller, call.request_id)
         if call.wait and self._catalog.get_request_status(sequence).state == "pending":
-            await self._node.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
+            await self._wait_for_change(call.request_id, hub_calls.MAX_WAIT_SECONDS)
         return self._catalog.get_request_status(sequence)
 
     async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
@@ -181,7 +185,7 @@ class UserApi:
         state = self._node.state
         run = state.runs.find_run(call.run_id) if self._node.replica.is_active else None
         if call.wait and run and run.state not in hub_calls.FINAL_RUN_STATES:
-            await self._node.waiters.wait_for_key(call.run_id, call.wait_seconds)
+            await self._wait_for_change(call.run_id, call.wait_seconds)
         if run is None or run.state not in hub_calls.FINAL_RUN_STATES:
             await self._read_barrier()
             run = state.runs.find_run(call.run_id)

@@ -67,7 +67,7 @@ class Node(abc.ABC):
                 f"the certificate is for {identity.role} {identity.name} of {identity.group}, "
                 f"and the configuration is for {role} {config.name} of {config.group}"
             )
-        self.replica = Replica(config, self.credentials, state, announces_commits=role == "hub")
+        self.replica = Replica(config, self.credentials, state)
         self.service = Service(self.credentials)
         self._state = state
         self._tasks: set[asyncio.Task[Any]] = set()

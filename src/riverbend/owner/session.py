@@ -34,6 +34,9 @@ _PULL_WAIT_SECONDS, _IDLE_PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.3, 0.6, 0.4
 _IDLE_SECONDS = 5.0
 # No hold is made unless the hub has answered this recently.
 _FRESHNESS_SECONDS = 1.0
+# After new runs, the next pull waits this long for a report. Sent earlier, it would compete with
+# those runs for the CPU, and cost the owner, a gateway and a hub replica one more wake-up each.
+_PULL_PAUSE_SECONDS = 0.015
 _MAX_PULL_DELAY_SECONDS = 0.1
 # Nothing waits for the settlement of an escrow debit, so it waits this long to share a commit.
 _SETTLEMENT_DELAY_SECONDS = 0.12
@@ -154,9 +157,7 @@ class HubSession:
             if work.runs:
                 active_at = answered_at
                 node.peers.resume_polling()
-                # The next pull must not delay these runs, which reach a worker in three iterations.
-                for _ in range(3):
-                    await asyncio.sleep(0)
+                await node.waiters.wait_for_key("report", _PULL_PAUSE_SECONDS)
             # While every worker is busy, runs may as well collect at the hub.
             if node.dispatcher.is_saturated():
                 age_seconds = self._scheduler.get_oldest_age_seconds()
@@ -184,6 +185,7 @@ class HubSession:
         while True:
             self._has_news.clear()
             if report := self._reports.build_report():
+                self.node.waiters.notify_key("report")
                 outcomes = await self.call_hub(report)
                 if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
                     self._queue_settlement(settle, bool(report.endorsements))

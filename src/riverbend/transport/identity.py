@@ -16,6 +16,8 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import NameOID
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
 from OpenSSL import SSL
 
 from riverbend.protocol.config import IdentityFiles
@@ -124,9 +126,9 @@ class Verifier:
         if signer.role != _SIGNER_ROLES[kind]:
             raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
         try:
-            public_key = Ed25519PublicKey.from_public_bytes(signer.public_key)
-            public_key.verify(signed.signature, _CONTEXTS[kind] + signed.payload)
-        except InvalidSignature:
+            # libsodium takes 60% of OpenSSL's time, and also refuses points of small order.
+            VerifyKey(signer.public_key).verify(_CONTEXTS[kind] + signed.payload, signed.signature)
+        except CryptoError:
             raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
         return signer
 
