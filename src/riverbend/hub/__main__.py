@@ -3,4 +3,4 @@
 from riverbend.hub.node import HubNode
 from riverbend.node.base import run_node
 
-run_node(HubNode)
+run_node(HubNode, "riverbend.hub.gateway")

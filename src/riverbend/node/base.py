@@ -15,6 +15,7 @@ import uvloop
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
+from riverbend.node.children import fork_template
 from riverbend.node.memory import release_memory_when_idle, share_heap_between_threads
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
@@ -213,7 +214,7 @@ class Node(abc.ABC):
         await self.replica.vouch(caller.name)
 
 
-def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
+def run_node(create_node: Callable[[str, NodeConfig], Node], child_module: str) -> None:
     """Run the node whose configuration file is the process's argument, and exit."""
 
     async def serve(config_path: str, config: NodeConfig) -> int:
@@ -228,6 +229,7 @@ def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
         with config.lock_path.open("a") as lock_file:
             if not try_lock_file(lock_file.fileno()):
                 raise InvalidRequestError(f"another node uses {config.data_directory}")
+            fork_template(child_module)
             sys.exit(uvloop.run(serve(config_path, config)))
     except (RiverbendError, OSError) as error:
         _logger.critical("cannot run the node: %s", error)

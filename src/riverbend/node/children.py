@@ -1,18 +1,20 @@
 """A node's child processes: query workers and gateways.
 
 One template process imports the libraries and forks each child, so children share that memory and
-a crashed child is replaced in milliseconds. A child talks to its node over a socket pair and exits
-when the socket closes, so none outlives its node.
+a crashed child is replaced in milliseconds. The template is itself a fork of the node. A child talks
+to its node over a socket pair and exits when the socket closes, so none outlives its node.
 """
 
 import gc
 import logging
 import os
+import runpy
 import signal
 import socket
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import NoReturn
 
 import uvloop
@@ -32,8 +34,54 @@ _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 _FORK_CHILD, _BECOME_CHILD, _LOAD_STATE = b"f", b"b", b"s"
 
 
+@dataclass(slots=True)
+class _ForkedProcess:
+    """The part of subprocess.Popen that ChildTemplate uses."""
+
+    pid: int
+    has_exited: bool = False
+
+    def kill(self) -> None:
+        if not self.has_exited:
+            os.kill(self.pid, signal.SIGKILL)
+
+    def wait(self) -> None:
+        if not self.has_exited:
+            os.waitpid(self.pid, 0)
+            self.has_exited = True
+
+
+# By module: the template that fork_template has started, until a ChildTemplate takes it.
+_forked_templates: dict[str, tuple[socket.socket, _ForkedProcess]] = {}
+
+
+def fork_template(module: str) -> None:
+    """Start the first template of module as a fork, which shares this process's imported modules.
+
+    Call it before any thread or event loop exists. See journal/footprint.md.
+    """
+    control, template_end = socket.socketpair()
+    # A collection writes to every object that is not frozen, which would copy the shared pages.
+    gc.freeze()
+    if process_id := os.fork():
+        template_end.close()
+        _forked_templates[module] = control, _ForkedProcess(process_id)
+        return
+    try:
+        os.dup2(template_end.fileno(), 0)
+        # The node's locks must end with the node.
+        os.closerange(3, os.sysconf("SC_OPEN_MAX"))
+        os.environ.update(_CHILD_ENVIRONMENT)
+        runpy.run_module(module, run_name="__main__")
+        os._exit(0)
+    except BaseException:
+        _logger.exception("the child template failed")
+    finally:
+        os._exit(1)
+
+
 class ChildTemplate:
-    """The node's handle on the template process, `python -m module`.
+    """The node's handle on the template process: that of fork_template, or `python -m module`.
 
     With has_one_child, the template becomes the child. Beside a single child it would only keep a
     second copy of each page that the child changes. Replacing that child repeats the imports.
@@ -42,7 +90,11 @@ class ChildTemplate:
     def __init__(self, module: str, config_path: str, has_one_child: bool = False) -> None:
         self._start_request = _BECOME_CHILD if has_one_child else _FORK_CHILD
         self._command = [sys.executable, "-P", "-m", module, config_path]
-        self._start_process()
+        self._process: subprocess.Popen[bytes] | _ForkedProcess
+        if module in _forked_templates:
+            self._control, self._process = _forked_templates.pop(module)
+        else:
+            self._start_process()
 
     def _start_process(self) -> None:
         self._control, template_end = socket.socketpair()

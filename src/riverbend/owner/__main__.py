@@ -3,4 +3,4 @@
 from riverbend.node.base import run_node
 from riverbend.owner.node import OwnerNode
 
-run_node(OwnerNode)
+run_node(OwnerNode, "riverbend.owner.worker")
