@@ -1,8 +1,8 @@
 """A node's child processes: query workers and gateways.
 
 One template process imports the libraries and forks each child, so children share that memory and
-a crashed child is replaced in milliseconds. The template is itself a fork of the node. A child talks
-to its node over a socket pair and exits when the socket closes, so none outlives its node.
+a crashed child is replaced in milliseconds. The template is itself a fork of the node. A child
+talks to its node over a socket pair and exits when the socket closes, so none outlives its node.
 """
 
 import gc
