@@ -265,7 +265,7 @@ def test_the_executor_imports_no_heavy_library():
 
 
 def test_numpy_arrays_count_towards_the_size_of_a_block(synthetic_snapshot, monkeypatch):
-    plan = compile_sql("SELECT count(*) FROM visits WHERE sqrt(total_cost) / 3 > age")
+    plan = compile_sql("SELECT count(*) FROM visits WHERE total_cost % age % systolic_bp % 7 > 2")
     monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 100_000)
     monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 1000)
     lengths, add_block = [], Aggregation.add_block
@@ -276,5 +276,5 @@ def test_numpy_arrays_count_towards_the_size_of_a_block(synthetic_snapshot, monk
 
     monkeypatch.setattr(Aggregation, "add_block", record_block)
     assert assert_same_values(plan, synthetic_snapshot, {}) > 0
-    # Each row has at least four doubles. A block may be half as large again, to even out a range.
+    # Each row has at least 32 bytes. A block may be half as large again, to even out a range.
     assert max(lengths) <= 1.5 * 100_000 / 32

@@ -1,12 +1,18 @@
-"""The NumPy definitions of operations and functions equal DuckDB's on extreme values."""
+"""Operations and functions, in NumPy and in the kernels, equal DuckDB's on extreme values."""
 
 import itertools
+import math
 import random
 
 import pytest
 
+from riverbend.engine.operators.rows import Rows
 from riverbend.engine.scalars.arrays import create_array, evaluate_operation
 from riverbend.engine.scalars.calls import evaluate_call
+from riverbend.engine.scalars.doubles import bind_doubles
+from riverbend.engine.scalars.encodings import ANY_DOUBLE, choose_encoding
+from riverbend.engine.scalars.operands import create_column
+from riverbend.engine.vectors import UnsupportedError
 from riverbend.protocol.expressions import (
     BOOLEAN,
     DATE,
@@ -87,6 +93,53 @@ def test_operation(operator, types, result_type):
     assert_same_results(
         lambda arguments: Operation(operator, arguments, result_type), evaluate_operation, types
     )
+
+
+def evaluate_formula(operation, arrays):
+    """Evaluate an operation with the kernels, on a column for each array."""
+    rows, columns = Rows(), []
+    rows.length = len(arrays[0].values)
+    for argument, array in zip(operation.arguments, arrays, strict=True):
+        encoding = ANY_DOUBLE if argument.type == DOUBLE else choose_encoding(array)
+        columns.append(create_column(encoding))
+        rows.vectors[columns[-1]] = encoding.encode_vector(array, rows.length)
+    result = bind_doubles(operation, columns)
+    return result.encoding.decode_vector(rows.get_vector(result))
+
+
+COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
+
+
+@pytest.mark.usefixtures("instruction_set")
+@pytest.mark.parametrize("limit", [2**40, math.inf])
+@pytest.mark.parametrize(
+    ("operator", "types", "result_type"),
+    [
+        *(item for item in OPERATIONS if DOUBLE in (item[1][0], item[2])),
+        *((name, (DOUBLE, DOUBLE), DOUBLE) for name in ("subtract", "least", "coalesce")),
+        *((name, (DOUBLE, DOUBLE), BOOLEAN) for name in COMPARISONS),
+        ("abs", (DOUBLE,), DOUBLE),
+        ("case", (BOOLEAN, DOUBLE, DOUBLE), DOUBLE),
+    ],
+)
+def test_formula(operator, types, result_type, limit):
+    """Conversions take another path if a magnitude exceeds 2**51, which the limit prevents."""
+    values = {
+        key: [item for item in VALUES[key] if item is None or -min(limit, 2**63) < item < limit]
+        for key in (INTEGER, CENTS, DOUBLE)
+    }
+    assert_same_results(
+        lambda arguments: Operation(operator, arguments, result_type),
+        evaluate_formula,
+        types,
+        values=values | {BOOLEAN: [False, True, None]},
+    )
+
+
+def test_a_cast_to_the_smallest_integer_falls_back():
+    operation = Operation("cast", (Column("0", DOUBLE),), INTEGER)
+    with pytest.raises(UnsupportedError, match="has no code"):
+        evaluate_formula(operation, [create_array([1.0, -(2.0**63)], DOUBLE)])
 
 
 def test_like():

@@ -8,7 +8,13 @@ import numpy as np
 import pytest
 
 from riverbend.engine import _kernels as kernels
-from riverbend.engine.vectors import UNSIGNED_TYPES, from_numpy, to_numpy
+from riverbend.engine.vectors import (
+    DOUBLE_OPCODES,
+    UNSIGNED_TYPES,
+    create_program,
+    from_numpy,
+    to_numpy,
+)
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
 each_width = pytest.mark.parametrize("width", UNSIGNED_TYPES)
@@ -238,6 +244,59 @@ def test_functions_of_runs(width):
         )
 
 
+@each_width
+def test_runs_of_every_length_are_sorted_and_deduplicated(width):
+    generator = np.random.default_rng(width)
+    lengths = generator.permutation([*range(1, 270), *[1, 2, 3] * 300, 127, 128, 129, 5000])
+    numbers = np.repeat(np.arange(len(lengths)), lengths)
+    starts = from_numpy(np.diff(numbers, prepend=-1) > 0)
+    for limit in (2, 200):
+        keys = draw_values(generator, len(numbers), width, limit)
+        order = np.lexsort((keys, numbers))
+        assert_equal(kernels.sort_runs(from_numpy(keys << (width - 8)), starts), order)
+        first_indexes = np.unique(numbers * limit + keys, return_index=True)[1]
+        assert_equal(
+            kernels.mark_distinct(from_numpy(keys), starts, limit),
+            np.isin(np.arange(len(keys)), first_indexes),
+        )
+
+
+@each_width
+def test_one_step_within_a_run_makes_it_unsorted(width):
+    for length, index in itertools.product((2, 64, 65, 130), (1, 63, 64, 129)):
+        indexes = np.arange(length)
+        rising = (indexes >= index).astype(UNSIGNED_TYPES[width]) << (width - 1)
+        for is_reversed, values in ((True, rising), (False, ~rising)):
+            vector, one_run = from_numpy(values), from_numpy(indexes == 0)
+            assert kernels.is_sorted(vector, one_run, is_reversed) == (index >= length)
+            assert kernels.is_sorted(vector, one_run, not is_reversed)
+            assert kernels.is_sorted(vector, from_numpy(indexes % index == 0), is_reversed)
+
+
+def test_sums_of_32_bits_do_not_wrap_in_64():
+    for generator, length, _, starts in list_cases():
+        for limit in (2**20, 2**23, 2**32):
+            values, ends = draw_values(generator, length, 32, limit), np.append(starts, True)[1:]
+            assert_equal(
+                kernels.reduce_runs(0, 64, *map(from_numpy, (values, starts, ends))),
+                np.diff(np.cumsum(values, dtype=np.int64)[ends], prepend=0),
+            )
+
+
+def test_random_programs_never_crash():
+    generator, success_count = np.random.default_rng(0), 0
+    for length, _ in itertools.product((0, 1, 70, 600), range(500)):
+        inputs = [from_numpy(draw_values(generator, length, width)) for width in (64, 8)]
+        inputs.append(kernels.fill_vector(length + (generator.random() < 0.05), 1, 1))
+        program = generator.integers(0, np.arange(5)[:, None] * 0.5 + 1.5, (5, 4), np.uint64)
+        program[:, 0] = generator.integers(0, [2, 3, *[len(DOUBLE_OPCODES) + 1] * 3])
+        with contextlib.suppress(ValueError, OverflowError):
+            width = int(generator.choice([1, 64]))
+            kernels.compute_doubles(length, width, from_numpy(program.ravel()), *inputs)
+            success_count += 1
+    assert success_count > 1000
+
+
 def test_a_merge_is_stable():
     for generator, length, mask, _ in list_cases(4100):
         values = draw_values(generator, length, 32, 300)
@@ -299,6 +358,10 @@ def test_invalid_arguments_are_refused():
         (kernels.map_vector, memoryview(bytes(600)), 0, 100, 8),
         (kernels.map_vector, memoryview(b"\xff" * 600), 0, 3, 1),
         (kernels.copy_vector, memoryview(bytes(8)), 9, 8),
+        (kernels.sort_runs, values, bits),
+        (kernels.compute_doubles, 70, 64, create_program([("load", (1,))]), values),
+        (kernels.compute_doubles, 71, 64, create_program([("load", (0,))]), values),
+        (kernels.compute_doubles, 70, 64, create_program([("abs", (0,))]), values),
         (kernels.select_instruction_set, "unknown"),
     ]
     for function, *arguments in calls:
@@ -317,7 +380,6 @@ SIGNATURES = {
     "combine_bits": "nbb",
     "combine_values": "wvnvnnn",
     "compress_vector": "vb",
-    "compute_doubles": "n888",
     "copy_ranges": "v44",
     "count_bits": "b",
     "count_planes": "tbbb",
@@ -326,8 +388,9 @@ SIGNATURES = {
     "fill_vector": "nwn",
     "find_boundaries": "b",
     "gather_values": "vv",
+    "is_sorted": "vbn",
     "mark_changes": "vb",
-    "mark_distinct": "4bn",
+    "mark_distinct": "vbn",
     "mark_merge": "44",
     "match_planes": "nbbbb",
     "match_range": "wvvnnb",

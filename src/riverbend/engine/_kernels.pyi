@@ -71,8 +71,15 @@ def divide_values(bit_width: int, values: Vector, divisor: int, /) -> Vector:
     """Return values // divisor, for values below 2**62 and quotients below 2**50."""
 
 def multiply_values(bit_width: int, a: Vector, b: Vector, /) -> Vector: ...
-def compute_doubles(function: int, a: Vector, b: Vector, c: Vector, /) -> Vector:
-    """Return log (0), log2, log10 or exp of a, pow(a, b) or fma(a, b, c), as bits of doubles."""
+def compute_doubles(length: int, bit_width: int, program: Vector, /, *inputs: Vector) -> Vector:
+    """Return the bits of the last instruction's results or, in 1 bit, where they are not zero.
+
+    An instruction is four integers: an index in vectors.DOUBLE_OPCODES, and the indexes of up to
+    three earlier instructions. Instead, `load` has an index in inputs, `load_integer` also a base
+    and the code of NULL, and `constant` the bits of a double. A result that is not finite is NaN.
+    `encode` and `encode_integer` give the codes of ANY_DOUBLE and ANY_INTEGER; the latter raises
+    OverflowError for -2**63.
+    """
 
 def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:
     """Return min(max(values, low), high) + addend."""
@@ -141,10 +148,13 @@ def scan_runs(operator: int, values: Vector, starts: Vector, /) -> Vector:
 def reduce_runs(
     operator: int, bit_width: int, values: Vector, starts: Vector, ends: Vector, /
 ) -> Vector:
-    """Return the elements of scan_runs, computed in bit_width bits, where ends is set."""
+    """Return scan_runs, computed in bit_width bits, at ends, which marks each run's last."""
 
 def broadcast_runs(values: Vector, starts: Vector, /) -> Vector:
     """Repeat values[i] over run i."""
+
+def is_sorted(values: Vector, starts: Vector, is_reversed: bool, /) -> bool:
+    """Return whether no run's values ever decrease or, if is_reversed, increase."""
 
 def sort_runs(keys: Vector, starts: Vector, /) -> Vector:
     """Return the permutation that sorts each run stably."""

@@ -1,7 +1,7 @@
 """Operations composed from the kernels, on bitmaps and on runs (see _kernels.pyi)."""
 
 from array import array as IntegerArray  # noqa: N812
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -14,8 +14,15 @@ from riverbend.engine._kernels import Vector
 AND, OR, AND_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b0101
 # Operators for scan_runs.
 SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
-# Functions of compute_doubles, by number.
-_MATH_FUNCTIONS = ("log", "log2", "log10", "exp", "pow", "fma")
+# The opcodes of compute_doubles, by number.
+DOUBLE_OPCODES = (
+    *("load", "load_integer", "constant", "encode_integer", "decode", "encode"),
+    *("add", "subtract", "multiply", "divide", "abs", "floor", "ceil", "round", "sqrt"),
+    *("equal", "not_equal", "less", "less_equal", "select"),
+    *("log", "log2", "log10", "exp", "pow", "fma"),
+)
+# An opcode and up to three fields.
+Instruction = tuple[str, tuple[int, ...]]
 UNSIGNED_TYPES: dict[int, type[np.unsignedinteger[Any]]] = {
     8: np.uint8,
     16: np.uint16,
@@ -41,11 +48,20 @@ def to_numpy(vector: Vector) -> NDArray[Any]:
     return np.frombuffer(memoryview(vector), UNSIGNED_TYPES[vector.bit_width])
 
 
+def create_program(instructions: Iterable[Instruction]) -> Vector:
+    """Return instructions as a program of compute_doubles."""
+    words = IntegerArray("Q")
+    for opcode, fields in instructions:
+        words.extend(item % 2**64 for item in (DOUBLE_OPCODES.index(opcode), *fields, 0, 0)[:4])
+    return kernels.copy_vector(memoryview(words), len(words), 64)
+
+
 def call_math_function(name: str, *arguments: NDArray[Any]) -> NDArray[Any]:
     """Apply a function of the C library, as DuckDB does. NumPy's can differ in the last bit."""
     vectors = [from_numpy(item.view(np.uint64)) for item in np.broadcast_arrays(*arguments)]
-    vectors += vectors[:1] * (3 - len(vectors))
-    return to_numpy(kernels.compute_doubles(_MATH_FUNCTIONS.index(name), *vectors)).view(np.float64)
+    indexes = tuple(range(len(vectors)))
+    program = create_program([*(("load", (index,)) for index in indexes), (name, indexes)])
+    return to_numpy(kernels.compute_doubles(vectors[0].length, 64, program, *vectors)).view(float)
 
 
 def convert_vector(vector: Vector, bit_width: int) -> Vector:
@@ -132,9 +148,3 @@ def compute_offsets(lengths: Vector) -> Vector:
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
     only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
     return kernels.scan_runs(SCAN_SUM, shifted, only_first)
-
-
-def is_ascending(values: Vector, starts: Vector) -> bool:
-    """Return whether every run is sorted."""
-    values = widen_vector(values)
-    return is_full(match_equal(kernels.scan_runs(SCAN_MAX, values, starts), values))

@@ -361,33 +361,6 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
     }
 }
 
-/* An element is the first with its key if the key's stamp is not yet the number of its run. */
-KERNEL void mark_distinct(u64 *output, const u32 *keys, const u64 *starts, size_t length,
-                          u32 *stamps, u32 last) {
-    u32 run = 0, numbers[80];
-    for (int index = 0; index < 80; index++) numbers[index] = index;
-    FOR_EACH_WORD(word) {
-        u64 later_starts = starts[word] | 1;
-        u32 clamped[64], runs[64], previous[64];
-        u8 flags[64];
-        run += starts[word] & 1;
-        broadcast_32(runs, numbers, &later_starts, 64);
-        for (int index = 0; index < 64; index++) {
-            runs[index] += run;
-            clamped[index] = MIN(keys[word * 64 + index], last);
-        }
-#pragma GCC unroll 16
-        for (int index = 0; index < 64; index++) {
-            u32 *stamp = stamps + ((volatile u32 *)clamped)[index];
-            ((volatile u32 *)previous)[index] = *stamp;
-            *stamp = ((volatile u32 *)runs)[index];
-        }
-        run += POPCOUNT(later_starts) - 1;
-        for (int index = 0; index < 64; index++) flags[index] = -(previous[index] != runs[index]);
-        output[word] = pack_flags(flags);
-    }
-}
-
 /* output is all zero. */
 KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length) {
     size_t left = 0, right = 0;
@@ -409,6 +382,7 @@ KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b,
         output[position / 64] |= ~0ull << position % 64;
 }
 
+#include "double_kernels.h"
 #include "plane_kernels.h"
 #include "range_kernels.h"
 #include "tree_kernels.h"
@@ -443,8 +417,10 @@ const Kernels KERNELS = {
     .rank_bits = rank_bits,
     .split_bytes = split_bytes,
     .match_set = match_set,
-    .mark_distinct = mark_distinct,
     .mark_merge = mark_merge,
+    .decode_integers = decode_integers,
+    .encode_integers = encode_integers,
+    .apply_doubles = apply_doubles,
     .gather_bits = gather_bits,
     .sum_range_lengths = sum_range_lengths,
     .copy_byte_ranges = copy_byte_ranges,

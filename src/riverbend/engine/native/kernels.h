@@ -35,6 +35,36 @@ typedef u64 Plane[PLANE_WORD_COUNT];
 /* A result is stored, is stored inverted, or is added to the output modulo 2. */
 enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
+/* In the order of DOUBLE_OPCODES in vectors.py. */
+enum double_opcode {
+    DOUBLE_LOAD,
+    DOUBLE_LOAD_INTEGER,
+    DOUBLE_CONSTANT,
+    DOUBLE_ENCODE_INTEGER,
+    DOUBLE_DECODE,
+    DOUBLE_ENCODE,
+    DOUBLE_ADD,
+    DOUBLE_SUBTRACT,
+    DOUBLE_MULTIPLY,
+    DOUBLE_DIVIDE,
+    DOUBLE_ABS,
+    DOUBLE_FLOOR,
+    DOUBLE_CEIL,
+    DOUBLE_ROUND,
+    DOUBLE_SQRT,
+    DOUBLE_EQUAL,
+    DOUBLE_NOT_EQUAL,
+    DOUBLE_LESS,
+    DOUBLE_LESS_EQUAL,
+    DOUBLE_SELECT,
+    DOUBLE_LOG,
+    DOUBLE_LOG2,
+    DOUBLE_LOG10,
+    DOUBLE_EXP,
+    DOUBLE_POW,
+    DOUBLE_FMA,
+    DOUBLE_OPCODE_COUNT,
+};
 
 /* a * a_factor + b * b_factor + constant + index * step */
 typedef struct {
@@ -57,9 +87,9 @@ typedef struct {
     void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
     void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator,
                  u64 total);
-    /* Continues from total over 1 to TILE_LENGTH elements, and returns the end of the output. */
-    void *(*reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
-                    size_t length, int operator, u64 * total);
+    /* Continues from total over at most TILE_LENGTH elements, and returns the output's length. */
+    size_t (*reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
+                     size_t length, int operator, u64 * total);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
     /* bytes[b] holds byte b of each entry of a table, padded to whole pages of 256 entries. */
     void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t entry_count,
@@ -67,6 +97,10 @@ typedef struct {
     void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
                    const u32 *lows, const u32 *highs, size_t length);
+    int (*is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed);
+    /* stamps has last + 1 elements, all zero, then one more and room for a copy of starts. */
+    void (*mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
+                          u32 *stamps, u32 last);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
     void (*extract_planes)(Plane *planes, const void *input, int bit_count);
@@ -104,9 +138,12 @@ typedef struct {
                       size_t length);
     void (*split_bytes)(u8 *low_bytes, u8 *high_bytes, const u16 *input, size_t length);
     void (*match_set)(u64 *output, const u16 *codes, const u64 *set, u32 last, size_t length);
-    /* stamps has last + 1 elements, all zero. */
-    void (*mark_distinct)(u64 *output, const u32 *keys, const u64 *starts, size_t length,
-                          u32 *stamps, u32 last);
+    /* These three take a multiple of 64 elements. */
+    void (*decode_integers)(double *output, const u64 *codes, size_t length, u64 base,
+                            u64 null_code);
+    int (*encode_integers)(u64 *output, const double *values, size_t length);
+    void (*apply_doubles)(double *output, int opcode, const double *first, const double *second,
+                          const double *third, size_t length);
     void (*mark_merge)(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length);
     void (*gather_bits)(u64 *output, const u64 *table, u32 last, const u32 *indexes, size_t length);
     u64 (*sum_range_lengths)(const u32 *lows, const u32 *highs, size_t range_count, u32 length);

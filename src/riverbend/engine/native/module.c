@@ -2,7 +2,6 @@
  * kernel without the GIL. Inputs of another width are converted in tiles that fit the L1 cache. */
 #include "vector.h"
 
-#include <math.h>
 #include <unistd.h>
 
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
@@ -146,6 +145,7 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 #include "cell_functions.h"
 #include "run_functions.h"
 #include "tree_functions.h"
+#include "double_functions.h"
 
 static int list_kernels(const Kernels **supported) {
     int count = 0;
@@ -224,6 +224,7 @@ static PyMethodDef methods[] = {
     METHOD(scan_bits),
     METHOD(scan_runs),
     METHOD(broadcast_runs),
+    METHOD(is_sorted),
     METHOD(sort_runs),
     METHOD(search_ranges),
     METHOD(mark_distinct),

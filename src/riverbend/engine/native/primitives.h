@@ -1,4 +1,5 @@
 /* Operations on one word or on 64 bytes, in each instruction set. */
+#include <math.h>
 #include <string.h>
 
 #include "kernels.h"
@@ -11,6 +12,26 @@
 #define BATCH_WORD_COUNT 1024
 /* In cache lines. */
 #define PREFETCH_DISTANCE 64
+
+#if defined(AVX512)
+#define REGISTER_BYTES 64
+#elif defined(AVX2)
+#define REGISTER_BYTES 32
+#else
+#define REGISTER_BYTES 16
+#endif
+typedef u64 Words __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
+typedef int64_t SignedWords __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
+
+KERNEL int has_set_bit(Words words) {
+#if defined(AVX512)
+    return _mm512_test_epi64_mask((__m512i)words, (__m512i)words) != 0;
+#elif defined(AVX2)
+    return !_mm256_testz_si256((__m256i)words, (__m256i)words);
+#else
+    return (words[0] | words[1]) != 0;
+#endif
+}
 
 #ifdef AVX512
 #define LOAD(address) _mm512_loadu_si512((const void *)(address))
@@ -50,16 +71,31 @@ typedef struct {
 
 /* The index of each set bit, and the number of set bits before each bit. */
 static ShuffleTable set_bit_indexes, earlier_bit_counts;
-/* How many earlier elements are in each element's run, or 8 if the run starts before them all. */
-static u8 run_positions[256][8];
+/* For each value of the starts of 16 bytes of elements, the shuffles of a scan. The last one reads
+ * the last of the previous 16 bytes, and the others 1, 2 and 4 elements back. All give zero where
+ * that element is in another run. */
+static _Alignas(64) u8 scan_shuffles_16[256][4][16], scan_shuffles_32[16][4][16];
+
+static void build_scan_shuffles(u8 (*shuffles)[4][16], int element_size) {
+    for (int bits = 0; bits < 1 << 16 / element_size; bits++)
+        for (int byte = 0, start = -1; byte < 16; byte++) {
+            if (byte % element_size == 0 && bits >> byte / element_size & 1) start = byte;
+            for (int step = 0; step < 3; step++) {
+                int source = byte - (element_size << step);
+                shuffles[bits][step][byte] = source >= MAX(start, 0) ? source : 128;
+            }
+            shuffles[bits][3][byte] = start < 0 ? 16 - element_size + byte % element_size : 128;
+        }
+}
 
 __attribute__((constructor)) static void build_tables(void) {
     ShuffleTable *tables[2] = {&set_bit_indexes, &earlier_bit_counts};
+    build_scan_shuffles(scan_shuffles_16, 2);
+    build_scan_shuffles(scan_shuffles_32, 4);
     for (int bits = 0; bits < 256; bits++) {
-        for (int index = 0, count = 0, start = -1; index < 8; index++) {
+        for (int index = 0, count = 0; index < 8; index++) {
             earlier_bit_counts.indexes[bits][index] = count;
-            if (bits >> index & 1) set_bit_indexes.indexes[bits][count++] = start = index;
-            run_positions[bits][index] = start < 0 ? 8 : index - start;
+            if (bits >> index & 1) set_bit_indexes.indexes[bits][count++] = index;
         }
         for (int table = 0; table < 2; table++)
             for (int byte = 0; byte < 16; byte++)
@@ -76,12 +112,12 @@ KERNEL __m256i load_lookup_table(const u8 *bytes) {
     return _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)bytes));
 }
 
-/* Returns a, combined with b in the 32-bit lanes where mask is set. */
-KERNEL __m256i apply_operator(__m256i a, __m256i mask, __m256i b, int operator) {
-    if (operator== SCAN_SUM) return _mm256_add_epi32(a, b & mask);
-    if (operator== SCAN_MIN) return _mm256_min_epu32(a, b | ~mask);
-    if (operator== SCAN_MAX) return _mm256_max_epu32(a, b & mask);
-    return a | (b & mask);
+/* Combines lanes of 16 bits or, if is_wide, of 32. Zero is the identity, so SCAN_MIN expects the
+ * complements of its values. */
+KERNEL __m128i apply_operator(__m128i a, __m128i b, int operator, int is_wide) {
+    if (operator== SCAN_SUM) return is_wide ? _mm_add_epi32(a, b) : _mm_add_epi16(a, b);
+    if (operator== SCAN_OR) return a | b;
+    return is_wide ? _mm_max_epu32(a, b) : _mm_max_epu16(a, b);
 }
 
 /* Writes first + the index of each of the eight bits that is set, and returns the output's end. */
@@ -180,3 +216,24 @@ KERNEL size_t find_run_end(const u64 *starts, size_t position, size_t length) {
     }
     return word * 64 + __builtin_ctzll(bits);
 }
+
+/* Finds the next run that covers a whole word without a start. It begins at *end, which is a
+ * start, or later. Returns 0 if there is none. Every other run has at most 127 elements. */
+KERNEL int find_long_run(const u64 *starts, size_t length, size_t *first, size_t *end) {
+    for (size_t word = *end / 64 + 1; word < length / 64; word++) {
+        if (starts[word]) continue;
+        *first = word * 64 - 1 - __builtin_clzll(starts[word - 1]);
+        *end = find_run_end(starts, word * 64, length);
+        return 1;
+    }
+    return 0;
+}
+
+#define SEARCH_BATCH_LENGTH 32
+#define FOR_EACH_SEARCH(index)                                                                     \
+    _Pragma("GCC unroll 1") for (size_t index = 0; index < SEARCH_BATCH_LENGTH; index++)
+/* Differences of indexes within a short run fit a signed byte. */
+#define MAX_SHORT_RUN_LENGTH 128
+#define WINDOW_TILE_LENGTH 2048
+#define WINDOW_LENGTH (WINDOW_TILE_LENGTH + 2 * MAX_SHORT_RUN_LENGTH)
+enum neighbor_comparison { EARLIER_AND_EQUAL, EARLIER_AND_GREATER, LATER_AND_LESS };

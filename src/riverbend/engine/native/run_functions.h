@@ -23,15 +23,25 @@ FUNCTION(reduce_runs) {
     Argument starts = arguments[3], ends = arguments[4];
     int width = arguments[1].number;
     REQUIRE(arguments[0].number <= SCAN_OR && has_first_start(starts));
-    Tile tile;
+    int operator= arguments[0].number;
+    int may_be_narrow = operator== SCAN_SUM && width == 64 && arguments[2].bit_width <= 32;
+    Tile tile, sums;
     u64 total = 0;
     COMPUTE(count_set_bits(ends.vector), width, {
-        void *output = result->data;
-        FOR_EACH_TILE()
-            output = get_typed(width)->reduce(
-                output, read_tile(arguments[2], first, size, width, &tile),
+        size_t run_count = 0;
+        FOR_EACH_TILE() {
+            /* Most tiles of a sum that could need 64 bits fit lanes of 32. */
+            int lane_width = may_be_narrow ? 32 : width;
+            const void *input = read_tile(arguments[2], first, size, lane_width, &tile);
+            if (may_be_narrow && total + get_typed(32)->sum(input, size) > UINT32_MAX)
+                input = read_tile(arguments[2], first, size, lane_width = 64, &tile);
+            size_t end_count = get_typed(lane_width)->reduce(
+                get_tile_output(result, run_count, lane_width, &sums), input,
                 get_address(starts.data, first, 1), get_address(ends.data, first, 1), size,
-                arguments[0].number, &total);
+                operator, & total);
+            write_tile(result, run_count, end_count, lane_width, &sums);
+            run_count += end_count;
+        }
     });
     return (PyObject *)result;
 }
@@ -59,10 +69,22 @@ FUNCTION(broadcast_runs) {
     }                                                                                              \
     Py_XDECREF(scratch)
 
+FUNCTION(is_sorted) {
+    PARSE("VBn");
+    Argument input = arguments[0];
+    REQUIRE(input.bit_width > 1);
+    int result;
+    Py_BEGIN_ALLOW_THREADS
+    result = get_typed(input.bit_width)
+                 ->is_sorted(input.data, arguments[1].data, length, arguments[2].number != 0);
+    Py_END_ALLOW_THREADS
+    return PyBool_FromLong(result);
+}
+
 FUNCTION(sort_runs) {
     PARSE("VB");
     Argument keys = arguments[0];
-    REQUIRE(keys.bit_width > 1);
+    REQUIRE(keys.bit_width > 1 && has_first_start(arguments[1]));
     COMPUTE_WITH_SCRATCH(
         length, 32, length, 32,
         get_typed(keys.bit_width)
@@ -82,13 +104,16 @@ FUNCTION(search_ranges) {
 }
 
 FUNCTION(mark_distinct) {
-    PARSE("IBn");
+    PARSE("VBn");
+    Argument keys = arguments[0];
     u64 key_count = arguments[2].number;
-    REQUIRE(key_count > 0 && has_first_start(arguments[1]));
-    COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
+    REQUIRE(keys.bit_width > 1 && key_count > 0 && key_count <= MAX_LENGTH &&
+            has_first_start(arguments[1]));
+    COMPUTE_WITH_SCRATCH(length, 1, key_count + 1 + 2 * WORD_COUNT(length), 32, {
         memset(scratch->data, 0, key_count * sizeof(u32));
-        kernels->mark_distinct(result->data, arguments[0].data, arguments[1].data, length,
-                               scratch->data, key_count - 1);
+        get_typed(keys.bit_width)
+            ->mark_distinct(result->data, keys.data, arguments[1].data, length, scratch->data,
+                            key_count - 1);
     });
     return (PyObject *)result;
 }

@@ -66,26 +66,31 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
         }
     }
 #elif defined(AVX2) && BITS <= 32
-    const __m256i lanes = _mm256_set_epi32(7, 6, 5, 4, 3, 2, 1, 0);
-    __m256i carry = _mm256_set1_epi32(total);
+    /* Bytes are widened to 16 bits. */
+    const int is_wide = BITS == 32, lane_count = is_wide ? 4 : 8;
+    const T complement = operator== SCAN_MIN ? (T)-1 : 0;
+    const __m128i flipped = is_wide ? _mm_set1_epi32(complement) : _mm_set1_epi16(complement);
+    __m128i carry = (is_wide ? _mm_set1_epi32(total) : _mm_set1_epi16(total)) ^ flipped;
     for (size_t first = 0; first < length; first += 64) {
-        u32 wide[64];
-        for (int index = 0; index < 64; index++) wide[index] = input[first + index];
-        for (int index = 0; index < 64; index += 8) {
-            __m256i positions =
-                widen_eight_bytes(run_positions[((u8 *)starts)[(first + index) / 8]]);
-            __m256i values = LOAD_256(wide + index), reach = _mm256_min_epi32(positions, lanes);
-            for (int step = 1; step < 8; step *= 2) {
-                __m256i sources = _mm256_sub_epi32(lanes, _mm256_set1_epi32(step));
-                values =
-                    apply_operator(values, _mm256_cmpgt_epi32(reach, _mm256_set1_epi32(step - 1)),
-                                   _mm256_permutevar8x32_epi32(values, sources), operator);
-            }
-            values = apply_operator(values, _mm256_cmpgt_epi32(positions, lanes), carry, operator);
-            carry = _mm256_permutevar8x32_epi32(values, _mm256_set1_epi32(7));
-            STORE_256(wide + index, values);
+#pragma GCC unroll 16
+        for (int index = 0; index < 64; index += lane_count) {
+            size_t bits = ((const u8 *)starts)[first / 8 + index / 8];
+            const __m128i *shuffles = is_wide ? (void *)scan_shuffles_32[bits >> index % 8 & 15]
+                                              : (void *)scan_shuffles_16[bits];
+            const void *source = input + first + index;
+            __m128i values = flipped ^ (BITS == 8 ? _mm_cvtepu8_epi16(_mm_loadl_epi64(source))
+                                                  : _mm_loadu_si128(source));
+            for (int step = 0; 1 << step < lane_count; step++)
+                values = apply_operator(values, _mm_shuffle_epi8(values, shuffles[step]), operator,
+                                        is_wide);
+            carry = apply_operator(values, _mm_shuffle_epi8(carry, shuffles[3]), operator, is_wide);
+            values = carry ^ flipped;
+            if (BITS == 8)
+                _mm_storel_epi64((void *)(output + first + index),
+                                 _mm_shuffle_epi8(values, _mm_set1_epi64x(0x0e0c0a0806040200)));
+            else
+                _mm_storeu_si128((void *)(output + first + index), values);
         }
-        for (int index = 0; index < 64; index++) output[first + index] = wide[index];
     }
 #else
     for (size_t first = 0; first < length; first += 64) {
@@ -111,97 +116,65 @@ KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size
     if (operator== SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR, total);
 }
 
-KERNEL void *TYPED(reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
-                           size_t length, int operator, u64 * total) {
-    _Alignas(64) T running[TILE_LENGTH + 1];
-    TYPED(scan)(running, input, starts, length, operator, * total);
-    *total = running[length - 1];
+/* Writes the running sum of all elements, whatever their runs. */
+KERNEL void TYPED(sum_prefixes)(T *output, const T *input, size_t length, T total) {
+#if defined(AVX512)
+    const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
+    __m512i carry = SIMD(set1)(total);
+    for (size_t first = 0; first < length; first += LANE_COUNT) {
+        __m512i values = LOAD(input + first);
+        for (int step = 1; step < LANE_COUNT; step *= 2) {
+            __m512i earlier = SIMD(permutexvar)(SIMD(sub)(lanes, SIMD(set1)(step)), values);
+            values = SIMD(mask_add)(values, ALL_LANES << step & ALL_LANES, values, earlier);
+        }
+        STORE(output + first, SIMD(add)(values, carry));
+        carry = SIMD(add)(carry, SIMD(permutexvar)(SIMD(set1)(LANE_COUNT - 1), values));
+    }
+#elif defined(AVX2) && (BITS == 16 || BITS == 32)
+    const __m256i last_lanes = _mm256_set1_epi32(BITS == 16 ? 0x0f0e0f0e : 0x0f0e0d0c);
+    __m256i carry = SIMD_256(set1)(total);
+#pragma GCC unroll 4
+    for (size_t first = 0; first < length; first += LANE_COUNT / 2) {
+        __m256i values = LOAD_256(input + first);
+        if (BITS == 16) values = SIMD_256(add)(values, _mm256_slli_si256(values, 2));
+        values = SIMD_256(add)(values, _mm256_slli_si256(values, 4));
+        values = SIMD_256(add)(values, _mm256_slli_si256(values, 8));
+        __m256i sums = _mm256_shuffle_epi8(values, last_lanes);
+        values = SIMD_256(add)(values, _mm256_permute2x128_si256(sums, sums, 0x08));
+        STORE_256(output + first, SIMD_256(add)(values, carry));
+        carry = SIMD_256(add)(carry, SIMD_256(add)(sums, _mm256_permute2x128_si256(sums, sums, 1)));
+    }
+#else
+#pragma GCC unroll 8
+    for (size_t index = 0; index < length; index++) output[index] = total += input[index];
+#endif
+}
+
+/* Copies the values at the ends of runs, and returns how many. */
+KERNEL size_t TYPED(copy_ends)(T *output, const T *values, const u64 *ends, size_t length) {
+    T *next = output;
+#pragma GCC unroll 2
     for (size_t piece = 0; piece < PIECE_COUNT(length); piece++)
-        output = TYPED(compress_piece)(output, running + piece * PIECE_LENGTH,
-                                       ((const TYPED(Piece) *)ends)[piece]);
-    return output;
+        next = TYPED(compress_piece)(next, values + piece * PIECE_LENGTH,
+                                     ((const TYPED(Piece) *)ends)[piece]);
+    return next - output;
 }
 
-#ifdef AVX2
-/* Both compare the LANE_COUNT elements from keys on with key. */
-KERNEL u64 TYPED(match_at_most)(const T *keys, T key) {
-    return TYPED(match_piece)(keys, NULL, 0, 0, key);
-}
-
-KERNEL u64 TYPED(match_less)(const T *keys, T key) {
-#ifdef AVX512
-    return SIMD_COMPARE(cmplt)(LOAD(keys), SIMD(set1)(key));
-#else
-    return key ? TYPED(match_at_most)(keys, key - 1) : 0;
-#endif
-}
-#endif
-
-KERNEL void TYPED(search)(u32 *output, const void *key_array, u32 key_count, const void *targets,
-                          const u32 *lows, const u32 *highs, size_t length) {
-    const T *keys = key_array;
-    for (size_t index = 0; index < length; index++) {
-        u32 high = MIN(highs[index], key_count), low = MIN(lows[index], high), count = high - low;
-        T target = ((const T *)targets)[index];
-#ifdef AVX2
-        for (; count > MIN(2 * LANE_COUNT, 64); count -= count / 2)
-            low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
-        u64 less = TYPED(match_less)(keys + low, target);
-        if (LANE_COUNT < 64)
-            less |= TYPED(match_less)(keys + low + LANE_COUNT, target) << LANE_COUNT % 64;
-        output[index] = low + POPCOUNT(_bzhi_u64(less, count));
-#else
-        for (; count > 1; count -= count / 2)
-            low += keys[low + count / 2 - 1] < target ? count / 2 : 0;
-        output[index] = low + (count & (keys[low] < target));
-#endif
+KERNEL size_t TYPED(reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
+                            size_t length, int operator, u64 * total) {
+    _Alignas(64) T running[TILE_LENGTH + 1], sums[1 + TILE_LENGTH + 64];
+    if (!length) return 0;
+    if (operator!= SCAN_SUM) {
+        TYPED(scan)(running, input, starts, length, operator, * total);
+        *total = running[length - 1];
+        return TYPED(copy_ends)(output, running, ends, length);
     }
-}
-
-/* Sorts at most SHORT_RUN_LENGTH keys by counting, for each, the keys that precede it. */
-KERNEL void TYPED(sort_short)(u32 *output, const T *keys, size_t first, size_t end) {
-    for (size_t index = first; index < end; index++) {
-        size_t rank = first;
-#ifdef AVX2
-        T key = keys[index];
-        size_t own = index - (index - first) % LANE_COUNT, lane = first;
-        for (; lane < own; lane += LANE_COUNT)
-            rank += POPCOUNT(TYPED(match_at_most)(keys + lane, key));
-        u64 less = TYPED(match_less)(keys + own, key) |
-                   _bzhi_u64(TYPED(match_at_most)(keys + own, key), index - own);
-        for (lane = own; lane + LANE_COUNT < end; less = TYPED(match_less)(keys + lane, key)) {
-            rank += POPCOUNT(less);
-            lane += LANE_COUNT;
-        }
-        rank += POPCOUNT(_bzhi_u64(less, end - lane));
-#else
-        for (size_t other = first; other < end; other++)
-            rank += (keys[other] < keys[index]) | ((keys[other] == keys[index]) & (other < index));
-#endif
-        output[rank] = index;
-    }
-}
-
-KERNEL void TYPED(sort)(u32 *output, u32 *scratch, const void *key_array, const u64 *starts,
-                        size_t length) {
-    const T *keys = key_array;
-    for (size_t first = 0, end; first < length; first = end) {
-        end = find_run_end(starts, first, length);
-        for (size_t low = first; low < end; low += SHORT_RUN_LENGTH)
-            TYPED(sort_short)(output, keys, low, MIN(low + SHORT_RUN_LENGTH, end));
-        for (size_t width = SHORT_RUN_LENGTH; width < end - first; width *= 2) {
-            memcpy(scratch + first, output + first, (end - first) * sizeof(u32));
-            for (size_t low = first; low + width < end; low += 2 * width) {
-                size_t middle = low + width, high = MIN(middle + width, end);
-                size_t left = low, right = middle, next = low;
-                while (left < middle && right < high) {
-                    int is_right = keys[scratch[right]] < keys[scratch[left]];
-                    output[next++] = scratch[is_right ? right : left];
-                    right += is_right;
-                    left += !is_right;
-                }
-                memcpy(output + next, scratch + left, (middle - left) * sizeof(u32));
-            }
-        }
-    }
+    /* A run's sum is the difference of the running sums at its end and at the end before. */
+    TYPED(sum_prefixes)(running, input, length, *total);
+    size_t count = TYPED(copy_ends)(sums + 1, running, ends, length);
+    sums[0] = 0;
+    for (size_t index = 0; index < count; index++)
+        ((T *)output)[index] = sums[index + 1] - sums[index];
+    *total = (T)(running[length - 1] - sums[count]);
+    return count;
 }

@@ -8,14 +8,21 @@
 #define SIMD_UNSIGNED(name) PASTE(_mm512_##name##_epu, BITS)
 #define SIMD_COMPARE(name) PASTE(PASTE(_mm512_##name##_epu, BITS), _mask)
 #define SIMD_256(name) PASTE(_mm256_##name##_epi, BITS)
+#define SIGNED_T PASTE(PASTE(int, BITS), _t)
 #ifdef AVX2
-#define SHORT_RUN_LENGTH (16 * LANE_COUNT)
+#define PROBE_LENGTH (REGISTER_BYTES / sizeof(T))
 #else
-#define SHORT_RUN_LENGTH 32
+#define PROBE_LENGTH 1
 #endif
+/* The elements that are compared with their neighbors in one loop. */
+#define GROUP_LENGTH MIN(1 * REGISTER_BYTES / (int)sizeof(T), 64)
+#define GROUP_REGISTER_COUNT (GROUP_LENGTH * (int)sizeof(T) / REGISTER_BYTES)
 #define ALL_LANES (~0ull >> (64 - LANE_COUNT))
 #define FOR_EACH_ELEMENT(index) for (size_t index = 0; index < WORD_COUNT(length) * 64; index++)
 #define FOR_EACH_REGISTER(lane) for (int lane = 0; lane < 64; lane += LANE_COUNT)
+
+typedef T TYPED(Lanes) __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
+typedef SIGNED_T TYPED(SignedLanes) __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 
 #ifdef AVX512
 KERNEL __m512i TYPED(widen_bytes)(__m512i bytes) {
@@ -191,8 +198,22 @@ KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSL
 
 KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 *indexes,
                            size_t length) {
-    for (size_t index = 0; index < length; index++)
-        ((T *)output)[MIN(indexes[index], last)] = ((const T *)input)[index];
+    size_t first = 0;
+    for (; first + 64 <= length; first += 64) {
+        u32 clamped[64];
+        for (int index = 0; index < 64; index++) clamped[index] = MIN(indexes[first + index], last);
+#pragma GCC unroll 8
+        for (int index = 0; index < 64; index += 8) {
+            size_t targets[8];
+            for (int lane = 0; lane < 8; lane++)
+                targets[lane] = ((volatile u32 *)clamped)[index + lane];
+            for (int lane = 0; lane < 8; lane++)
+                ((volatile T *)output)[targets[lane]] =
+                    ((const volatile T *)input)[first + index + lane];
+        }
+    }
+    for (; first < length; first++)
+        ((T *)output)[MIN(indexes[first], last)] = ((const T *)input)[first];
 }
 
 KERNEL void TYPED(extract_planes)(Plane *planes, const void *input, int bit_count) {
@@ -272,6 +293,7 @@ KERNEL u64 TYPED(sum)(const void *input, size_t length) {
 }
 
 #include "run_kernels.h"
+#include "search_kernels.h"
 
 static const TypedKernels TYPED(kernels) = {
     .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32),
@@ -291,7 +313,9 @@ static const TypedKernels TYPED(kernels) = {
     .translate = TYPED(translate),
     .scatter = TYPED(scatter),
     .search = TYPED(search),
+    .is_sorted = TYPED(is_sorted),
     .sort = TYPED(sort),
+    .mark_distinct = TYPED(mark_distinct),
     .extract_planes = TYPED(extract_planes),
     .sum_by_cell = TYPED(sum_by_cell),
     .sum = TYPED(sum),

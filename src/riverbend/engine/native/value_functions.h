@@ -49,36 +49,6 @@ FUNCTION(multiply_values) {
     return (PyObject *)result;
 }
 
-static double apply_math_function(u64 function, double a, double b, double c) {
-    switch (function) {
-    case 0:
-        return log(a);
-    case 1:
-        return log2(a);
-    case 2:
-        return log10(a);
-    case 3:
-        return exp(a);
-    case 4:
-        return pow(a, b);
-    default:
-        return fma(a, b, c);
-    }
-}
-
-FUNCTION(compute_doubles) {
-    PARSE("nVVV");
-    REQUIRE(arguments[1].bit_width == 64 && arguments[2].bit_width == 64 &&
-            arguments[3].bit_width == 64);
-    const double *a = arguments[1].data, *b = arguments[2].data, *c = arguments[3].data;
-    COMPUTE(length, 64, {
-        for (size_t index = 0; index < length; index++)
-            ((double *)result->data)[index] =
-                apply_math_function(arguments[0].number, a[index], b[index], c[index]);
-    });
-    return (PyObject *)result;
-}
-
 FUNCTION(clamp_values) {
     PARSE("wVnnn");
     u64 low = arguments[2].number, high = arguments[3].number;

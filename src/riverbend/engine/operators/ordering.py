@@ -29,8 +29,6 @@ from riverbend.engine.vectors import (
     create_sequence,
     find_ends,
     from_numpy,
-    is_ascending,
-    is_full,
     match_equal,
     scatter_vector,
     widen_vector,
@@ -108,7 +106,7 @@ def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
         codes = widen_vector(rows.get_vector(key))
         if permutation is not None:
             codes = kernels.gather_values(codes, permutation)
-        if not is_ascending(codes, rows.starts):
+        if not kernels.is_sorted(codes, rows.starts, False):
             step = _reverse_runs(codes, rows) or kernels.sort_runs(codes, rows.starts)
             permutation = step if permutation is None else kernels.gather_values(permutation, step)
     return None if permutation is None else Permuted(rows, permutation)
@@ -116,7 +114,7 @@ def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
 
 def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
     """Return the permutation that sorts codes stably, if every run is descending."""
-    if not is_full(match_equal(kernels.scan_runs(SCAN_MIN, codes, rows.starts), codes)):
+    if not kernels.is_sorted(codes, rows.starts, True):
         return None
     ties = Regrouped(rows, kernels.mark_changes(codes, rows.starts))
     # Mirroring each group of equal codes, and then each run, restores the order within a group.
@@ -200,9 +198,7 @@ def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
         return kernels.mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
     if len(keys) == 1 and size <= _MAX_STAMP_COUNT:
-        return kernels.mark_distinct(
-            convert_vector(rows.get_vector(keys[0]), 32), rows.starts, size
-        )
+        return kernels.mark_distinct(widen_vector(rows.get_vector(keys[0])), rows.starts, size)
     ordered = sort_rows(rows, keys)
     changes = mark_key_changes(ordered or rows, keys, rows.starts)
     return scatter_vector(changes, ordered.permutation) if ordered else changes

@@ -14,11 +14,11 @@ from riverbend.engine.operators.ordering import (
     reduce_runs,
     select_distinct,
     select_least,
-    sort_rows,
 )
+from riverbend.engine.operators.quantiles import Quantile
 from riverbend.engine.operators.rows import Rows, filter_rows, select_rows
 from riverbend.engine.scalars.arithmetic import add_constant, combine_terms
-from riverbend.engine.scalars.arrays import Array, Values, evaluate_operation
+from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import create_boolean
 from riverbend.engine.scalars.encodings import (
@@ -46,12 +46,7 @@ from riverbend.engine.vectors import (
     SCAN_MIN,
     SCAN_SUM,
     UnsupportedError,
-    add_vectors,
-    call_math_function,
     convert_vector,
-    from_numpy,
-    to_numpy,
-    widen_vector,
 )
 from riverbend.protocol.expressions import Operation
 from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
@@ -68,9 +63,7 @@ class Reduction:
     # Whether the argument's codes never decrease over a run.
     is_sorted: bool = False
     sort_keys: Sequence[Operand] = field(default_factory=list)
-    fraction: float = 0.0
-    # For quantile_cont: the cast of the argument to a double, which is applied after sorting.
-    cast: Operation | None = None
+    quantile: Quantile | None = None
 
     @property
     def empty_code(self) -> int:
@@ -119,14 +112,16 @@ class ReductionBinder:
         conjuncts = [self._binder.bind_condition(aggregate.condition)]
         if aggregate.argument is None:
             return self._bind_count("count", conjuncts)
-        expression, cast = aggregate.argument, None
+        expression, scale = aggregate.argument, 0
         if (
             function == "quantile_cont"
             and isinstance(expression, Operation)
             and expression.operator == "cast"
             and expression.arguments[0].type.kind in ("integer", "decimal")
         ):
-            cast, expression = expression, expression.arguments[0]
+            # Integers sort faster, so the cast to a double is applied afterwards.
+            expression = expression.arguments[0]
+            scale = expression.type.scale
         term = self._binder.bind_term(expression)
         argument = to_operand(term)
         if function in ("first", "last"):
@@ -140,10 +135,10 @@ class ReductionBinder:
         if result := self._bind_flag(function, term, conjuncts):
             return result
         column = self.bind_value(function, argument, conjuncts)
-        self.reductions[column].cast = cast
-        self.reductions[column].fraction = (
-            aggregate.fraction if isinstance(aggregate, Aggregate) else 0.0
-        )
+        if isinstance(aggregate, Aggregate) and function.startswith("quantile"):
+            self.reductions[column].quantile = Quantile(
+                argument, aggregate.fraction, function == "quantile_cont", scale
+            )
         return column
 
     def bind_value(
@@ -278,32 +273,8 @@ def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
         return reduce_runs(
             SCAN_MIN if function == "min" else SCAN_MAX, rows.get_vector(argument), rows
         )
-    return _compute_quantiles(reduction, argument, rows)
-
-
-def _compute_quantiles(reduction: Reduction, argument: Operand, rows: Rows) -> Vector:
-    ordered = widen_vector((sort_rows(rows, [argument]) or rows).get_vector(argument))
-    counts = to_numpy(rows.run_lengths).astype(np.float64)
-
-    def gather_at(ranks: Values) -> Vector:
-        indexes = add_vectors(rows.offsets, from_numpy(ranks.astype(np.uint32)))
-        return kernels.gather_values(ordered, indexes)
-
-    if reduction.function == "quantile_disc":
-        return gather_at(np.maximum(counts - np.floor(counts - counts * reduction.fraction), 1) - 1)
-    ranks = (counts - 1) * reduction.fraction
-    weights = ranks - np.floor(ranks)
-    arrays = [
-        argument.encoding.decode_vector(gather_at(item))
-        for item in (np.floor(ranks), np.ceil(ranks))
-    ]
-    low, high = (
-        (evaluate_operation(reduction.cast, [item]) if reduction.cast else item).values
-        for item in arrays
-    )
-    # DuckDB fuses this multiplication and addition, which decides the last bit.
-    values = call_math_function("fma", low, 1 - weights, high * weights)
-    return reduction.encoding.encode_vector(Array(values), len(values))
+    assert reduction.quantile is not None
+    return reduction.quantile.compute_result(rows)
 
 
 class Reducer:

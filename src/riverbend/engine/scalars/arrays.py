@@ -1,7 +1,7 @@
 """Evaluates operations on NumPy arrays, exactly as protocol/expressions.py defines them.
 
 The arrays are mostly a column's whole domain, which yields a lookup table. They are a block's rows
-only for the operations that have no kernel, such as those on doubles.
+only for the operations that have no kernel, such as a remainder or a sum of months.
 """
 
 import bisect

@@ -18,6 +18,7 @@ from riverbend.engine.scalars.choices import (
     create_boolean,
     unify_terms,
 )
+from riverbend.engine.scalars.doubles import bind_doubles
 from riverbend.engine.scalars.encodings import (
     ANY_DOUBLE,
     ANY_INTEGER,
@@ -286,8 +287,8 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
     operator = operation.operator
     if operator == "is_null":
         return negate_predicate(match_all(get_validity(to_operand(arguments[0]))))
-    if operator in ("case", "coalesce", "least", "greatest") and operation.type.kind == "double":
-        return None
+    if "double" in (operation.type.kind, operation.arguments[0].type.kind):
+        return bind_doubles(operation, arguments)
     if operator == "case":
         conditions = [to_condition(item) for item in arguments[:-1:2]]
         return choose_term(conditions, [*arguments[1::2], arguments[-1]])
@@ -295,7 +296,7 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
         return coalesce_terms(arguments)
     if operator in ("least", "greatest"):
         return reduce(partial(_choose_extreme, operator == "least"), arguments)
-    if operator == "in" or "double" in (operation.type.kind, operation.arguments[0].type.kind):
+    if operator == "in":
         return None
     if operator in _COMPARISONS:
         return _compare_terms(operator, *arguments)

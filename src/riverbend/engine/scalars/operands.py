@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Iterable, Sequence
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -10,6 +10,9 @@ from riverbend.engine.scalars.arrays import Array, Values
 from riverbend.engine.scalars.encodings import BIT, Encoding
 from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import AND, OR, invert_bits
+
+if TYPE_CHECKING:
+    from riverbend.engine.scalars.doubles import Formula
 
 # Each column has a token, and an operand knows the tokens of the columns that it reads.
 Tokens = frozenset[object]
@@ -62,6 +65,8 @@ class Operand:
     reversed_operand: "Operand | None" = None
     # Within a patient, rows that are equal in this operand are equal in these columns.
     determined_tokens = NO_TOKENS
+    # For a double, or a comparison of two: its value as a part of a larger program.
+    formula: "Formula | None" = None
     # Computes the values without encoding them.
     compute_array: Callable[[RowSource], Array] | None = None
     # The predicates on this operand by their truth table, so that each is computed once per block.

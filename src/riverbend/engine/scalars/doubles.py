@@ -1,0 +1,199 @@
+"""Operations on doubles. Nested ones are fused into one program of the kernel compute_doubles.
+
+Inside a program NULL is NaN, which every operation propagates and also yields for an infinity.
+"""
+
+import math
+import struct
+from collections.abc import Callable, Sequence
+from functools import partial, reduce
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.lazy import cached_property
+from riverbend.engine.scalars.arrays import MIN_INTEGER, Array
+from riverbend.engine.scalars.choices import create_boolean
+from riverbend.engine.scalars.encodings import ANY_DOUBLE, ANY_INTEGER, MAX_CODE_COUNT, Encoding
+from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, create_predicate
+from riverbend.engine.scalars.tables import Term, get_tokens, to_condition, to_table
+from riverbend.engine.vectors import (
+    DOUBLE_OPCODES,
+    Instruction,
+    UnsupportedError,
+    create_program,
+    from_numpy,
+)
+from riverbend.protocol.expressions import Operation
+
+# The opcode of each operator that is one instruction.
+_OPCODES = {name: name for name in DOUBLE_OPCODES} | {"ln": "log", "power": "pow"}
+# For each comparison, the opcodes that test whether it is FALSE and TRUE, each with the order of
+# its arguments. None of them holds for NULL.
+_COMPARISONS = {
+    "equal": (("not_equal", 1), ("equal", 1)),
+    "not_equal": (("equal", 1), ("not_equal", 1)),
+    "less": (("less_equal", -1), ("less", 1)),
+    "less_equal": (("less", -1), ("less_equal", 1)),
+    "greater": (("less_equal", 1), ("less", -1)),
+    "greater_equal": (("less", 1), ("less_equal", -1)),
+}
+
+
+class Formula:
+    """An instruction of compute_doubles. It reads either other formulas, or `source` and numbers.
+
+    A source is an operand, whose codes are read, or a table of doubles.
+    """
+
+    def __init__(
+        self,
+        opcode: str,
+        *arguments: "Formula",
+        source: Term | None = None,
+        numbers: tuple[int, ...] = (),
+    ) -> None:
+        self.opcode = opcode
+        self.arguments = arguments
+        self.source = source
+        self.numbers = numbers
+        own_tokens = get_tokens(source) if source else NO_TOKENS
+        self.tokens: frozenset[object] = own_tokens.union(*[item.tokens for item in arguments])
+
+    @cached_property
+    def _program(self) -> tuple[Vector, list[Term]]:
+        """The instructions, of which equal ones are merged, and the sources that they read."""
+        instructions: dict[Instruction, int] = {}
+        sources: dict[Term, int] = {}
+        indexes: dict[Formula, int] = {}
+        pending = [self]
+        while pending:
+            formula = pending[-1]
+            if missing := [item for item in formula.arguments if item not in indexes]:
+                pending += missing
+                continue
+            fields = [indexes[item] for item in formula.arguments]
+            if formula.source:
+                fields.append(sources.setdefault(formula.source, len(sources)))
+            instruction = formula.opcode, (*fields, *formula.numbers)
+            indexes[pending.pop()] = instructions.setdefault(instruction, len(instructions))
+        return create_program(instructions), list(sources)
+
+    def compute_vector(
+        self, length: int, get_vector: Callable[[Operand], Vector], bit_width: int = 64
+    ) -> Vector:
+        """Return the bits of the results or, for a bit_width of 1, where they are not zero."""
+        program, sources = self._program
+        inputs = [_read_source(source, get_vector) for source in sources]
+        try:
+            return kernels.compute_doubles(length, bit_width, program, *inputs)
+        except OverflowError:
+            raise UnsupportedError(f"the integer {MIN_INTEGER} has no code") from None
+
+
+def _read_source(source: Term, get_vector: Callable[[Operand], Vector]) -> Vector:
+    if isinstance(source, Operand):
+        return get_vector(source)
+    assert source.source is not None
+    return kernels.gather_values(_tabulate_doubles(source.array)[0], get_vector(source.source))
+
+
+def _tabulate_doubles(array: Array) -> tuple[Vector, tuple[int, int] | None]:
+    """Return the bits of array's doubles, and its base and NULL index if it is base + index."""
+    if "doubles" not in array.derived:
+        values = np.where(array.nulls, math.nan, array.values.astype(np.float64))
+        present = values[:-1] if array.nulls[-1] else values
+        base = int(present[0]) if len(present) and abs(present[0]) < 2**51 else 0
+        is_slope = np.array_equal(present, np.arange(base, base + len(present)))
+        slope = (base, len(present)) if is_slope else None
+        array.derived["doubles"] = from_numpy(values.view(np.uint64)), slope
+    return array.derived["doubles"]  # type: ignore[no-any-return]
+
+
+def create_number(value: float) -> Formula:
+    """Return the formula that is value on every row."""
+    return Formula("constant", numbers=struct.unpack("<Q", struct.pack("<d", value)))
+
+
+def to_formula(term: Term, scale: int = 0) -> Formula:
+    """Return a term of any numeric type as a double. scale is a decimal's."""
+    if scale:
+        return Formula("divide", to_formula(term), create_number(10**scale))
+    if isinstance(term, Operand):
+        encoding = term.encoding
+        if encoding.is_double:
+            return term.formula or Formula("decode", Formula("load", source=term))
+        if encoding.is_integer:
+            null_code = encoding.count if encoding.nullable else MAX_CODE_COUNT
+            return Formula("load_integer", source=term, numbers=(encoding.base, null_code))
+    table = to_table(term)
+    assert table is not None
+    if table.source is None:
+        return create_number(math.nan if table.array.nulls[0] else table.array.values[0])
+    if slope := _tabulate_doubles(table.array)[1]:
+        return Formula("load_integer", source=table.source, numbers=slope)
+    return Formula("load", source=table)
+
+
+def bind_doubles(operation: Operation, arguments: Sequence[Term]) -> Operand | None:
+    """Return an operation whose result or first argument is a double, unless NumPy has to."""
+    operator = operation.operator
+    if operator == "in":
+        return None
+    if operator == "case":
+        result = to_formula(arguments[-1])
+        for index in range(len(arguments) - 3, -1, -2):
+            mask = _to_mask(to_condition(arguments[index]))
+            result = Formula("select", mask, to_formula(arguments[index + 1]), result)
+        return _create_double(result)
+    formulas = [to_formula(item) for item in arguments]
+    if operator in _COMPARISONS:
+        return create_boolean(partial(_compare_formulas, operator, formulas), True)
+    if operator in _OPCODES:
+        return _create_double(Formula(_OPCODES[operator], *formulas))
+    if operator != "cast":
+        return _create_double(reduce(partial(_choose_formula, operator), formulas))
+    if operation.type.kind == "double":
+        return _create_double(to_formula(arguments[0], operation.arguments[0].type.scale))
+    (value,) = formulas
+    if operation.type.kind == "decimal":
+        value = Formula(
+            "round", Formula("multiply", value, create_number(10**operation.type.scale))
+        )
+    return _create_operand(ANY_INTEGER, Formula("encode_integer", value))
+
+
+def _create_operand(encoding: Encoding, codes: Formula) -> Operand:
+    return Operand(
+        encoding, codes.tokens, lambda rows: codes.compute_vector(rows.length, rows.get_vector)
+    )
+
+
+def _create_double(formula: Formula) -> Operand:
+    operand = _create_operand(ANY_DOUBLE, Formula("encode", formula))
+    operand.formula = formula
+    return operand
+
+
+def _compare_formulas(operator: str, formulas: list[Formula], expected: bool) -> Predicate:
+    opcode, order = _COMPARISONS[operator][expected]
+    mask = Formula(opcode, *formulas[::order])
+    predicate = create_predicate(
+        mask.tokens, lambda rows: mask.compute_vector(rows.length, rows.get_vector, 1)
+    )
+    predicate.formula = mask
+    return predicate
+
+
+def _to_mask(predicate: Predicate) -> Formula:
+    return predicate.formula or Formula("not_equal", to_formula(predicate), create_number(0))
+
+
+def _choose_formula(operator: str, a: Formula, b: Formula) -> Formula:
+    """Return the coalesce, least or greatest of a and b."""
+    result = Formula("select", Formula("equal", a, a), a, b)
+    if operator == "coalesce":
+        return result
+    is_better = Formula("less", b, a) if operator == "least" else Formula("less", a, b)
+    return Formula("select", is_better, b, result)
