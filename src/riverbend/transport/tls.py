@@ -80,11 +80,10 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def data_received(self, data: bytes) -> None:
         chunks: list[bytes] = []
         try:
-            if data:
-                self._records.add_ciphertext(data)
             if not self._is_established:
-                self._continue_handshake()
-            self._records.decrypt_records(chunks)
+                self._continue_handshake(data)
+                data = b""
+            self._records.decrypt_records(data, chunks)
         except SSL.WantReadError:
             pass
         except SSL.Error as error:
@@ -96,7 +95,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._send_ciphertext()
             self._socket.close()
 
-    def _continue_handshake(self) -> None:
+    def _continue_handshake(self, data: bytes) -> None:
+        if data:
+            self._records.add_ciphertext(data)
         try:
             self._tls.do_handshake()
         finally:
@@ -130,8 +131,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._inner.resume_writing()
 
     def write(self, data: Any) -> None:
-        self._records.encrypt_data(data)
-        self._send_ciphertext()
+        ciphertext = self._records.encrypt_data(data)
+        if not self._socket.is_closing():
+            self._socket.write(ciphertext)
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """Add "peer_certificate", the verified certificate of the peer."""
