@@ -44,11 +44,12 @@ def test_csv_neutralizes_formulas_but_keeps_negative_numbers(capsys):
 
 
 def test_json_is_exact_and_ascii(capsys):
-    print_rows([*ROWS, {"epsilon": Decimal("0.000000001"), "high": float("inf")}], [], "json")
+    text_rows = [*ROWS, {"title": "\x7f\\糖\U0001f600"}]
+    print_rows([*text_rows, {"epsilon": Decimal("0.000000001"), "high": float("inf")}], [], "json")
     output = capsys.readouterr().out
-    assert output.isascii()
+    assert output.isascii() and output.replace("\n", "").isprintable()
     *rows, numbers = json.loads(output)
-    assert rows == ROWS
+    assert rows == text_rows
     assert Decimal(numbers["epsilon"]) == Decimal("1e-9")
     assert numbers["high"] is None
 

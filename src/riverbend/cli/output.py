@@ -4,7 +4,8 @@ Users' text is never interpreted: not as Rich markup, a terminal control sequenc
 """
 
 import contextlib
-import json
+import operator
+import re
 import sys
 import threading
 import time
@@ -38,8 +39,11 @@ def print_note(text: str) -> None:
 
 def print_json(document: object) -> None:
     """Print document as ASCII JSON. Decimals become strings, so that they stay exact."""
-    # The second encoding escapes the characters that a terminal would interpret.
-    print(json.dumps(json.loads(msgspec.json.encode(document)), indent=2), flush=True)
+    import json
+
+    text = msgspec.json.format(msgspec.json.encode(document).decode(), indent=2)
+    # msgspec leaves these characters unescaped, and a terminal would interpret some of them.
+    print(re.sub(r"[^\x00-\x7e]+", lambda match: json.dumps(match[0])[1:-1], text), flush=True)
 
 
 def print_rows(rows: Sequence[Row], columns: Sequence[str], output_format: OutputFormat) -> None:
@@ -72,7 +76,7 @@ def print_record(record: Row, output_format: OutputFormat) -> None:
 
 def print_csv(rows: Sequence[Row], columns: Sequence[str]) -> None:
     """Print the given columns of rows as CSV with a header."""
-    sys.stdout.write(format_csv(rows, columns))
+    print(format_csv(rows, columns), end="", flush=True)
 
 
 def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
@@ -81,20 +85,27 @@ def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
     Rich's Table is not used: it wraps or cuts values at the terminal's width, which breaks ids
     and paths, and its layout takes seconds for thousands of rows.
     """
-    from rich.cells import cell_len
-
     padded_columns = []
     for column in columns:
         values = [row[column] for row in rows]
         cells = [escape_for_terminal(format_value(value)) for value in (column, *values)]
-        width = max(map(cell_len, cells))
-        cells.insert(1, "-" * width)
-        if any(map(is_number, values)):
-            padded_columns.append([" " * (width - cell_len(cell)) + cell for cell in cells])
-        else:
-            padded_columns.append([cell + " " * (width - cell_len(cell)) for cell in cells])
+        widths = _measure_widths(cells)
+        column_width = max(widths)
+        paddings = [" " * (column_width - width) for width in widths]
+        operands = (paddings, cells) if any(map(is_number, values)) else (cells, paddings)
+        header, *body = map(operator.add, *operands)
+        padded_columns.append([header, "-" * column_width, *body])
     lines = ("  ".join(cells).rstrip() for cells in zip(*padded_columns, strict=True))
     print("\n".join(lines), flush=True)
+
+
+def _measure_widths(texts: Sequence[str]) -> list[int]:
+    """Return the terminal columns that each escaped text occupies."""
+    if all(map(str.isascii, texts)):
+        return list(map(len, texts))
+    from rich.cells import cell_len
+
+    return list(map(cell_len, texts))
 
 
 class _ProgressDisplay(threading.Thread):

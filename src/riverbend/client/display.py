@@ -1,6 +1,5 @@
 """HTML for notebooks. Every value is escaped, and invisible characters are spelled out."""
 
-import html
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -146,6 +145,8 @@ def _summarize_item(item: msgspec.Struct) -> dict[str, Any]:
 
 
 def _escape_value(value: object) -> str:
+    import html
+
     return html.escape(escape_for_terminal(format_value(value), multiline=True))
 
 

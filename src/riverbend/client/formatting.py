@@ -39,12 +39,20 @@ class FormattedNumber(str):
     """Text that a table aligns as a number."""
 
 
+_BINARY_NUMBER_TYPES = (int, float)
+_NUMBER_TYPES = (*_BINARY_NUMBER_TYPES, Decimal, FormattedNumber)
+
+
 def format_value(value: object) -> str:
     """Return value as unescaped text for a table or a CSV cell."""
+    if isinstance(value, str):
+        return value
     if value is None:
         return ""
     if isinstance(value, bool):
         return str(value).lower()
+    if isinstance(value, _BINARY_NUMBER_TYPES):
+        return str(value)
     if isinstance(value, Decimal):
         return f"{value:f}"
     if isinstance(value, datetime.datetime):
@@ -60,8 +68,7 @@ def format_value(value: object) -> str:
 
 def is_number(value: object) -> bool:
     """Tell whether a table aligns value as a number."""
-    is_numeric = isinstance(value, int | float | Decimal | FormattedNumber)
-    return is_numeric and not isinstance(value, bool)
+    return isinstance(value, _NUMBER_TYPES) and not isinstance(value, bool)
 
 
 def describe_exclusion(reason: str) -> str:
@@ -126,12 +133,17 @@ def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any,
 
 
 def _format_number(value: Any, places: int) -> object:
-    if value is None or isinstance(value, str | bool) or not hasattr(value, "__float__"):
-        return value
-    return FormattedNumber(f"{value:,}" if isinstance(value, int) else f"{value:z,.{places}f}")
+    return FormattedNumber(_format_estimate(value, places)) if is_number(value) else value
+
+
+def _format_estimate(value: Any, places: int) -> str:
+    if not is_number(value):
+        return str(value)
+    return f"{value:,}" if isinstance(value, int) else f"{value:z,.{places}f}"
 
 
 def _format_range(interval: tuple[Any, Any], places: int) -> object:
     if None in interval:
         return None
-    return FormattedNumber(" to ".join(str(_format_number(end, places)) for end in interval))
+    low, high = interval
+    return FormattedNumber(f"{_format_estimate(low, places)} to {_format_estimate(high, places)}")

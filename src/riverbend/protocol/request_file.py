@@ -1,7 +1,6 @@
 """Reading a request file into a draft. Equivalent spellings give equal drafts."""
 
 import datetime
-import difflib
 import numbers
 import os
 import re
@@ -204,6 +203,8 @@ def _check_keys(
     valid_keys = [*required, *optional]
     for key in table:
         if key not in valid_keys:
+            import difflib
+
             matches = difflib.get_close_matches(key[:100].lower(), valid_keys, n=1)
             hint = f"did you mean {matches[0]}?" if matches else f"use {', '.join(valid_keys)}"
             raise InvalidRequestError(f"{name} has the unknown key {quote_value(key)}; {hint}")

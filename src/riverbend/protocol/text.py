@@ -19,9 +19,10 @@ _INVISIBLES = (
     r"\U0001d173-\U0001d17a\U000e0000-\U000e0fff"  # default-ignorable code points
     r"\u0600-\u0605\u06dd\u070f\u0890\u0891\u08e2\U000110bd\U000110cd\U00013430-\U0001343f"
 )
-_SINGLE_LINE_PATTERN = re.compile(rf"[\t\n{_CONTROLS}{_INVISIBLES}]")
-_MULTILINE_PATTERN = re.compile(rf"[{_CONTROLS}{_INVISIBLES}]")
-_PROSE_PATTERN = re.compile(rf"[{_CONTROLS}]")
+# Each takes a millisecond to compile, and most commands see only printable ASCII.
+_SINGLE_LINE_PATTERN = rf"[\t\n{_CONTROLS}{_INVISIBLES}]"
+_MULTILINE_PATTERN = rf"[{_CONTROLS}{_INVISIBLES}]"
+_PROSE_PATTERN = rf"[{_CONTROLS}]"
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
 _MAX_QUOTED_LENGTH = 60
 
@@ -39,8 +40,13 @@ def check_prose(text: str, name: str) -> None:
     _refuse_match(_PROSE_PATTERN, text, name)
 
 
-def _refuse_match(pattern: re.Pattern[str], text: str, name: str) -> None:
-    match = pattern.search(text)
+def _is_printable_ascii(text: str) -> bool:
+    """Tell whether text is within U+0020 to U+007E, in which no pattern above matches."""
+    return text.isascii() and text.isprintable()
+
+
+def _refuse_match(pattern: str, text: str, name: str) -> None:
+    match = None if _is_printable_ascii(text) else re.search(pattern, text)
     if match is None:
         return
     character, offset = match.group(), match.start()
@@ -58,8 +64,10 @@ def escape_for_terminal(text: str, *, multiline: bool = False) -> str:
 
     multiline keeps tabs and line feeds. The result is plain text, not Rich markup.
     """
+    if _is_printable_ascii(text):
+        return text
     pattern = _MULTILINE_PATTERN if multiline else _SINGLE_LINE_PATTERN
-    return pattern.sub(lambda match: match.group().encode("unicode_escape").decode(), text)
+    return re.sub(pattern, lambda match: match.group().encode("unicode_escape").decode(), text)
 
 
 def escape_csv_cell(value: object) -> object:
