@@ -1,5 +1,6 @@
-"""A process that has used the synchronous client exits with its own exit code."""
+"""A process exits with its own exit code, after its output has been written."""
 
+import os
 import subprocess
 import sys
 
@@ -25,3 +26,37 @@ def test_event_after_finalization_does_not_crash_the_process(cluster):
     command = [sys.executable, "-c", LATE_EVENT_SCRIPT, cluster.get_profile_path("rika")]
     process = subprocess.run(command, capture_output=True, text=True)
     assert (process.returncode, process.stderr) == (0, "")
+
+
+HANDLER_SCRIPT = """
+import atexit, sys
+from riverbend.cli import main
+
+def run_command(arguments):
+    atexit.register(print, "from the handler", end="")
+    sys.exit(5)
+
+main.run_command = run_command
+main.main()
+"""
+
+
+def test_exit_runs_handlers_flushes_and_keeps_the_exit_code():
+    command = [sys.executable, "-c", HANDLER_SCRIPT]
+    environment = os.environ | {"PYTHONUNBUFFERED": ""}
+    process = subprocess.run(command, capture_output=True, text=True, env=environment)
+    assert (process.returncode, process.stdout, process.stderr) == (5, "from the handler", "")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the test writes to /dev/full")
+@pytest.mark.parametrize("output_format", ["table", "json", "csv"])
+def test_full_disk_is_a_failure(cluster, output_format):
+    command = [sys.executable, "-m", "riverbend", "dataset", "list", "--format", output_format]
+    environment = os.environ | {
+        "PYTHONUNBUFFERED": "",
+        "RIVERBEND_PROFILE": str(cluster.get_profile_path("rika")),
+    }
+    with open("/dev/full", "w") as output:
+        process = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, env=environment)
+    assert process.returncode != 0
+    assert b"error: [Errno 28]" in process.stderr

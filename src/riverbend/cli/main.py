@@ -4,6 +4,8 @@ Each command is a module of this package with a Click command or group named `co
 module that is named on the command line is imported, so it may import what it needs at its top.
 """
 
+import atexit
+import contextlib
 import gc
 import importlib
 import os
@@ -88,8 +90,21 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
     gc.set_threshold(_GC_THRESHOLD)
+    exit_code: object = None
+
+    def skip_teardown() -> None:
+        """End the process without destroying each of its modules and objects."""
+        # The interpreter's own flush reports a failure, if the command has not.
+        with contextlib.suppress(OSError):
+            if isinstance(exit_code, int):
+                for stream in filter(None, (sys.stdout, sys.stderr)):
+                    stream.flush()
+                os._exit(exit_code)
+
+    # This handler runs last: after threads have been joined, and after the libraries' handlers.
+    atexit.register(skip_teardown)
     try:
         run_command(sys.argv[1:])
-    finally:
-        # The interpreter's last collections skip frozen objects.
-        gc.freeze()
+    except SystemExit as system_exit:
+        exit_code = system_exit.code
+        raise
