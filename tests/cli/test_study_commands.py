@@ -217,7 +217,7 @@ def test_titles_stay_text_and_a_shortened_list_says_so(cli, study):
         ("--param=height=1", "unknown parameter 'height'"),
         ("--epsilon=nan", "epsilon"),
         ("--epsilon=0", "greater than 0"),
-        ("--deadline=nan", "deadline_seconds must be from"),
+        ("--deadline=nan", "--deadline must be from"),
         ("--dataset=hospital-09/visits", "not one of the request's datasets"),
     ],
 )

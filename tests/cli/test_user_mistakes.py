@@ -6,7 +6,10 @@ import pytest
 import tomli_w
 
 import riverbend
+from riverbend.client.base import BaseClient
 from riverbend.engine.synthetic import generate_batches
+from riverbend.protocol.config import Profile, load_config
+from riverbend.protocol.hub_calls import SubmitRun
 from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from tests.deploy.waiting import wait_until
@@ -101,6 +104,56 @@ def test_number_out_of_range_is_invalid(
 ):
     arguments = command.format(request_id=request_id, run_id="0" * 32).split()
     assert expected_message in cli.read_error(3, *arguments, get_profile(user))
+
+
+@pytest.mark.parametrize(
+    ("user", "command", "expected_subject"),
+    [
+        ("rika", "run submit {request_id} --deadline 0", "--deadline must"),
+        ("rika", "run submit {request_id} --epsilon 0", "--epsilon must"),
+        ("rika", "run submit {request_id} --epsilon 2", "--epsilon 2 exceeds"),
+        ("rika", "run submit {request_id} --idempotency-key=", "the length of --idempotency-key"),
+        ("rika", "request dry-run {request_path} --rows 0", "--rows must"),
+        ("hospital-01-owner-1", "request reject {request_id} --reason \x1b", "--reason contains"),
+        ("hospital-01-owner-1", "dataset policy --budget -1", "--budget must"),
+        ("hospital-01-owner-1", "dataset policy --escrow-allowance -1", "--escrow-allowance must"),
+        ("hospital-01-owner-1", "dataset policy --request-cap x", "--request-cap must"),
+        ("hospital-01-owner-1", "dataset policy --researcher-cap 1e99", "--researcher-cap "),
+        ("hospital-01-operator", "dataset import a.csv --date-format %d", "--date-format '%d'"),
+        ("hospital-01-operator", "dataset import a.csv --decimal-separator x", "--decimal-sep"),
+        ("hospital-01-operator", "dataset import a.csv --mapping {mapping_path}", "date_format "),
+        (None, "certificate renew {certificate_path} --authority {authority} --days 0", "--days "),
+    ],
+)
+def test_invalid_value_is_named_as_the_user_gave_it(
+    cli, cluster, get_profile, request_id, tmp_path, user, command, expected_subject
+):
+    (tmp_path / "request.toml").write_text(tomli_w.dumps(REQUEST))
+    (tmp_path / "mapping.toml").write_text('date_format = "%d"')
+    arguments = command.format(
+        request_id=request_id,
+        request_path=tmp_path / "request.toml",
+        mapping_path=tmp_path / "mapping.toml",
+        certificate_path=load_config(cluster.get_profile_path("rika"), Profile).certificate,
+        authority=cluster.directory / "authority",
+    ).split()
+    message = cli.read_error(3, *arguments, *([get_profile(user)] if user else []))
+    assert message.startswith(f"error: {expected_subject}")
+
+
+def test_unknown_outcome_names_the_option_that_repeats_the_run(
+    cli, get_profile, request_id, monkeypatch
+):
+    call_hub = BaseClient.call_hub
+
+    async def fail_submission(client, call, *arguments):
+        if isinstance(call, SubmitRun):
+            raise riverbend.UnavailableError("repeating it is safe")
+        return await call_hub(client, call, *arguments)
+
+    monkeypatch.setattr(BaseClient, "call_hub", fail_submission)
+    message = cli.read_error(7, "run", "submit", request_id, get_profile("rika"))
+    assert "safe with --idempotency-key='" in message
 
 
 def test_revision_at_the_end_of_a_file_is_explained():

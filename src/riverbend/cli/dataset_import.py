@@ -11,6 +11,7 @@ import click
 import msgspec
 
 from riverbend import connect
+from riverbend.cli.command_group import Command
 from riverbend.cli.options import (
     format_option,
     mapping_option,
@@ -32,7 +33,7 @@ if TYPE_CHECKING:
 _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 
 
-@click.command("import")
+@click.command("import", cls=Command)
 @click.argument(
     "paths",
     type=Path,

@@ -10,7 +10,6 @@ from riverbend.audit.export import format_result
 from riverbend.client.charts import build_chart, list_chart_columns
 from riverbend.client.formatting import SHORT_ID_LENGTH, Rows, tabulate_estimates
 from riverbend.client.models import Dataset
-from riverbend.client.researcher import DEFAULT_DEADLINE_SECONDS
 from riverbend.console.drawing import draw_chart
 from riverbend.console.pages import (
     PAGE_SIZE,
@@ -20,6 +19,7 @@ from riverbend.console.pages import (
     get_error_status,
 )
 from riverbend.console.requests import render_request
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, check_deadline
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
@@ -144,6 +144,7 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         text = "You have asked this exact question before. This is that run, and nothing was spent."
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
+    check_deadline(float(deadline), "the deadline in seconds")
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()
     run = await page.client.submit_run(*question, float(deadline), key)

@@ -13,6 +13,7 @@ from riverbend.protocol.request_file import RequestDraft
 from riverbend.protocol.statistic import EncodedParameters, ParameterValue, decode_parameters
 from riverbend.protocol.text import quote_value
 
+DEFAULT_DEADLINE_SECONDS = 30
 MAX_DEADLINE_SECONDS = 86_400
 MAX_RUN_BYTES = 64 * 1024
 
@@ -129,9 +130,9 @@ class RunLimits:
         return decode_parameters(draft.statistic.parameters, run.parameters)
 
 
-def check_deadline(deadline_seconds: float) -> None:
-    """Raise InvalidRequestError unless deadline_seconds is within its limits."""
+def check_deadline(deadline_seconds: float, name: str = "deadline_seconds") -> None:
+    """Raise InvalidRequestError unless deadline_seconds, which name labels, is within limits."""
     if not 0.001 <= deadline_seconds <= MAX_DEADLINE_SECONDS:
         raise InvalidRequestError(
-            f"deadline_seconds must be from 0.001 to {MAX_DEADLINE_SECONDS}, got {deadline_seconds}"
+            f"{name} must be from 0.001 to {MAX_DEADLINE_SECONDS}, got {deadline_seconds}"
         )
