@@ -32,6 +32,10 @@ def test_commands_import_no_compute_library_before_they_need_it(name):
     assert not list_imports(name, "--help") & HEAVY_MODULES
 
 
+def test_run_commands_import_the_client_only_after_they_have_forked():
+    assert not list_imports("run", "--help") & {"asyncio", "cryptography"}
+
+
 @pytest.mark.parametrize("name", COMMANDS)
 def test_every_command_has_help_and_is_in_the_manual(cli, name):
     manual = (Path(__file__).parents[2] / "docs" / "cli.md").read_text()

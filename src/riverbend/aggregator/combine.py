@@ -1,6 +1,5 @@
 """Combines the owners' noised partials into a result table with 95% noise intervals."""
 
-import importlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -35,13 +34,26 @@ def combine_partials(
 
     epsilon is in units of 1e-9, and parameters are as decode_parameters returns them.
     """
-    totals = Totals(release, partials, epsilon)
-    if scan := _find_plain_scan(release):
-        result_columns = _read_plain_columns(totals, scan)
-    else:
-        from riverbend.aggregator.output_plan import execute_output_plan
+    return build_table(release, compute_columns(release, partials, epsilon, parameters))
 
-        result_columns = execute_output_plan(totals, parameters)
+
+def compute_columns(
+    release: ReleaseSpec,
+    partials: Sequence[Sequence[int]],
+    epsilon: int,
+    parameters: Mapping[str, ParameterValue],
+) -> list[ResultColumn]:
+    """Return the columns of combine_partials, each in the representation of its type."""
+    totals = Totals(release, partials, epsilon)
+    if scan := find_plain_scan(release):
+        return _read_plain_columns(totals, scan)
+    from riverbend.aggregator.output_plan import execute_output_plan
+
+    return execute_output_plan(totals, parameters)
+
+
+def build_table(release: ReleaseSpec, result_columns: Sequence[ResultColumn]) -> CombinedTable:
+    """Decode the values that compute_columns returned, and arrange them in rows."""
     row_count = len(result_columns[0].values)
     rows: list[dict[str, Any]] = [{} for _ in range(row_count)]
     intervals: list[dict[str, Any]] = [{} for _ in range(row_count)]
@@ -60,13 +72,7 @@ def combine_partials(
     return CombinedTable([column.name for column in release.columns], rows, intervals)
 
 
-def import_libraries(release: ReleaseSpec) -> None:
-    """Import what combine_partials needs for release, so that a caller can do so while it waits."""
-    if not _find_plain_scan(release):
-        importlib.import_module("riverbend.aggregator.output_plan")
-
-
-def _find_plain_scan(release: ReleaseSpec) -> Scan | None:
+def find_plain_scan(release: ReleaseSpec) -> Scan | None:
     """Return the output if it is one unsorted table of counts and sums, which needs no NumPy."""
     scan = release.output
     if not isinstance(scan, Scan) or release.order_by:

@@ -1,13 +1,15 @@
 """`riverbend run`: runs of integrated requests, and their results."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 import msgspec
 
 from riverbend import connect
-from riverbend.aggregator.combine import import_libraries
+from riverbend.aggregator.combiner import Combiner
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
     fetch_pages,
@@ -31,12 +33,15 @@ from riverbend.cli.output import (
 )
 from riverbend.cli.results import print_result
 from riverbend.client.formatting import SHORT_ID_LENGTH, format_value
-from riverbend.client.models import Run
-from riverbend.client.researcher import DEFAULT_DEADLINE_SECONDS
-from riverbend.client.result import Result
-from riverbend.client.synchronous import Client
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
+
+# The client is imported after the combiner's child has been forked, so that their imports overlap.
+if TYPE_CHECKING:
+    from riverbend.client.models import Run
+    from riverbend.client.result import Result
+    from riverbend.client.synchronous import Client
 
 command = CommandGroup()
 
@@ -91,7 +96,7 @@ def submit_run(
 ) -> None:
     """Run an integrated request. This spends epsilon of each dataset that contributes."""
     parameters, names = parse_assignments(assignments, "--param"), datasets or None
-    with connect(profile) as client:
+    with _connect_for_result(profile) if wait else connect(profile) as client:
         run = None
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
@@ -103,13 +108,22 @@ def submit_run(
                     request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
                 )
         if wait:
-            import_libraries(client.get_request(request_id).document.release)
             _print_outcome(wait_for_result(client, run.id), output_format)
         else:
             print_record(_describe_run(run), output_format)
 
 
-def _offer_earlier_run(run: Run, reuse: bool | None) -> bool:
+@contextlib.contextmanager
+def _connect_for_result(profile: Path) -> Iterator["Client"]:
+    """Return a client whose first result is combined by a child that imports NumPy meanwhile."""
+    with contextlib.closing(Combiner()) as combiner:
+        combiner.fork_child()
+        with connect(profile) as client:
+            client.asynchronous.combiner = combiner
+            yield client
+
+
+def _offer_earlier_run(run: "Run", reuse: bool | None) -> bool:
     """Return whether the stored result of run is taken in place of a new run."""
     print_note(
         f"Run {run.id[:SHORT_ID_LENGTH]} of {format_value(run.submitted_at)} asked the same "
@@ -139,7 +153,7 @@ def wait_for_run(
     output_format: OutputFormat,
 ) -> None:
     """Wait for a run's result and print it. This spends nothing."""
-    with connect(profile) as client:
+    with _connect_for_result(profile) as client:
         _print_outcome(wait_for_result(client, run_id, timeout_seconds, provisional), output_format)
 
 
@@ -149,7 +163,7 @@ def wait_for_run(
 @format_option
 def show_run(run_id: str, profile: Path, output_format: OutputFormat) -> None:
     """Print a finished run's result, or an unfinished run's progress."""
-    with connect(profile) as client:
+    with _connect_for_result(profile) as client:
         with show_progress("Calling the hub"):
             run = client.get_run(run_id)
         if run.state in FINAL_RUN_STATES:
@@ -167,6 +181,8 @@ def list_runs(
     profile: Path, request_id: str | None, limit: int | None, output_format: OutputFormat
 ) -> None:
     """List your runs, newest first."""
+    from riverbend.client.models import Run
+
     limit = get_limit(limit, output_format)
     with connect(profile) as client, show_progress("Calling the hub"):
         runs = fetch_pages(client.list_runs, limit + 1, request_id=request_id)
@@ -178,11 +194,11 @@ def list_runs(
 
 
 def wait_for_result(
-    client: Client, run_id: str, timeout_seconds: float | None = None, provisional: bool = False
-) -> Result:
+    client: "Client", run_id: str, timeout_seconds: float | None = None, provisional: bool = False
+) -> "Result":
     """Wait for a result, and show which hospitals it waits for."""
 
-    def report_run(run: Run) -> None:
+    def report_run(run: "Run") -> None:
         awaited = run.list_awaited_owners()
         names = ", ".join(awaited) if len(awaited) <= _MAX_NAMED_OWNERS else "the hospitals"
         description = f"Run {run.id[:SHORT_ID_LENGTH]} is waiting for {names}"
@@ -198,13 +214,13 @@ def wait_for_result(
         raise
 
 
-def _print_outcome(result: Result, output_format: OutputFormat) -> None:
+def _print_outcome(result: "Result", output_format: OutputFormat) -> None:
     print_result(result, output_format)
     if result.state == "failed":
         raise RiverbendError(f"no hospital contributed to run {result.run.id}")
 
 
-def _describe_run(run: Run) -> dict[str, object]:
+def _describe_run(run: "Run") -> dict[str, object]:
     """Only a listed run has a title, and only a fetched one has its owners."""
     fields = msgspec.structs.asdict(run)
     del fields["owners" if run.title else "title"]

@@ -13,11 +13,12 @@ from typing import TYPE_CHECKING
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from riverbend.aggregator.combiner import Combiner
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
 from riverbend.protocol import documents, hub_calls
-from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.errors import (
@@ -40,12 +41,13 @@ if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
 Epsilon = str | Decimal | int | float
-DEFAULT_DEADLINE_SECONDS = 30
 
 
 class ResearcherClient(BaseClient):
     """The calls of the researcher role."""
 
+    # A command replaces this with one that has a child process.
+    combiner = Combiner()
     _last_signed_run: Signed | None = None
 
     @functools.cached_property
@@ -302,4 +304,6 @@ class ResearcherClient(BaseClient):
         if not is_own_run and verifier.verify("run", status.run).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)
-        return Result(run, status, signed_request, limits.request, verifier, self._partial_key)
+        return Result(
+            run, status, signed_request, limits.request, verifier, self._partial_key, self.combiner
+        )

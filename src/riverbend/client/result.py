@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.combiner import Combination, Combiner
 from riverbend.aggregator.verification import verify_partial
 from riverbend.client import display
 from riverbend.client.formatting import format_csv, tabulate_estimates
@@ -15,7 +15,6 @@ from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import open_envelope, read_values
 from riverbend.protocol.errors import PermissionDeniedError
 from riverbend.protocol.hub_calls import RunStatus
-from riverbend.protocol.statistic import decode_parameters
 from riverbend.transport.identity import Verifier
 
 if TYPE_CHECKING:
@@ -38,6 +37,7 @@ class Result:
         request: RequestDocument,
         verifier: Verifier,
         partial_key: X25519PrivateKey,
+        combiner: Combiner,
     ) -> None:
         self.run = run
         self.state = run.state
@@ -64,22 +64,21 @@ class Result:
         self.columns = [column.name for column in request.release.columns]
         self.rows: list[dict[str, Any]] = []
         self.intervals: list[dict[str, Any]] = []
-        document = decode(status.run.payload, RunDocument)
-        self._combine_partials = functools.partial(
-            combine_partials,
-            request.release,
-            epsilon=document.epsilon,
-            parameters=decode_parameters(request.draft.statistic.parameters, run.parameters),
-        )
+        self._epsilon = decode(status.run.payload, RunDocument).epsilon
         if self.partials:
-            table = self._combine_partials(list(self.partials.values()))
+            table = combiner.combine_partials(self._build_combination(list(self.partials.values())))
             self.rows, self.intervals = table.rows, table.intervals
+
+    def _build_combination(self, partials: list[list[int]]) -> Combination:
+        release, domains = self.request.release, self.request.draft.statistic.parameters
+        return Combination(release, partials, self._epsilon, domains, self.run.parameters)
 
     @functools.cached_property
     def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
         """The rows that each contributor's partial gives alone."""
         return {
-            name: self._combine_partials([values]).rows for name, values in self.partials.items()
+            name: Combiner().combine_partials(self._build_combination([values])).rows
+            for name, values in self.partials.items()
         }
 
     def to_pandas(self) -> "pandas.DataFrame":
