@@ -61,6 +61,8 @@ def _list_used_elements(name: str, position: int, arguments: tuple[Any, ...]) ->
         return np.arange(max(start, 0), 0 if is_view else min(start + length, vector.length), step)
     if name in ("compress_vector", "match_range") and isinstance(arguments[-1], kernels.Vector):
         return np.flatnonzero(to_numpy(arguments[-1]))
+    if name == "accumulate_cells" and vector.bit_width > 1 and arguments[1]:
+        return np.flatnonzero(to_numpy(arguments[1]))
     if name == "copy_ranges" and position == 0:
         lows, highs = (to_numpy(item).astype(np.int64) for item in arguments[1:])
         lengths = np.maximum(highs - lows, 0)

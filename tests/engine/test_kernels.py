@@ -113,7 +113,7 @@ def test_functions_of_planes(plane_count):
         for argument, selected in ((from_numpy(mask), mask), (0, mask | True)):
             assert_equal(kernels.merge_planes(argument, *planes), codes[selected])
             totals = np.ones(2**plane_count, np.uint64)
-            kernels.count_planes(totals, argument, *planes)
+            kernels.accumulate_cells(totals, argument, plane_count, 0, *planes)
             expected = np.bincount(codes[selected], minlength=len(totals)) + 1
             np.testing.assert_array_equal(totals, expected)
             if plane_count == 3:
@@ -324,24 +324,95 @@ def test_the_bound_keeps_a_cyclic_window(limit):
             )
 
 
-@pytest.mark.parametrize("cell_count", [1, 3, 6, 24, 200, 252, 1000, 5000])
-def test_cell_totals(cell_count):
+def draw_input(generator, length, size):
+    """Return the five arguments of a key or a value below size, and its code for each row."""
+    width = int(generator.choice([1, 8, 16, 32, 64]))
+    codes = draw_values(generator, length, max(width, 8), min(2**width, max(3000, 2 * size)))
+    source = from_numpy(codes == 1 if width == 1 else codes)
+    low, span = int(generator.choice([0, 0, 9, 300])), size - 1
+    if generator.random() < 0.5:
+        return (source, low, low + span, 0, size), codes.astype(np.uint64).clip(
+            low, low + span
+        ) - low
+    span = int(generator.choice([0, 11, 200, 2000, 2900]))
+    table_width = min(item for item in UNSIGNED_TYPES if size <= 2**item)
+    table = draw_values(generator, span + 1, table_width, size)
+    expected = table[codes.astype(np.int64).clip(low, low + span) - low].astype(np.uint64)
+    return (source, low, low + span, from_numpy(table), size), expected
+
+
+@pytest.mark.parametrize(
+    ("plane_count", "key_sizes"),
+    [
+        (0, ()),
+        (0, (1,)),
+        (2, ()),
+        (0, (3,)),
+        (1, (3,)),
+        (2, (12,)),
+        (0, (5, 3, 2, 7)),
+        (2, (64,)),
+        (3, (125,)),
+        (0, (250, 20)),
+        (1, (300, 200)),
+    ],
+)
+def test_cell_totals(plane_count, key_sizes):
+    for generator, length, mask, _ in list_cases():
+        cells = draw_values(generator, length, 64, 2**plane_count)
+        arguments = [from_numpy(cells >> bit & 1 == 1) for bit in range(plane_count)]
+        cell_count = 2**plane_count
+        for size in key_sizes:
+            key_arguments, codes = draw_input(generator, length, size)
+            arguments += key_arguments
+            cells, cell_count = cells + codes * cell_count, cell_count * size
+        addends = [np.ones(length, np.uint64)]
+        for value_count in range(int(generator.choice([2, 2, 3, 5]))):
+            if value_count:
+                size = 2 ** int(generator.choice([1, 8, 11, 19, 26, 32, 40]))
+                value_arguments, codes = draw_input(generator, length, size)
+                arguments += value_arguments
+                addends.append(codes)
+            for argument, selected in ((from_numpy(mask), mask), (0, mask | True)) * bool(
+                arguments
+            ):
+                totals, expected = np.ones((2, len(addends), cell_count), np.uint64)
+                for row, codes in zip(expected, addends, strict=True):
+                    np.add.at(row, cells[selected], codes[selected])
+                kernels.accumulate_cells(totals, argument, plane_count, len(key_sizes), *arguments)
+                np.testing.assert_array_equal(totals, expected)
+
+
+@pytest.mark.parametrize("cell_count", [2, 500])
+@pytest.mark.parametrize("bit_count", [11, 26, 31, 32])
+def test_partial_sums_of_the_largest_values_do_not_overflow(cell_count, bit_count):
+    length, value = 200_000, 2**bit_count - 1
+    key = kernels.fill_vector(length, 16, 1), 0, cell_count - 1, 0, cell_count
+    values = kernels.fill_vector(length, 32, value), 0, value, 0, value + 1
+    totals = np.zeros((2, cell_count), np.uint64)
+    kernels.accumulate_cells(totals, 0, 0, 1, *key, *values)
+    assert totals[:, 1].tolist() == totals.sum(axis=1).tolist() == [length, length * value]
+
+
+def test_cells_stay_inside_the_totals_whatever_the_arguments():
+    """Tables and sizes disagree here, so AddressSanitizer sees whether every cell is bounded."""
     for generator, length, mask, _ in list_cases(66_000):
-        cells = draw_values(generator, length, 8 if cell_count < 256 else 16, cell_count)
-        bit_count = int(generator.choice([3, 8, 11, 19, 26, 40]))
-        wide = draw_values(
-            generator,
-            length,
-            min(item for item in UNSIGNED_TYPES if item >= bit_count),
-            2**bit_count,
-        )
-        for values in (None, mask, wide):
-            totals, expected = np.ones(cell_count, np.uint64), np.ones(cell_count, np.uint64)
-            np.add.at(expected, cells, 1 if values is None else values.astype(np.uint64))
-            kernels.accumulate_cells(
-                totals, from_numpy(cells), 1 if values is None else from_numpy(values), bit_count
-            )
-            np.testing.assert_array_equal(totals, expected)
+        for sizes in ((1, 1), (3, 2), (200, 1000), (900, 2**32), (70_000, 2**40)):
+            arguments = []
+            for size in sizes:
+                width, table_width = generator.choice(list(UNSIGNED_TYPES), 2).tolist()
+                table = draw_values(generator, generator.choice([1, 300, 3000]), table_width)
+                limits = generator.choice([0, 7, 2000, -1], 2).tolist()
+                source = from_numpy(draw_values(generator, length, width))
+                arguments += source, *limits, from_numpy(table) if width < 64 else 0, size
+            for row_count in (1, 2):
+                totals = np.zeros((row_count, sizes[0]), np.uint64)
+                kernels.accumulate_cells(
+                    totals, from_numpy(mask), 0, 1, *arguments[: 5 * row_count]
+                )
+                assert (
+                    totals[0].sum() >= mask.sum() if row_count > 1 else totals.sum() == mask.sum()
+                )
 
 
 def test_invalid_arguments_are_refused():
@@ -363,6 +434,29 @@ def test_invalid_arguments_are_refused():
         (kernels.compute_doubles, 71, 64, create_program([("load", (0,))]), values),
         (kernels.compute_doubles, 70, 64, create_program([("abs", (0,))]), values),
         (kernels.select_instruction_set, "unknown"),
+        (kernels.accumulate_cells, np.zeros(1, np.uint64), 0, 1, 0, bits),
+        (kernels.accumulate_cells, np.zeros(1, np.uint64), 0, 0, 0),
+        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 1, 1, bits),
+        (kernels.accumulate_cells, np.zeros(2, np.uint64), values, 1, 0, bits),
+        (
+            kernels.accumulate_cells,
+            np.zeros(2, np.uint64),
+            kernels.fill_vector(9, 1, 0),
+            1,
+            0,
+            bits,
+        ),
+        (
+            kernels.accumulate_cells,
+            np.zeros(4, np.uint64),
+            0,
+            2,
+            0,
+            bits,
+            from_numpy(np.ones(9, bool)),
+        ),
+        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 1, bits, 2),
+        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 1, 0, 0),
     ]
     for function, *arguments in calls:
         with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
@@ -370,9 +464,9 @@ def test_invalid_arguments_are_refused():
 
 
 # v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
-# n: any integer, t: totals.
+# n: any integer, t: totals, z: 0 or 1.
 SIGNATURES = {
-    "accumulate_cells": "tvvn",
+    "accumulate_cells": "tbzzvnnvn",
     "blend_values": "wbvv",
     "bound_runs": "b44n2n",
     "broadcast_runs": "vb",
@@ -382,7 +476,6 @@ SIGNATURES = {
     "compress_vector": "vb",
     "copy_ranges": "v44",
     "count_bits": "b",
-    "count_planes": "tbbb",
     "divide_values": "wvn",
     "expand_vector": "vbn",
     "fill_vector": "nwn",
@@ -416,7 +509,8 @@ def test_random_arguments_never_crash(name):
     source, generator, anything = random.Random(0), np.random.default_rng(0), []
     for length in (1, 0, 64, 70, 3000):
         options = {"w": [8, 16, 32, 64], "n": [0, 1, 2, 3, 70, 3000, -1, 2**40]}
-        options["t"] = [np.zeros(size, np.uint64) for size in (0, 3, 300)]
+        options["t"] = [np.zeros(size, np.uint64) for size in (0, 2, 2, 3, 70)]
+        options["z"] = [0, 0, 1]
         for width in UNSIGNED_TYPES:
             arrays = (draw_values(generator, length, width, limit) for limit in (None, 100))
             options[str(width // 8)] = list(map(from_numpy, arrays))

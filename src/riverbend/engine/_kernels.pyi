@@ -117,9 +117,6 @@ def match_planes(
 def merge_planes(mask: Vector | int, /, *planes: Vector) -> Vector:
     """Return the bytes whose bits are 1 to 8 planes, for the rows in mask if it is a vector."""
 
-def count_planes(totals: NDArray[Any], mask: Vector | int, /, *planes: Vector) -> None:
-    """Add 1 to totals[code] for each code in merge_planes(mask, *planes)."""
-
 def copy_ranges(vector: Vector, lows: Vector, highs: Vector, /) -> Vector:
     """Return the concatenation of each vector[low:high]."""
 
@@ -134,10 +131,14 @@ def scatter_values(values: Vector, permutation: Vector, /) -> Vector:
     """Return the vector whose element permutation[i] is values[i]."""
 
 def sum_values(values: Vector, /) -> int: ...
-def accumulate_cells(
-    totals: NDArray[Any], cells: Vector, values: Vector | int, value_bit_count: int, /
-) -> None:
-    """Add values (1, or a vector whose elements are below 2**value_bit_count) to totals[cells]."""
+def accumulate_cells(totals: NDArray[Any], /, *arguments: Vector | int) -> None:
+    """Add the count, and then the sum of each value, of the rows in a mask to totals by cell.
+
+    The arguments are a mask or 0, plane_count, key_count, up to 8 planes, up to 4 keys and up to 4
+    values. A key or a value is five arguments, codes, low, high, table and size, and stands for
+    table[min(max(codes, low), high) - low], which must be less than size. A table of 0 is the
+    identity. A cell's lowest bits are the planes, and its next digits the keys.
+    """
 
 def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:
     """Return the running OR within each run or, if only_first, each run's first set bit."""

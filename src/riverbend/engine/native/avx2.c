@@ -5,7 +5,7 @@
 #define KERNEL static inline __attribute__((target("avx2,bmi,bmi2,popcnt")))
 #define KERNELS avx2_kernels
 #define NAME "avx2"
-#define MAX_PASS_COUNT 48
+#define MAX_PASS_COUNT 96
 #define MAX_TRANSLATED_BYTES 256
 #include "bitmap_kernels.h"
 #endif

@@ -8,7 +8,7 @@
                                         "avx512vbmi2,avx512vpopcntdq,bmi,bmi2,popcnt")))
 #define KERNELS avx512_kernels
 #define NAME "avx512"
-#define MAX_PASS_COUNT 512
+#define MAX_PASS_COUNT 256
 #define MAX_TRANSLATED_BYTES 5120
 #include "bitmap_kernels.h"
 #endif

@@ -383,20 +383,10 @@ KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b,
 }
 
 #include "double_kernels.h"
+#include "cell_kernels.h"
 #include "plane_kernels.h"
 #include "range_kernels.h"
 #include "tree_kernels.h"
-
-/* Consecutive rows often share a cell, so they add to four tables that lie stride apart. */
-KERNEL void accumulate(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
-                       size_t length) {
-    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
-    size_t index = 0;
-    for (; index + 4 <= length; index += 4)
-        for (int table = 0; table < 4; table++)
-            tables[table][cells[index + table]] += values ? values[index + table] : 1;
-    for (; index < length; index++) totals[cells[index]] += values ? values[index] : 1;
-}
 
 const Kernels KERNELS = {
     .name = NAME,
@@ -428,6 +418,11 @@ const Kernels KERNELS = {
     .bound_runs = bound_runs,
     .match_planes = match_planes,
     .merge_planes = merge_planes,
-    .accumulate_planes = accumulate_planes,
-    .accumulate = accumulate,
+#ifdef AVX2_ONLY
+    .translate_steps = translate_steps,
+#endif
+    .find_chunk_end = find_chunk_end,
+    .count_supersets = count_supersets,
+    .accumulate_narrow = accumulate_narrow,
+    .accumulate_wide = accumulate_wide,
 };

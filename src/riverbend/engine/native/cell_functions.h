@@ -1,142 +1,492 @@
-/* The functions of module.c that add up elements by cell. */
+/* accumulate_cells, the function of module.c that counts and adds up rows by cell. It selects,
+ * looks up and adds PLANE_LENGTH rows at a time, so its intermediate results fit the L1 cache. */
 
-#define PLANE_LENGTH (64 * PLANE_WORD_COUNT)
+#define MAX_KEY_COUNT 4
+#define MAX_VALUE_COUNT 4
+#define INPUT_ARGUMENT_COUNT 5
+#define MAX_REPLICATED_CELL_COUNT 1024
+#define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
 
-/* Eight partial totals for each cell, as accumulate_planes keeps them. */
 typedef struct {
-    _Alignas(64) u64 lanes[MAX_PLANE_CELL_COUNT][8];
-} PlaneTotals;
+    _Alignas(64) u64 words[PLANE_LENGTH + PADDING / 8];
+} Chunk;
 
-static void clear_plane_totals(PlaneTotals *partial, size_t cell_count) {
-    memset(partial, 0, (cell_count + 7) / 8 * 8 * sizeof(partial->lanes[0]));
+/* A key or a value: table[min(max(source, low), high) - low], which is less than size. */
+typedef struct {
+    Argument source, table;
+    u64 low, high, size;
+    int is_translated, has_steps;
+    StepTable steps;
+    u8 table_bytes[4][MAX_TRANSLATED_LENGTH];
+} Input;
+
+/* The rows from first up to end, of which row_count are in mask. A mask of NULL selects all. */
+typedef struct {
+    size_t first, end, row_count;
+    const u64 *mask;
+} Selection;
+
+typedef struct {
+    u64 *totals;
+    const u64 *mask, *planes[MAX_PLANE_COUNT];
+    size_t length, row_count, cell_count;
+    int plane_count, key_count, value_count;
+    /* The keys, and then the values. */
+    Input inputs[MAX_KEY_COUNT + MAX_VALUE_COUNT];
+    /* The counts of count_supersets. */
+    _Alignas(64) u64 superset_counts[MAX_PLANE_CELL_COUNT][8];
+    /* Four replicas of the sums of each value, or of the counts if there is no value. */
+    u64 replicas[MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
+    Prefetches prefetches;
+    /* Each points to one of the chunks. read_input alternates between the two of `codes`. */
+    Chunk *cells, *codes[2], *spare;
+    Chunk chunks[4];
+} Accumulator;
+
+static int get_bit_count(u64 number) { return number ? 64 - __builtin_clzll(number) : 0; }
+
+static int get_code_width(const Input *input) { return get_number_width(input->size - 1); }
+
+static void find_steps(StepTable *table, const u8 *entries) {
+    memset(table, 0, sizeof(StepTable));
+    for (int page = 0; page < 16; page++, entries += 16) {
+        int step = 0;
+        table->bases[page] = entries[0];
+        for (int index = 0; index < 15; index++) {
+            if (entries[index + 1] == entries[index]) continue;
+            table->thresholds[step][page] = index;
+            table->deltas[step++][page] = entries[index + 1] - entries[index];
+        }
+        table->step_count = MAX(table->step_count, step);
+    }
 }
 
-static void add_plane_totals(u64 *totals, const PlaneTotals *partial, size_t cell_count) {
-    for (size_t cell = 0; cell < cell_count; cell++)
-        for (int lane = 0; lane < 8; lane++) totals[cell] += partial->lanes[cell][lane];
+/* Limits the clamp to the source's width and the table's length, and splits the table by byte. */
+static void prepare_input(Input *input, size_t row_count) {
+    Argument table = input->table;
+    input->high = MIN(input->high, ~0ull >> (64 - MAX(input->source.bit_width, 8)));
+    input->low = MIN(input->low, input->high);
+    input->is_translated = input->has_steps = 0;
+    if (!table.vector) return;
+    input->high = input->low + MIN(input->high - input->low, table.length - 1);
+    size_t entry_count = input->high - input->low + 1, byte_count = table.bit_width / 8;
+    input->is_translated = byte_count <= 4 && row_count >= 2048 + 8 * entry_count &&
+                           entry_count <= MAX_TRANSLATED_LENGTH &&
+                           entry_count * byte_count <= kernels->max_translated_bytes;
+    for (size_t byte = 0; input->is_translated && byte < byte_count; byte++)
+        for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
+            input->table_bytes[byte][index] =
+                ((u8 *)table.data)[MIN(index, entry_count - 1) * byte_count + byte];
+    if (!kernels->translate_steps || !input->is_translated || byte_count > 1 || entry_count > 256)
+        return;
+    find_steps(&input->steps, input->table_bytes[0]);
+    /* A step takes five operations and a page three. */
+    input->has_steps = 5 * (size_t)input->steps.step_count + 4 < 3 * ((entry_count + 15) / 16);
 }
 
-/* Adds up whole planes of rows, and returns how many rows that is. */
-static size_t accumulate_by_planes(u64 *totals, size_t cell_count, Argument cells, Argument values,
-                                   int value_bit_count) {
-    size_t length = cells.length / PLANE_LENGTH * PLANE_LENGTH;
-    PlaneTotals partial;
-    _Alignas(64) Plane cell_planes[MAX_PLANE_COUNT], value_planes[64];
+/* Codes that move between two chunks, one step of their computation at a time. */
+typedef struct {
+    const void *data;
+    int bit_width;
+    size_t length;
+    Chunk *const *chunks;
+} Codes;
+
+/* Returns the chunk to which a step writes codes of bit_width bits. */
+static void *advance_codes(Codes *codes, int bit_width) {
+    Chunk *output = codes->chunks[codes->data == codes->chunks[0]];
+    codes->data = output;
+    codes->bit_width = bit_width;
+    return output;
+}
+
+static void convert_codes(Codes *codes, int bit_width) {
+    Codes input = *codes;
+    if (input.bit_width != bit_width)
+        get_typed(bit_width)->convert[get_width_index(input.bit_width)](
+            advance_codes(codes, bit_width), input.data, input.length);
+}
+
+static void look_up_codes(Codes *codes, const Input *input, Chunk *spare) {
+    size_t entry_count = input->high - input->low + 1;
+    int width = input->table.bit_width;
+    convert_codes(codes, !input->is_translated ? 32 : entry_count <= 256 ? 8 : 16);
+    const void *indexes = codes->data;
+    void *output = advance_codes(codes, width);
+    if (!input->is_translated) {
+        get_typed(width)->gather(output, input->table.data, entry_count - 1, indexes,
+                                 codes->length);
+        return;
+    }
+    if (input->has_steps) {
+        kernels->translate_steps(output, &input->steps, indexes, codes->length);
+        return;
+    }
+    u8 *high_bytes = (u8 *)spare + PLANE_LENGTH;
+    if (entry_count > 256) {
+        kernels->split_bytes((u8 *)spare, high_bytes, indexes, codes->length);
+        indexes = spare;
+    }
+    get_typed(width)->translate(output, input->table_bytes, entry_count, indexes, high_bytes,
+                                codes->length);
+}
+
+/* Returns the codes of input for the selected rows in bit_width bits, in one of state->codes. */
+static void *read_input(Accumulator *state, const Input *input, Selection rows, int bit_width) {
+    int width = input->source.bit_width;
+    const void *source = get_address(input->source.data, rows.first, width);
+    const u64 *mask = rows.mask ? rows.mask + rows.first / 64 : NULL;
+    Codes codes = {source, width, rows.row_count, state->codes};
+    if (width == 1)
+        kernels->merge_planes(advance_codes(&codes, 8), (const u64 *const *)&source, 1, mask,
+                              rows.end - rows.first);
+    else if (mask)
+        get_typed(width)->compress(advance_codes(&codes, width), source, mask,
+                                   rows.end - rows.first);
+    source = codes.data;
+    /* table_bytes repeats the last entry, so it clamps a byte by itself. */
+    if (!input->is_translated || codes.bit_width > 8 || input->low)
+        get_typed(codes.bit_width)
+            ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, input->low,
+                    input->high, -input->low);
+    if (input->table.vector) look_up_codes(&codes, input, state->spare);
+    convert_codes(&codes, bit_width);
+    return (void *)codes.data;
+}
+
+static void add_prefetch(Prefetches *prefetches, const void *data, int bit_width, size_t first,
+                         size_t length) {
+    prefetches->ranges[prefetches->count].address = (uintptr_t)data + first * bit_width / 8;
+    prefetches->ranges[prefetches->count++].line_count = length * bit_width / 512;
+}
+
+/* Lists the inputs of as many rows as `rows` has, from `first` on. It leaves out an input of which
+ * the selected rows would skip many cache lines. */
+static void plan_prefetches(Accumulator *state, Selection rows, size_t first) {
+    size_t length = MIN(rows.end - rows.first, state->length - MIN(first, state->length));
+    Prefetches *prefetches = &state->prefetches;
+    prefetches->count = 0;
+    if (length > MAX_PREFETCHED_LENGTH) return;
+    if (state->mask) add_prefetch(prefetches, state->mask, 1, first, length);
+    for (int bit = 0; bit < state->plane_count; bit++)
+        add_prefetch(prefetches, state->planes[bit], 1, first, length);
+    for (int index = 0; index < state->key_count + state->value_count; index++) {
+        Argument source = state->inputs[index].source;
+        if (rows.row_count * 512 >= 3 * length * source.bit_width)
+            add_prefetch(prefetches, source.data, source.bit_width, first, length);
+    }
+}
+
+static void swap_chunks(Chunk **a, Chunk **b) {
+    Chunk *first = *a;
+    *a = *b, *b = first;
+}
+
+/* Writes the cell of each selected row to state->cells, ignoring the planes unless has_planes. It
+ * needs a key or a plane. */
+static void compute_cells(Accumulator *state, Selection rows, int has_planes, int bit_width) {
+    const TypedKernels *typed = get_typed(bit_width);
+    size_t factor = 1;
+    if (has_planes && state->plane_count) {
+        const u64 *planes[MAX_PLANE_COUNT];
+        for (int bit = 0; bit < state->plane_count; bit++)
+            planes[bit] = state->planes[bit] + rows.first / 64;
+        kernels->merge_planes((u8 *)state->cells, planes, state->plane_count,
+                              rows.mask ? rows.mask + rows.first / 64 : NULL,
+                              rows.end - rows.first);
+        if (bit_width > 8) {
+            typed->convert[get_width_index(8)](state->spare, state->cells, rows.row_count);
+            swap_chunks(&state->cells, &state->spare);
+        }
+        factor <<= state->plane_count;
+    }
+    for (int key = 0; key < state->key_count; factor *= state->inputs[key++].size) {
+        Chunk *codes = read_input(state, &state->inputs[key], rows, bit_width);
+        if (factor == 1) {
+            swap_chunks(&state->cells, &state->codes[codes == state->codes[1]]);
+            continue;
+        }
+        typed->combine(state->spare, codes, state->cells, rows.row_count,
+                       (LinearForm){factor, 1, 0, 0});
+        swap_chunks(&state->cells, &state->spare);
+    }
+    /* Wider cells are used as indexes, so they have to be inside the totals whatever a table holds.
+     */
+    if (bit_width == 8) return;
+    typed->clamp(state->spare, state->cells, rows.row_count, 0, factor - 1, 0);
+    swap_chunks(&state->cells, &state->spare);
+}
+
+/* Counts the first row_count rows of mask, or of all if it is NULL, by their cell. Its lowest bits
+ * are the plane_count planes at word `first_word`, and its others the bytes of state->cells. */
+static void count_by_planes(Accumulator *state, int plane_count, size_t first_word, const u64 *mask,
+                            size_t row_count) {
+    _Alignas(64) Plane extracted[MAX_PLANE_COUNT], rows;
     const u64 *planes[MAX_PLANE_COUNT];
-    Tile tile;
-    for (int bit = 0; bit < MAX_PLANE_COUNT; bit++) planes[bit] = cell_planes[bit];
-    clear_plane_totals(&partial, cell_count);
-    memset(value_planes[0], 255, sizeof(Plane));
-    for (size_t first = 0; first < length; first += PLANE_LENGTH) {
-        get_typed(8)->extract_planes(cell_planes, read_tile(cells, first, PLANE_LENGTH, 8, &tile),
-                                     64 - __builtin_clzll((cell_count - 1) | 1));
-        if (values.bit_width == 1)
-            memcpy(value_planes[0], get_address(values.data, first, 1), sizeof(Plane));
-        else if (values.vector)
-            get_typed(values.bit_width)
-                ->extract_planes(value_planes, get_address(values.data, first, values.bit_width),
-                                 value_bit_count);
-        kernels->accumulate_planes(partial.lanes, cell_count, planes, value_planes,
-                                   value_bit_count);
+    for (int bit = 0; bit < MAX_PLANE_COUNT; bit++)
+        planes[bit] =
+            bit < plane_count ? state->planes[bit] + first_word : extracted[bit - plane_count];
+    int bit_count = get_bit_count(state->cell_count - 1) - plane_count;
+    if (bit_count) get_typed(8)->extract_planes(extracted, state->cells, bit_count);
+    if (!mask || row_count < PLANE_LENGTH) {
+        memset(rows, 0, sizeof(Plane));
+        if (mask)
+            memcpy(rows, mask, WORD_COUNT(row_count) * 8);
+        else
+            memset(rows, 255, WORD_COUNT(row_count) * 8);
+        if (row_count % 64) rows[row_count / 64] &= ~(~0ull << row_count % 64);
+        mask = rows;
     }
-    add_plane_totals(totals, &partial, cell_count);
-    return length;
+    kernels->count_supersets(state->superset_counts, state->cell_count, planes, mask,
+                             &state->prefetches);
 }
 
-/* Adds up whole tiles of rows in lanes of `width` bits, and returns how many rows that is. */
-static size_t accumulate_by_lanes(u64 *totals, size_t cell_count, Argument cells, Argument values,
-                                  int width) {
-    size_t length = cells.length / TILE_LENGTH * TILE_LENGTH;
-    Tile cell_tile, value_tile;
+static void clear_superset_counts(Accumulator *state) {
+    memset(state->superset_counts, 0, (state->cell_count + 7) / 8 * 8 * sizeof(u64[8]));
+}
+
+/* Derives each cell's own count by inclusion and exclusion, and adds it to the totals. */
+static void add_superset_counts(Accumulator *state) {
+    u64 counts[MAX_PLANE_CELL_COUNT];
+    for (size_t cell = 0; cell < state->cell_count; cell++) {
+        counts[cell] = 0;
+        for (int lane = 0; lane < 8; lane++) counts[cell] += state->superset_counts[cell][lane];
+    }
+    for (size_t bit = 1; bit < state->cell_count; bit *= 2)
+        for (size_t cell = bit; cell < state->cell_count; cell = (cell + 1) | bit)
+            counts[cell ^ bit] -= counts[cell];
+    for (size_t cell = 0; cell < state->cell_count; cell++) state->totals[cell] += counts[cell];
+}
+
+/* Counts rows under the mask, without selecting them. */
+static void count_in_place(Accumulator *state) {
+    clear_superset_counts(state);
+    for (size_t first = 0; first < state->length; first += PLANE_LENGTH) {
+        size_t size = MIN(state->length - first, PLANE_LENGTH);
+        Selection rows = {first, first + size, size};
+        if (state->key_count) compute_cells(state, rows, 0, 8);
+        plan_prefetches(state, rows, first + 2 * PLANE_LENGTH);
+        count_by_planes(state, state->plane_count, first / 64,
+                        state->mask ? state->mask + first / 64 : NULL, size);
+    }
+    add_superset_counts(state);
+}
+
+/* A lane of sum_by_cell adds up to 32, 64 or 128 of a tile's values. */
+static int get_lane_width(const Input *value) {
+    int bit_count = get_bit_count(value->size - 1);
+    return bit_count <= 11 ? 16 : bit_count <= 26 ? 32 : 64;
+}
+
+static void sum_by_lanes(Accumulator *state, u64 *sums, const Input *value, Selection rows) {
+    int width = state->cell_count == 1 ? get_code_width(value) : get_lane_width(value);
+    u8 *values = read_input(state, value, rows, width);
+    if (state->cell_count == 1) {
+        *sums += get_typed(width)->sum(values, rows.row_count);
+        return;
+    }
+    size_t length = WORD_COUNT(rows.row_count) * 64;
+    void *cells = state->spare;
+    memset(values + rows.row_count * width / 8, 0, (length - rows.row_count) * width / 8);
+    get_typed(width)->convert[get_width_index(8)](cells, state->cells, length);
     FOR_EACH_TILE()
-        get_typed(width)->sum_by_cell(totals, cell_count,
-                                      read_tile(cells, first, size, width, &cell_tile),
-                                      read_tile(values, first, size, width, &value_tile), size);
-    return length;
+        get_typed(width)->sum_by_cell(sums, state->cell_count, get_address(cells, first, width),
+                                      get_address(values, first, width), size);
 }
 
-static void accumulate_all(u64 *totals, size_t cell_count, Argument cells, Argument values,
-                           u64 value_bit_count) {
-    u64 replicas[4 * MAX_REPLICATED_CELL_COUNT];
-    size_t length = cells.length, start = 0;
-    value_bit_count = values.vector ? MIN(value_bit_count, (u64)values.bit_width) : 1;
-    /* A lane adds up to 32, 64 or 128 of a tile's values. Both costs are in passes over planes. */
-    int lane_width = value_bit_count <= 11 ? 16 : value_bit_count <= 26 ? 32 : 64;
-    size_t lane_cost = ((cell_count + 3) / 4 * 3 + 2) * lane_width;
-    size_t plane_cost = (cell_count + 8) * MAX(value_bit_count, 1);
-    if (cell_count <= MAX_PLANE_CELL_COUNT && plane_cost <= MIN(lane_cost, kernels->max_pass_count))
-        start = accumulate_by_planes(totals, cell_count, cells, values, value_bit_count);
-    else if (values.vector && lane_cost <= MIN(4 * kernels->max_pass_count, 512))
-        start = accumulate_by_lanes(totals, cell_count, cells, values, lane_width);
-    size_t stride = cell_count <= MAX_REPLICATED_CELL_COUNT && length - start > 16 * cell_count
-                        ? cell_count
-                        : 0;
-    memset(replicas, 0, 4 * stride * sizeof(u64));
-    Tile cell_tile, clamped, value_tile;
-    for (size_t first = start; first < length; first += TILE_LENGTH) {
-        size_t size = MIN(length - first, TILE_LENGTH);
-        get_typed(32)->clamp(&clamped, read_tile(cells, first, size, 32, &cell_tile), size, 0,
-                             cell_count - 1, 0);
-        kernels->accumulate(stride ? replicas : totals, stride, (u32 *)&clamped,
-                            values.vector ? read_tile(values, first, size, 64, &value_tile) : NULL,
-                            size);
+/* Advances rows to the next chunk that has a selected row, and returns whether there is one. */
+static int select_chunk(Accumulator *state, Selection *rows) {
+    do {
+        if ((rows->first = rows->end) == state->length) return 0;
+        rows->row_count = MIN(state->length - rows->first, PLANE_LENGTH);
+        rows->end = rows->mask ? kernels->find_chunk_end(rows->mask, rows->first, state->length,
+                                                         &rows->row_count)
+                               : rows->first + rows->row_count;
+    } while (!rows->row_count);
+    plan_prefetches(state, *rows, rows->end);
+    return 1;
+}
+
+#define FOR_EACH_CHUNK(rows)                                                                       \
+    for (Selection rows = {.mask = state->mask}; select_chunk(state, &rows);)
+
+/* Makes a vector pass over the selected rows for each of a few cells. */
+static void accumulate_by_passes(Accumulator *state) {
+    size_t cell_count = state->cell_count;
+    clear_superset_counts(state);
+    FOR_EACH_CHUNK(rows) {
+        if (cell_count > 1) {
+            compute_cells(state, rows, 1, 8);
+            count_by_planes(state, 0, 0, NULL, rows.row_count);
+        } else {
+            state->totals[0] += rows.row_count;
+        }
+        for (int index = 0; index < state->value_count; index++)
+            sum_by_lanes(state, state->totals + (1 + index) * cell_count,
+                         &state->inputs[state->key_count + index], rows);
     }
-    for (size_t replica = 0; replica < 4; replica++)
-        for (size_t cell = 0; cell < stride; cell++)
-            totals[cell] += replicas[replica * stride + cell];
+    add_superset_counts(state);
 }
 
-/* Executes the statement without the GIL if `totals`, the buffer of target, has an array's size. */
-#define UPDATE_TOTALS(target, min_cell_count, ...)                                                 \
-    Py_buffer totals;                                                                              \
-    if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;                      \
-    int fits = totals.len / 8 >= (min_cell_count) && totals.len <= MAX_LENGTH &&                   \
-               (uintptr_t)totals.buf % 8 == 0;                                                     \
-    Py_BEGIN_ALLOW_THREADS                                                                         \
-    if (fits) __VA_ARGS__;                                                                         \
-    Py_END_ALLOW_THREADS                                                                           \
-    PyBuffer_Release(&totals);                                                                     \
-    REQUIRE(fits)
+/* Moves the replicas to the totals. The first sums have the count from bit count_shift on. */
+static void flush_replicas(Accumulator *state, int count_shift) {
+    size_t cell_count = state->cell_count;
+    for (int index = 0; index < MAX(state->value_count, 1); index++) {
+        u64 *replicas = state->replicas[index];
+        for (size_t cell = 0; cell < cell_count; cell++) {
+            u64 sum = replicas[cell] + replicas[cell_count + cell] +
+                      replicas[2 * cell_count + cell] + replicas[3 * cell_count + cell];
+            u64 count = index ? 0 : sum >> count_shift;
+            state->totals[cell] += count;
+            if (state->value_count)
+                state->totals[(1 + index) * cell_count + cell] += sum - (count << count_shift);
+        }
+        memset(replicas, 0, 4 * cell_count * sizeof(u64));
+    }
+}
+
+/* Adds each row to replicated totals. One addition updates both the count and the first sum. */
+static void accumulate_replicated(Accumulator *state) {
+    const Input *values = state->inputs + state->key_count;
+    int count_shift = state->value_count ? 32 + (get_bit_count(values->size - 1) + 1) / 2 : 0;
+    size_t pending_count = 0;
+    for (int index = 0; index < MAX(state->value_count, 1); index++)
+        memset(state->replicas[index], 0, 4 * state->cell_count * sizeof(u64));
+    FOR_EACH_CHUNK(rows) {
+        if ((pending_count += rows.row_count) > ~0ull >> count_shift) {
+            flush_replicas(state, count_shift);
+            pending_count = rows.row_count;
+        }
+        compute_cells(state, rows, 1, 16);
+        for (int index = 0; index < MAX(state->value_count, 1); index++)
+            kernels->accumulate_narrow(
+                state->replicas[index], state->cell_count, (u16 *)state->cells,
+                state->value_count ? read_input(state, values + index, rows, 32) : NULL,
+                index ? 0 : 1ull << count_shift, rows.row_count, &state->prefetches);
+    }
+    flush_replicas(state, count_shift);
+}
+
+/* Adds each row to the totals themselves. If is_narrow, cells have 16 bits and values 32. */
+static void accumulate_directly(Accumulator *state, int is_narrow) {
+    FOR_EACH_CHUNK(rows) {
+        compute_cells(state, rows, 1, is_narrow ? 16 : 32);
+        for (int index = 0; index <= state->value_count; index++) {
+            u64 *totals = state->totals + index * state->cell_count;
+            const void *values = index ? read_input(state,
+                                                    &state->inputs[state->key_count + index - 1],
+                                                    rows, is_narrow ? 32 : 64)
+                                       : NULL;
+            if (is_narrow)
+                kernels->accumulate_narrow(totals, 0, (u16 *)state->cells, values, !index,
+                                           rows.row_count, &state->prefetches);
+            else
+                kernels->accumulate_wide(totals, (u32 *)state->cells, values, rows.row_count);
+        }
+    }
+}
+
+/* Chooses the cheapest method. Costs are in passes of count_supersets over one cell. */
+static void accumulate_rows(Accumulator *state) {
+    size_t cell_count = state->cell_count, scalar_cost = kernels->max_pass_count;
+    size_t pass_cost = cell_count, key_cost = 0, step_cost = scalar_cost / 4;
+    int is_narrow = cell_count <= 1 << 16;
+    state->cells = &state->chunks[0], state->spare = &state->chunks[1];
+    state->codes[0] = &state->chunks[2], state->codes[1] = &state->chunks[3];
+    for (int index = 0; index < state->key_count + state->value_count; index++) {
+        Input *input = &state->inputs[index];
+        prepare_input(input, state->row_count);
+        if (index < state->key_count) {
+            int is_fast = !input->table.vector || (input->is_translated && input->high < 256);
+            key_cost += is_fast ? step_cost : scalar_cost;
+        } else {
+            pass_cost += ((cell_count + 3) / 4 * 3 + 2) * get_lane_width(input) / 2;
+            is_narrow &= get_code_width(input) <= 32;
+        }
+    }
+    /* Selecting a key or the planes takes a step for each row, whether or not it is selected. */
+    size_t selection_cost = state->length * (state->key_count + !!state->plane_count) * step_cost +
+                            state->row_count * (pass_cost + key_cost + step_cost);
+    int is_countable = cell_count > 1 && cell_count <= scalar_cost && !state->value_count;
+    is_countable &= !state->key_count || state->row_count >= state->length / 8;
+    if (is_countable && state->length * (pass_cost + key_cost * 3 / 2) <= selection_cost)
+        count_in_place(state);
+    else if (cell_count == 1 || (cell_count <= MAX_PLANE_CELL_COUNT &&
+                                 pass_cost <= MAX(state->value_count, 1) * scalar_cost))
+        accumulate_by_passes(state);
+    else if (is_narrow && cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16))
+        accumulate_replicated(state);
+    else
+        accumulate_directly(state, is_narrow);
+}
+
+/* Reads the arguments that follow the totals into state. Returns None, or NULL after an error. */
+static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects, Py_ssize_t count) {
+    Argument arguments[MAX_ARGUMENT_COUNT], mask;
+    if (parse_arguments(objects, MIN(count, 3), "xnn", arguments) < 0) return NULL;
+    mask = arguments[0];
+    u64 plane_count = arguments[1].number, key_count = arguments[2].number;
+    REQUIRE(plane_count <= MAX_PLANE_COUNT && key_count <= MAX_KEY_COUNT);
+    Py_ssize_t input_count = (count - 3 - (Py_ssize_t)plane_count) / INPUT_ARGUMENT_COUNT;
+    REQUIRE(count == 3 + (Py_ssize_t)plane_count + input_count * INPUT_ARGUMENT_COUNT);
+    REQUIRE(input_count >= (Py_ssize_t)key_count && input_count - key_count <= MAX_VALUE_COUNT);
+    REQUIRE(plane_count + input_count > 0);
+    objects += 3;
+    state->cell_count = 1 << plane_count;
+    for (size_t index = 0; index < plane_count + input_count; index++) {
+        const char *format = index < plane_count ? "B" : "Vnnxn";
+        Py_ssize_t length = parse_arguments(objects, strlen(format), format, arguments);
+        if (length < 0) return NULL;
+        REQUIRE(index == 0 || (size_t)length == state->length);
+        state->length = length;
+        objects += strlen(format);
+        if (index < plane_count) {
+            state->planes[index] = arguments[0].data;
+            continue;
+        }
+        Input *input = &state->inputs[index - plane_count];
+        input->source = arguments[0], input->table = arguments[3];
+        input->low = arguments[1].number, input->high = arguments[2].number;
+        input->size = arguments[4].number;
+        REQUIRE(input->size > 0);
+        REQUIRE(!input->table.vector || (input->table.length > 0 && input->table.bit_width > 1));
+        if (index - plane_count >= key_count) continue;
+        REQUIRE(input->size <= MAX_LENGTH / state->cell_count);
+        state->cell_count *= input->size;
+    }
+    REQUIRE(!mask.vector || (mask.bit_width == 1 && mask.length == state->length));
+    state->plane_count = plane_count, state->key_count = key_count;
+    state->value_count = input_count - key_count;
+    /* The number of selected rows only matters for inputs that could be selected first. */
+    state->row_count = mask.vector && (input_count || state->cell_count > 16)
+                           ? count_set_bits(mask.vector)
+                           : state->length;
+    state->mask = mask.data;
+    Py_RETURN_NONE;
+}
+
+static PyObject *update_totals(Accumulator *state, PyObject *target) {
+    Py_buffer totals;
+    if (PyObject_GetBuffer(target, &totals, PyBUF_WRITABLE) < 0) return NULL;
+    int fits = (size_t)totals.len == 8 * (1 + state->value_count) * state->cell_count &&
+               (uintptr_t)totals.buf % 8 == 0;
+    state->totals = totals.buf;
+    Py_BEGIN_ALLOW_THREADS
+    if (fits) accumulate_rows(state);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&totals);
+    REQUIRE(fits);
+    Py_RETURN_NONE;
+}
 
 FUNCTION(accumulate_cells) {
-    REQUIRE(count == 4);
-    PyObject *target = *objects++;
-    count--;
-    PARSE("VXn");
-    REQUIRE(arguments[1].vector || arguments[1].number == 1);
-    UPDATE_TOTALS(target, 1,
-                  accumulate_all(totals.buf, totals.len / 8, arguments[0], arguments[1],
-                                 arguments[2].number));
-    Py_RETURN_NONE;
-}
-
-static void count_plane_codes(u64 *totals, const u64 **planes, int plane_count, const u64 *mask,
-                              size_t length) {
-    PlaneTotals partial;
-    _Alignas(64) Plane last_rows;
-    clear_plane_totals(&partial, 1 << plane_count);
-    memset(last_rows, 255, sizeof(Plane));
-    for (size_t first = 0; first < length; first += PLANE_LENGTH) {
-        const u64 *rows = mask ? mask + first / 64 : last_rows;
-        if (length - first < PLANE_LENGTH) {
-            for (size_t word = 0, size = length - first; word < PLANE_WORD_COUNT; word++)
-                last_rows[word] = word < size / 64    ? rows[word]
-                                  : word == size / 64 ? rows[word] & ~(~0ull << size % 64)
-                                                      : 0;
-            rows = last_rows;
-        }
-        kernels->accumulate_planes(partial.lanes, 1 << plane_count, planes, (const Plane *)rows, 1);
-        for (int bit = 0; bit < plane_count; bit++) planes[bit] += PLANE_WORD_COUNT;
-    }
-    add_plane_totals(totals, &partial, 1 << plane_count);
-}
-
-FUNCTION(count_planes) {
     REQUIRE(count > 0);
-    PyObject *target = *objects++;
-    count--;
-    PARSE_PLANES();
-    UPDATE_TOTALS(target, 1 << plane_count,
-                  count_plane_codes(totals.buf, planes, plane_count, mask.data, length));
-    Py_RETURN_NONE;
+    /* The state is too large for a thread's stack. */
+    void *allocation = malloc(sizeof(Accumulator) + 63);
+    if (!allocation) return PyErr_NoMemory();
+    Accumulator *state = (Accumulator *)(((uintptr_t)allocation + 63) & -(uintptr_t)64);
+    PyObject *result = parse_accumulator(state, objects + 1, count - 1);
+    if (result) Py_SETREF(result, update_totals(state, objects[0]));
+    free(allocation);
+    return result;
 }

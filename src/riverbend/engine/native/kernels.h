@@ -30,10 +30,27 @@ typedef uint64_t u64;
 #define MAX_PLANE_CELL_COUNT (1 << MAX_PLANE_COUNT)
 /* One bit of each of 4,096 elements. It is no longer than PADDING. */
 #define PLANE_WORD_COUNT 64
+#define PLANE_LENGTH (64 * PLANE_WORD_COUNT)
 typedef u64 Plane[PLANE_WORD_COUNT];
 
 /* A result is stored, is stored inverted, or is added to the output modulo 2. */
 enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
+/* A table of up to 256 bytes, in pages of 16. An entry is its page's base, plus the delta of each of
+ * the page's steps whose threshold is below the entry's index in the page. */
+typedef struct {
+    int step_count;
+    u8 bases[16], thresholds[15][16], deltas[15][16];
+} StepTable;
+
+/* Arrays that are read next. A kernel that does not wait for memory prefetches them meanwhile. */
+typedef struct {
+    int count;
+    struct {
+        uintptr_t address;
+        size_t line_count;
+    } ranges[2 * MAX_PLANE_COUNT + 1];
+} Prefetches;
+
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 /* In the order of DOUBLE_OPCODES in vectors.py. */
 enum double_opcode {
@@ -112,7 +129,7 @@ typedef struct {
 
 typedef struct {
     const char *name;
-    /* The most cells times value bits for which accumulate_planes is faster than accumulate. */
+    /* The most cells for which count_supersets is faster than accumulate_narrow. */
     size_t max_pass_count;
     /* The most bytes of a table for which translate is faster than gather. */
     size_t max_translated_bytes;
@@ -160,11 +177,14 @@ typedef struct {
                          size_t length, int truth_table);
     void (*merge_planes)(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
                          size_t length);
-    /* totals has MAX_PLANE_CELL_COUNT cells, each with eight partial totals. */
-    void (*accumulate_planes)(u64 (*totals)[8], size_t cell_count, const u64 *const *cell_planes,
-                              const Plane *value_planes, int value_bit_count);
-    void (*accumulate)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
-                       size_t length);
+    /* cell_kernels.h documents the next five. translate_steps is NULL if translate is faster. */
+    void (*translate_steps)(u8 *output, const StepTable *table, const u8 *indexes, size_t length);
+    size_t (*find_chunk_end)(const u64 *mask, size_t first, size_t length, size_t *row_count);
+    void (*count_supersets)(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,
+                            const u64 *rows, const Prefetches *prefetches);
+    void (*accumulate_narrow)(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
+                              u64 addend, size_t length, const Prefetches *prefetches);
+    void (*accumulate_wide)(u64 *totals, const u32 *cells, const u64 *values, size_t length);
 } Kernels;
 
 extern const Kernels portable_kernels;

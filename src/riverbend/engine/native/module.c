@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
-#define MAX_REPLICATED_CELL_COUNT 1024
 
 static const Kernels *kernels = &portable_kernels;
 
@@ -235,7 +234,6 @@ static PyMethodDef methods[] = {
     METHOD(copy_ranges),
     METHOD(match_planes),
     METHOD(merge_planes),
-    METHOD(count_planes),
     {NULL, NULL, 0, NULL},
 };
 

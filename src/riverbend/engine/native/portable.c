@@ -2,6 +2,6 @@
 #define KERNEL static inline
 #define KERNELS portable_kernels
 #define NAME "portable"
-#define MAX_PASS_COUNT 0
+#define MAX_PASS_COUNT 16
 #define MAX_TRANSLATED_BYTES 0
 #include "bitmap_kernels.h"

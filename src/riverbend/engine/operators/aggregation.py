@@ -1,11 +1,10 @@
 """Adds up the bounded contributions of each block's patients, by cell."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial, reduce
 
 import numpy as np
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.bounds import (
@@ -15,20 +14,17 @@ from riverbend.engine.operators.bounds import (
     find_kept_rows,
 )
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
-from riverbend.engine.operators.components import Conjuncts, Total, bind_outputs
+from riverbend.engine.operators.components import bind_outputs
 from riverbend.engine.operators.ordering import select_distinct
-from riverbend.engine.operators.rows import Rows, Subset, filter_origin, filter_rows, locate_planes
+from riverbend.engine.operators.rows import Rows, Subset, filter_origin, filter_rows
+from riverbend.engine.operators.totals import Addends, Total, add_addends
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import (
-    Operand,
-)
 from riverbend.engine.vectors import invert_bits
 from riverbend.query import plan
 
-# Adds to some totals. It cannot fail, because its vectors already exist.
-Addition = Callable[[], None]
-_ROW_COUNT = Total((), None)
+# The index of a pass, and what it adds.
+Addition = tuple[int, Addends]
 
 
 class Aggregation:
@@ -50,32 +46,17 @@ class Aggregation:
         inputs = binder.bind_terms(
             part for item in aggregation.contributions for part in (item.condition, item.value)
         )
-        self._outputs = binder.reuse_binding(
+        self._outputs, self._passes = binder.reuse_binding(
             (id(aggregation), "outputs"),
             [*key_terms, *inputs],
-            partial(bind_outputs, binder, aggregation, cells.operand),
-            facts=cells.operand,
+            partial(bind_outputs, binder, aggregation, cells.number),
+            facts=cells.number,
         )
-        self._row_totals: dict[Total, Values] = {}
-        self._patient_totals: dict[Total, Values] = {}
-        totals = dict.fromkeys(total for output in self._outputs for total, _ in output.terms)
-        # Unconditional totals come first, so that subsets reuse their vectors.
-        for total in sorted(totals, key=lambda item: len(item.conjuncts)):
-            arrays = self._patient_totals if total.counts_patients else self._row_totals
-            arrays[total] = np.zeros(total.cell.encoding.size if total.cell else 1, np.uint64)
-        self._shares_vectors = (
-            len(
-                {
-                    conjuncts
-                    for conjuncts, cell, value, _ in self._row_totals
-                    if value or (cell and not cell.planes)
-                }
-            )
-            > 1
-        )
+        self._results = [np.zeros(item.size, np.uint64) for item in self._passes.passes]
         self._indexed_sources = {
             total: self.source.find_indexed_filter(total.conjuncts)
-            for total in self._patient_totals
+            for total in self._passes.patient_totals
+            if total.conjuncts
         }
 
     def add_block(self, block: Block) -> None:
@@ -83,62 +64,51 @@ class Aggregation:
         rows = self.source.execute(block, None)
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
         additions = []
-        if self._patient_totals:
+        if self._passes.patient_totals:
             additions += self._count_patients(block, rows)
-        if self._row_totals:
+        if self._passes.row_passes:
             additions += self._sum_rows(block, rows)
-        for add_values in additions:
-            add_values()
+        for index, addends in additions:
+            add_addends(self._results[index], addends)
 
     def _sum_rows(self, block: Block, rows: Rows) -> list[Addition]:
-        limit = self._aggregation.max_rows
+        limit, passes = self._aggregation.max_rows, self._passes
         if self.source.max_row_count > limit:
-            if list(self._row_totals) == [_ROW_COUNT]:
-                count = count_bounded_rows(rows, limit)
-                return [partial(_add_integer, self._row_totals[_ROW_COUNT], count)]
+            if passes.only_counts_rows:
+                return [(passes.row_passes[0][0], count_bounded_rows(rows, limit))]
             rows = bound_rows(block, rows, limit)
-        subsets: dict[Conjuncts, Rows] = {(): rows}
-        additions: list[Addition] = []
-        for (conjuncts, cell, value, _), totals in self._row_totals.items():
-            if conjuncts not in subsets:
-                select = filter_rows if self._shares_vectors else filter_origin
-                subsets[conjuncts] = select(rows, conjuncts)
-            subset = subsets[conjuncts]
-            if value is None:
-                additions.append(_count_rows(totals, subset, cell))
-            elif cell is None:
-                total = kernels.sum_values(subset.get_vector(value))
-                additions.append(partial(_add_integer, totals, total))
-            else:
-                vectors = subset.get_vector(cell), subset.get_vector(value)
-                bit_count = (value.encoding.count - 1).bit_length()
-                additions.append(partial(kernels.accumulate_cells, totals, *vectors, bit_count))
+        additions = []
+        for index, item in passes.row_passes:
+            subset = rows
+            if item.conjuncts:
+                select = filter_rows if item.shares_sources else filter_origin
+                subset = select(rows, item.conjuncts)
+            additions.append((index, item.read_addends(subset)))
         return additions
 
     def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
         """Return those of the source's rows that satisfy the conjuncts of total."""
-        source = self._indexed_sources[total]
+        source = self._indexed_sources.get(total)
         return source.execute(block, None) if source else filter_rows(rows, total.conjuncts)
 
     def _count_patients(self, block: Block, rows: Rows) -> list[Addition]:
-        cell, limit = self._cells.operand, self._aggregation.max_cells
+        cell, limit = self._cells.number.operand, self._aggregation.max_cells
+        totals = self._passes.patient_totals
         if cell is None:
             return [
-                partial(
-                    _add_integer, totals, self._filter_patients(block, rows, total).count_runs()
-                )
-                for total, totals in self._patient_totals.items()
+                (index, self._filter_patients(block, rows, total).count_runs())
+                for index, total in enumerate(totals)
             ]
         is_single, is_sorted = self.source.max_row_count == 1, self.source.is_sorted(cell)
         first_rows = rows if is_single else select_distinct(rows, [cell], is_sorted)
         may_exceed = min(self.source.max_row_count, cell.encoding.size) > limit
         kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
         if kept is not None:
-            if any(total.conjuncts for total in self._patient_totals):
+            if any(total.conjuncts for total in totals):
                 rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
             first_rows = Subset(first_rows, kept)
         additions: list[Addition] = []
-        for total, totals in self._patient_totals.items():
+        for index, total in enumerate(totals):
             counted = first_rows
             if total.conjuncts:
                 is_complete = kept is None
@@ -148,34 +118,20 @@ class Aggregation:
                     else filter_rows(rows, total.conjuncts)
                 )
                 counted = counted if is_single else select_distinct(counted, [cell], is_sorted)
-            additions.append(_count_rows(totals, counted, cell))
+            additions.append((index, self._passes.passes[index].read_addends(counted)))
         return additions
 
     def collect_values(self) -> list[Values]:
         """Return each component's values, in the order of the release."""
         table, indexes, results = self._aggregation.table, self._cells.indexes, []
-        arrays = self._row_totals | self._patient_totals
         for component, (terms, first_bin) in zip(table.components, self._outputs, strict=True):
-            addends = [
-                arrays[total] if factor == 1 else arrays[total] * np.uint64(factor % 2**64)
-                for total, factor in terms
-            ]
-            bins = reduce(np.add, addends).view(np.int64).reshape(len(indexes), -1)
+            addends = []
+            for total, factor in terms:
+                array = self._passes.get_total(total, self._results)
+                addends.append(array if factor == 1 else array * np.uint64(factor % 2**64))
+            bins = reduce(np.add, addends).view(np.int64).reshape(-1, len(indexes)).T
             # The last row receives the numbers that are not cells.
             values = np.zeros((table.cell_count + 1, component.bin_count), np.int64)
             values[indexes, first_bin : first_bin + bins.shape[1]] = bins
             results.append(values[:-1].ravel())
         return results
-
-
-def _add_integer(totals: Values, addend: int) -> None:
-    totals.data[0] = (totals.data[0] + addend) % 2**64
-
-
-def _count_rows(totals: Values, rows: Rows, cell: Operand | None) -> Addition:
-    if cell is None:
-        return partial(_add_integer, totals, rows.length)
-    if cell.planes and cell not in rows.vectors:
-        mask, planes = locate_planes(rows, cell.planes)
-        return partial(kernels.count_planes, totals, mask, *planes)
-    return partial(kernels.accumulate_cells, totals, rows.get_vector(cell), 1, 1)

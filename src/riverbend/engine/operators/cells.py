@@ -4,12 +4,14 @@ Cells are numbered in the order of the keys' codes, which often makes the mappin
 Only the totals are rearranged into the order of the release.
 """
 
+import math
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from riverbend.engine.lazy import cached_property
 from riverbend.engine.scalars.arithmetic import clamp_operand
 from riverbend.engine.scalars.arrays import Array, Values, create_array
 from riverbend.engine.scalars.binder import Binder
@@ -29,8 +31,32 @@ from riverbend.protocol.expressions import Expression
 from riverbend.protocol.release import CellTable, Key
 
 _MAX_PLANE_COUNT = 6
+# accumulate_cells takes one more, for the merged planes.
+_MAX_KEY_COUNT = 3
 # Any sum of indexes that includes this one is negative.
 _NO_CELL = -(2**40)
+
+
+class CellNumber:
+    """A row's cell number. Its lowest bits are planes, and its higher digits the codes of keys."""
+
+    def __init__(self, planes: Sequence[Operand], keys: Sequence[Operand]) -> None:
+        """Both sequences start with the least significant element."""
+        if len(keys) > _MAX_KEY_COUNT:
+            others = keys[_MAX_KEY_COUNT - 1 :]
+            keys = [*keys[: _MAX_KEY_COUNT - 1], combine_codes(others[::-1])]
+        self.planes = planes
+        self.keys = keys
+        self.size = math.prod([key.encoding.size for key in keys]) << len(planes)
+
+    @cached_property
+    def operand(self) -> Operand | None:
+        """The operand whose code is the number, or None if there is only one cell."""
+        digits = list(self.keys[::-1])
+        if self.planes:
+            encoding = get_integer_encoding(0, 2 ** len(self.planes) - 1, False)
+            digits.append(create_plane_operand(self.planes, encoding))
+        return combine_codes(digits) if len(digits) > 1 else next(iter(digits), None)
 
 
 class Cells(NamedTuple):
@@ -38,8 +64,7 @@ class Cells(NamedTuple):
 
     # Holds for the rows that have a cell.
     conjuncts: list[Predicate]
-    # Its code is the row's cell number. None if there is only one.
-    operand: Operand | None
+    number: CellNumber
     # The index in the release of each cell number, or -1 for a number that no row has.
     indexes: Values
 
@@ -106,36 +131,32 @@ def bind_cells(
             first_index += int(shares[0])
         else:
             parts.append(_Part(source, numbers, shares))
-    operand = _combine_as_planes(parts)
-    indexes = np.array([first_index])
-    for part in parts:
-        shares = part.shares
-        if operand:
-            shares = np.full(1 << part.bit_count, _NO_CELL)
-            shares[: len(part.shares)] = part.shares
-        indexes = np.add.outer(indexes, shares).ravel()
-    if parts and not operand:
-        operands = [
-            map_codes(source, numbers, get_integer_encoding(0, len(shares) - 1, False))
-            for source, numbers, shares in parts
-        ]
-        operand = combine_codes(operands) if len(operands) > 1 else operands[0]
-    return Cells(conjuncts, operand, np.maximum(indexes, -1))
+    number, indexes = _combine_parts(parts)
+    return Cells(conjuncts, number, np.maximum(indexes + first_index, -1))
 
 
-def _combine_as_planes(parts: Sequence[_Part]) -> Operand | None:
-    """Return the cell number with a predicate for each bit, if each of those takes one pass."""
-    bit_count = sum(part.bit_count for part in parts)
-    if not 0 < bit_count <= _MAX_PLANE_COUNT or not all(
-        part.source.planes or part.bit_count == 1 for part in parts
-    ):
-        return None
-    planes = [
-        match_table(part.source, part.numbers & (1 << bit) != 0)
-        for part in reversed(parts)
-        for bit in range(part.bit_count)
-    ]
-    return create_plane_operand(planes, get_integer_encoding(0, 2**bit_count - 1, False))
+def _combine_parts(parts: Sequence[_Part]) -> tuple[CellNumber, Values]:
+    """Return the cell number, and the sum of the parts' shares for each of its values.
+
+    A part becomes planes if a predicate for each of its bits takes one pass over bitmaps, or if it
+    has only one bit.
+    """
+    planes: list[Operand] = []
+    keys, plane_shares, key_shares = [], [], []
+    for part in reversed(parts):
+        source, numbers, shares = part
+        bit_count = part.bit_count
+        if (source.planes or bit_count == 1) and len(planes) + bit_count <= _MAX_PLANE_COUNT:
+            planes += [match_table(source, numbers & (1 << bit) != 0) for bit in range(bit_count)]
+            plane_shares.append(np.full(1 << bit_count, _NO_CELL))
+            plane_shares[-1][: len(shares)] = shares
+        else:
+            keys.append(map_codes(source, numbers, get_integer_encoding(0, len(shares) - 1, False)))
+            key_shares.append(shares)
+    indexes = np.zeros(1, np.int64)
+    for shares in (*plane_shares, *key_shares):
+        indexes = np.add.outer(shares, indexes).ravel()
+    return CellNumber(planes, keys), indexes
 
 
 def _tabulate_key(binder: Binder, term: Term, index: KeyIndex) -> Table:

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from riverbend.engine.operators.cells import CellNumber
+from riverbend.engine.operators.totals import Passes, Total
 from riverbend.engine.scalars.arithmetic import clamp_operand
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import (
@@ -14,25 +16,14 @@ from riverbend.engine.scalars.operands import (
     get_validity,
     list_conjuncts,
 )
-from riverbend.engine.scalars.tables import Table, Term, combine_codes, match_table, to_operand
+from riverbend.engine.scalars.tables import Table, Term, match_table, to_operand
 from riverbend.protocol.expressions import INTEGER, Column, Constant, Expression, Operation
 from riverbend.protocol.expressions import Operator as OperatorName
 from riverbend.protocol.release import Component
 from riverbend.query import plan
 
-Conjuncts = tuple[Predicate, ...]
 _MAX_FLAG_TABLE_SIZE = 8
 _CLAMPED = Column(" clamped value", INTEGER)
-
-
-class Total(NamedTuple):
-    """A sum by `cell` over the rows that satisfy conjuncts: of `value`'s codes, or else of 1."""
-
-    conjuncts: Conjuncts
-    cell: Operand | None
-    value: Operand | None = None
-    # Whether a patient adds at most 1 to each cell.
-    counts_patients: bool = False
 
 
 class Output(NamedTuple):
@@ -43,19 +34,21 @@ class Output(NamedTuple):
 
 
 def bind_outputs(
-    binder: Binder, aggregation: plan.Aggregation, cell: Operand | None
-) -> list[Output]:
-    """Return the output of each component, for rows whose cell number is `cell`."""
+    binder: Binder, aggregation: plan.Aggregation, cell: CellNumber
+) -> tuple[list[Output], Passes]:
+    """Return the output of each component by `cell`, and the passes that compute their totals."""
     values: dict[object, Operand] = {}
     pairs = zip(aggregation.table.components, aggregation.contributions, strict=True)
-    return [_bind_component(binder, *pair, cell, values) for pair in pairs]
+    outputs = [_bind_component(binder, *pair, cell, values) for pair in pairs]
+    totals = dict.fromkeys(total for output in outputs for total, _ in output.terms)
+    return outputs, Passes(list(totals))
 
 
 def _bind_component(
     binder: Binder,
     component: Component,
     contribution: plan.Contribution,
-    cell: Operand | None,
+    cell: CellNumber,
     clamped_values: dict[object, Operand],
 ) -> Output:
     condition = binder.bind_condition(contribution.condition)
@@ -82,7 +75,7 @@ def _bind_component(
         constant = -((component.upper - component.lower) ** 2 // component.divisor // 2)
     if component.kind == "histogram":
         value = clamp_operand(value, 0, component.bin_count - 1)
-        total = Total(conjuncts, combine_codes([cell, value]) if cell else value)
+        total = Total(conjuncts, CellNumber(cell.planes, [*cell.keys, value]))
         return Output([(total, 1)], value.encoding.base)
     terms = [(Total(conjuncts, cell, value), factor)]
     if constant := constant + factor * value.encoding.base:
@@ -91,7 +84,7 @@ def _bind_component(
 
 
 def _bind_flag_sum(
-    term: Term, condition: Predicate, component: Component, cell: Operand | None
+    term: Term, condition: Predicate, component: Component, cell: CellNumber
 ) -> Output | None:
     """Bind the sum of a term that has two values as two counts."""
     if (

@@ -401,25 +401,45 @@ def filter_origin(rows: Rows, predicates: Sequence[Predicate]) -> Rows:
     return filter_rows(origin, predicates, find_mask(rows, origin))
 
 
-def locate_planes(rows: Rows, planes: Sequence[Operand]) -> tuple[Vector | int, list[Vector]]:
-    """Return a mask (or 0) and bitmaps whose bits under that mask are the planes of rows."""
+def find_holder(rows: Rows, operands: Sequence[Operand], may_read: bool = True) -> Rows:
+    """Return the nearest rows from which rows derives that hold all operands, or else rows.
+
+    If may_read, the origin also holds its stored arrays, and the predicates on its stored columns.
+    """
     holder = rows
-    while not all(plane in holder.vectors for plane in planes):
+    while not all(map(holder.vectors.__contains__, operands)):
         if isinstance(holder, Subset) and not holder.is_independent:
             holder = holder.parent
             continue
-        tests = [
-            item for item in planes if isinstance(item, Predicate) and holder.is_stored(item.source)
-        ]
-        if holder is rows or len(tests) < len(planes):
-            return 0, [rows.get_vector(plane) for plane in planes]
-        mask = find_mask(rows, holder)
-        return mask, [
-            holder.get_vector(item)
-            if item.source and item.source.planes
-            else item.narrow(holder, mask)
-            for item in tests
-        ]
-    return 0 if holder is rows else find_mask(rows, holder), [
-        holder.vectors[plane] for plane in planes
+        if holder is rows or not may_read:
+            return rows
+        for operand in operands:
+            if isinstance(operand, Predicate):
+                for conjunct in operand.conjuncts or (operand,):
+                    if not holder.is_stored(conjunct.source):
+                        return rows
+            elif operand.planes or not holder.is_stored(operand):
+                return rows
+        break
+    return holder
+
+
+def read_planes(rows: Rows, planes: Sequence[Operand], mask: Vector) -> list[Vector]:
+    """Return bitmaps that equal the planes of rows where mask is set."""
+    return [
+        plane.narrow(rows, mask)
+        if isinstance(plane, Predicate)
+        and plane not in rows.vectors
+        and not (plane.source and (plane.source.planes or plane.source.is_bitmap))
+        else rows.get_vector(plane)
+        for plane in planes
     ]
+
+
+def locate_planes(rows: Rows, planes: Sequence[Operand]) -> tuple[Vector | int, list[Vector]]:
+    """Return a mask (or 0) and bitmaps whose bits under that mask are the planes of rows."""
+    holder = find_holder(rows, planes)
+    if holder is rows:
+        return 0, [rows.get_vector(plane) for plane in planes]
+    mask = find_mask(rows, holder)
+    return mask, read_planes(holder, planes, mask)

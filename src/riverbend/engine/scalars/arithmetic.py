@@ -14,6 +14,7 @@ from riverbend.engine.scalars.operands import (
     Operand,
     Predicate,
     RowSource,
+    compose_lookup,
     create_strict_operand,
     create_view,
     get_validity,
@@ -152,13 +153,15 @@ def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
     encoding = get_integer_encoding(lowest, highest, False)
     low = min(max(lowest - source.base, 0), source.count - 1)
     high = low + highest - lowest
-    return create_strict_operand(
+    result = create_strict_operand(
         encoding,
         [operand],
         lambda rows: kernels.clamp_values(
             encoding.bit_width, rows.get_vector(operand), low, high, -low
         ),
     )
+    result.lookup = None if result.validity else compose_lookup(operand, low, high)
+    return result
 
 
 def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool = True) -> Predicate:

@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -39,6 +39,15 @@ class RowSource(Protocol):
         """Return what match_range would for column, if an index of the snapshot is faster."""
 
 
+class Lookup(NamedTuple):
+    """The codes table[min(max(code of source, low), high) - low]. A table of 0 is the identity."""
+
+    source: "Operand"
+    low: int
+    high: int
+    table: Vector | int = 0
+
+
 class Operand:
     """A value for each row, as codes of `encoding` in a vector of any sufficient width.
 
@@ -55,6 +64,8 @@ class Operand:
     coarse_forms: Sequence[tuple[Callable[[], "Operand"], Values]] = ()
     # The value, where not NULL, is the sum of each operand times its factor, plus a constant.
     linear_form: "tuple[dict[Operand, int], int] | None" = None
+    # The same codes, in the form that accumulate_cells computes itself.
+    lookup: Lookup | None = None
     # Predicates that all hold exactly where the value is not NULL.
     validity: "Sequence[Predicate] | None" = None
     # An operand with the same value wherever this one is not NULL.
@@ -138,7 +149,21 @@ def create_view(operand: Operand, encoding: Encoding) -> Operand:
     """Return the codes of operand under another encoding with the same count."""
     view = Operand(encoding, operand.tokens, lambda rows: rows.get_vector(operand))
     view.order_source = operand
+    view.lookup = get_lookup(operand)
     return view
+
+
+def get_lookup(operand: Operand) -> Lookup:
+    """Return the codes of operand as a lookup, if need be on itself."""
+    return operand.lookup or Lookup(operand, 0, operand.encoding.size - 1)
+
+
+def compose_lookup(source: Operand, low: int, high: int, table: Vector | int = 0) -> Lookup:
+    """Return Lookup(source, low, high, table), on the source's own source if that is as cheap."""
+    inner = source.lookup
+    if inner is None or not isinstance(inner.table, int) or inner.low + low > inner.high:
+        return Lookup(source, low, high, table)
+    return Lookup(inner.source, inner.low + low, min(inner.low + high, inner.high), table)
 
 
 def create_predicate(tokens: Tokens, compute: Callable[[RowSource], Vector]) -> Predicate:

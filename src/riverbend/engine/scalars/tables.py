@@ -23,7 +23,9 @@ from riverbend.engine.scalars.operands import (
     Operand,
     Predicate,
     RowSource,
+    compose_lookup,
     create_predicate,
+    get_lookup,
     get_validity,
     match_all,
     match_codes,
@@ -178,7 +180,16 @@ def _create_lookup(source: Operand, codes: Values, encoding: Encoding) -> Operan
             return result
         return kernels.blend_values(width, rows.get_vector(validity), result, null_code)
 
-    return Operand(encoding, source.tokens, compute)
+    operand = Operand(encoding, source.tokens, compute)
+    if is_identity:
+        operand.lookup = get_lookup(source)
+    elif not needs_clamp:
+        operand.lookup = compose_lookup(source, 0, len(codes) - 1, table)
+    elif validity is ALWAYS:
+        operand.lookup = compose_lookup(
+            source, low, high, table if window[0] or not is_slope else 0
+        )
+    return operand
 
 
 def match_table(source: Operand | None, truth_table: Values) -> Predicate:

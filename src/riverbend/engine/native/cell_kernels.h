@@ -1,0 +1,158 @@
+/* Kernels that count and add up rows by cell. bitmap_kernels.h includes this file. */
+
+#define PREFETCH_PART_COUNT 32
+
+/* Prefetches the parts from first up to end, out of PREFETCH_PART_COUNT, of each range. */
+KERNEL __attribute__((always_inline)) void prefetch_parts(const Prefetches *prefetches,
+                                                          size_t first, size_t end) {
+    for (int index = 0; index < prefetches->count; index++) {
+        uintptr_t address = prefetches->ranges[index].address;
+        size_t count = prefetches->ranges[index].line_count;
+        for (size_t line = count * first / PREFETCH_PART_COUNT;
+             line < count * end / PREFETCH_PART_COUNT; line++)
+            __builtin_prefetch((const void *)(address + 64 * line), 0, 2);
+    }
+}
+
+#ifdef AVX2_ONLY
+/* Its cost depends on the steps of one page, where that of translate depends on the pages. */
+KERNEL void translate_steps(u8 *restrict output, const StepTable *table, const u8 *indexes,
+                            size_t length) {
+    const __m256i nibble = _mm256_set1_epi8(15), bases = load_lookup_table(table->bases);
+    for (size_t first = 0; first < length; first += 64) {
+        __m256i pages[2], entries[2], results[2];
+        for (int half = 0; half < 2; half++) {
+            __m256i codes = LOAD_256(indexes + first + 32 * half);
+            pages[half] = _mm256_srli_epi16(codes, 4) & nibble, entries[half] = codes & nibble;
+            results[half] = _mm256_shuffle_epi8(bases, pages[half]);
+        }
+        for (int step = 0; step < table->step_count; step++)
+            for (int half = 0; half < 2; half++) {
+#define LOOK_UP_PAGE(array) _mm256_shuffle_epi8(load_lookup_table(table->array[step]), pages[half])
+                __m256i is_past = _mm256_cmpgt_epi8(entries[half], LOOK_UP_PAGE(thresholds));
+                results[half] = _mm256_add_epi8(results[half], is_past & LOOK_UP_PAGE(deltas));
+            }
+        for (int half = 0; half < 2; half++) STORE_256(output + first + 32 * half, results[half]);
+    }
+}
+#endif
+
+/* Returns the end of the longest range from `first`, a multiple of 512, that has at most
+ * PLANE_LENGTH set bits and ends at such a multiple or at length. Sets row_count to those bits. */
+KERNEL size_t find_chunk_end(const u64 *mask, size_t first, size_t length, size_t *row_count) {
+    size_t total = 0, count;
+    for (; first < length; first += 512, total += count) {
+        count = first + 512 <= length ? count_bits(mask + first / 64, 512)
+                                      : count_bits(mask + first / 64, length - first);
+        if (total + count > PLANE_LENGTH) break;
+    }
+    *row_count = total;
+    return MIN(first, length);
+}
+
+/* For each subset of bit_count planes, counts the rows that are set in all planes of the subset. */
+KERNEL __attribute__((always_inline)) void count_subsets(u64 (*totals)[8], const u64 *const *planes,
+                                                         int bit_count, const u64 *rows) {
+#define FOR_EACH_SUBSET(subset)                                                                    \
+    _Pragma("GCC unroll 8") for (int subset = 0; subset < 1 << bit_count; subset++)
+#define INTERSECT_PLANES(plane)                                                                    \
+    _Pragma("GCC unroll 3") for (int bit = 0; bit < bit_count; bit++)                              \
+        _Pragma("GCC unroll 4") for (int subset = 0; subset < 1 << bit; subset++)                  \
+            masks[subset + (1 << bit)] = masks[subset] & (plane)
+#if defined(AVX512)
+    __m512i counts[8], masks[8];
+    FOR_EACH_SUBSET(subset) counts[subset] = LOAD(totals[subset]);
+    for (int word = 0; word < PLANE_WORD_COUNT; word += 8) {
+        masks[0] = LOAD(rows + word);
+        INTERSECT_PLANES(LOAD(planes[bit] + word));
+        FOR_EACH_SUBSET(subset) counts[subset] += _mm512_popcnt_epi64(masks[subset]);
+    }
+    FOR_EACH_SUBSET(subset) STORE(totals[subset], counts[subset]);
+#elif defined(AVX2)
+    /* A shuffle counts the bits of each low nibble. No byte's count exceeds 128. */
+    const __m256i bit_counts = _mm256_setr_epi64x(0x0302020102010100, 0x0403030203020201,
+                                                  0x0302020102010100, 0x0403030203020201);
+    __m256i counts[8], masks[8];
+    FOR_EACH_SUBSET(subset) counts[subset] = _mm256_setzero_si256();
+#pragma GCC unroll 2
+    for (int shift = 0; shift < 8; shift += 4)
+#pragma GCC unroll 1
+        for (int word = 0; word < PLANE_WORD_COUNT; word += 4) {
+#define LOAD_NIBBLES(bits) _mm256_srli_epi64(LOAD_256((bits) + word), shift)
+            masks[0] = LOAD_NIBBLES(rows) & _mm256_set1_epi8(15);
+            INTERSECT_PLANES(LOAD_NIBBLES(planes[bit]));
+            FOR_EACH_SUBSET(subset)
+                counts[subset] =
+                    _mm256_add_epi8(counts[subset], _mm256_shuffle_epi8(bit_counts, masks[subset]));
+        }
+    FOR_EACH_SUBSET(subset)
+        STORE_256(totals[subset],
+                  LOAD_256(totals[subset]) + _mm256_sad_epu8(counts[subset], (__m256i){0}));
+#else
+    u64 counts[8] = {0}, masks[8];
+    for (int word = 0; word < PLANE_WORD_COUNT; word++) {
+        masks[0] = rows[word];
+        INTERSECT_PLANES(planes[bit][word]);
+        FOR_EACH_SUBSET(subset) counts[subset] += POPCOUNT(masks[subset]);
+    }
+    FOR_EACH_SUBSET(subset) totals[subset][0] += counts[subset];
+#endif
+}
+
+/* Adds to the eight partial counts of each cell the rows of one Plane whose code has all bits of
+ * that cell's code. That takes one AND per cell, where an exact match would take two operations.
+ * counts has MAX_PLANE_CELL_COUNT cells. The lowest three planes are intersected in registers. */
+KERNEL void count_supersets(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,
+                            const u64 *rows, const Prefetches *prefetches) {
+    _Alignas(64) Plane intersections[MAX_PLANE_CELL_COUNT / 8];
+    size_t group_count = (cell_count + 7) / 8;
+    size_t part_count = (PREFETCH_PART_COUNT + group_count - 1) / group_count;
+    for (size_t index = 0; index < group_count; index++) {
+        prefetch_parts(prefetches, index * part_count,
+                       MIN((index + 1) * part_count, PREFETCH_PART_COUNT));
+        const u64 *mask = rows;
+        if (index) {
+            size_t rest = index & (index - 1);
+            const u64 *others = rest ? intersections[rest] : rows;
+            const u64 *plane = planes[3 + __builtin_ctzll(index)];
+#pragma GCC ivdep
+            for (int word = 0; word < PLANE_WORD_COUNT; word++)
+                intersections[index][word] = others[word] & plane[word];
+            mask = intersections[index];
+        }
+        size_t remaining = cell_count - 8 * index;
+        if (remaining <= 2)
+            count_subsets(counts + 8 * index, planes, 1, mask);
+        else if (remaining <= 4)
+            count_subsets(counts + 8 * index, planes, 2, mask);
+        else
+            count_subsets(counts + 8 * index, planes, 3, mask);
+    }
+}
+
+/* Adds addend, and each value unless values is NULL, to its cell. Consecutive rows often share a
+ * cell, so they add to four tables that lie stride apart. */
+KERNEL void accumulate_narrow(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
+                              u64 addend, size_t length, const Prefetches *prefetches) {
+    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
+    size_t index = 0;
+#define ADD_ROWS(value)                                                                            \
+    for (size_t part = 0; part < PREFETCH_PART_COUNT; part++) {                                    \
+        prefetch_parts(prefetches, part, part + 1);                                                \
+        size_t end = length * (part + 1) / PREFETCH_PART_COUNT;                                    \
+        for (; index + 8 <= end; index += 8)                                                       \
+            for (int row = 0; row < 8; row++) tables[row % 4][cells[index + row]] += value;        \
+    }
+    if (values) {
+        ADD_ROWS(values[index + row] + addend)
+    } else {
+        ADD_ROWS(addend)
+    }
+    for (; index < length; index++) totals[cells[index]] += (values ? values[index] : 0) + addend;
+}
+
+/* Adds each value, or 1 if values is NULL, to its cell. */
+KERNEL void accumulate_wide(u64 *totals, const u32 *cells, const u64 *values, size_t length) {
+    for (size_t index = 0; index < length; index++)
+        totals[cells[index]] += values ? values[index] : 1;
+}
