@@ -6,6 +6,7 @@ import time
 from typing import TYPE_CHECKING
 
 from riverbend.hub import commands
+from riverbend.hub.report_batches import ReportBatcher
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.errors import ConflictError
@@ -16,10 +17,6 @@ if TYPE_CHECKING:
 
 _MAX_RUNS_PER_PULL = 512
 _MAX_RECEIPTS_PER_PAGE = 10_000
-# An owner uses this replica if it has pulled from it this recently.
-_ATTACHMENT_SECONDS = 1.0
-_MAX_GATHER_SECONDS = 0.01
-_MAX_VERDICT_DELAY_SECONDS = 0.02
 # Up to this many owners all use the leader, which saves two hops per commit and lets their reports
 # share one. More owners stay spread over the replicas.
 _MAX_OWNERS_AT_LEADER = 50
@@ -30,8 +27,7 @@ class OwnerApi:
 
     def __init__(self, node: "HubNode") -> None:
         self._node = node
-        self._pull_times: dict[str, float] = {}
-        self._reporting_owners: set[str] = set()
+        self._reports = ReportBatcher(node)
         register = node.service.register
         register(hub_calls.OpenSession, ["owner"], self._open_session)
         register(hub_calls.ListReceipts, ["owner"], self._list_receipts)
@@ -74,7 +70,8 @@ class OwnerApi:
     async def _wait_for_work(self, owner: str, call: hub_calls.PullWork) -> hub_calls.Work:
         node = self._node
         loop = asyncio.get_running_loop()
-        started_at = self._pull_times[owner] = loop.time()
+        started_at = loop.time()
+        self._reports.record_pull(owner)
         if not self._has_cursor(owner, call):
             await node.replica.read_barrier()
             if not self._has_cursor(owner, call):
@@ -117,41 +114,4 @@ class OwnerApi:
         return hub_calls.Integration(document, catalog.list_endorsements(sequence))
 
     async def _apply_report(self, caller: Identity, call: hub_calls.Report) -> object:
-        try:
-            if call.answers:
-                await self._gather_reports(caller.group)
-            outcomes = await self._commit_report(caller, call)
-        finally:
-            self._reporting_owners.discard(caller.group)
-        is_last_message = bool(call.answers) and all(answer.partial for answer in call.answers)
-        if is_last_message and not (
-            call.endorsements or self._node.state.runs.inboxes[caller.group]
-        ):
-            # No run waits for these verdicts. The results go first, and the owner may get the
-            # verdicts in the same write as its next run.
-            key = ("inbox", caller.group)
-            await self._node.waiters.wait_for_key(key, _MAX_VERDICT_DELAY_SECONDS)
-        return outcomes
-
-    async def _commit_report(self, caller: Identity, call: hub_calls.Report) -> object:
-        closures = []
-        for answer in call.answers:
-            remaining_seconds = self._node.deadlines.get_remaining_seconds(answer.run_id)
-            if remaining_seconds is not None and remaining_seconds <= 0:
-                closures.append(self._node.commit_command(commands.CloseRun(answer.run_id)))
-        if closures:
-            # A late answer must not overtake the closure, as it could after an outage.
-            await asyncio.gather(*closures)
-        return await self._node.commit_command(commands.ApplyReport(caller.group, call))
-
-    async def _gather_reports(self, owner: str) -> None:
-        """Wait briefly for the other owners that use this replica, so as to share one commit."""
-        loop, inboxes = asyncio.get_running_loop(), self._node.state.runs.inboxes
-        oldest_time = loop.time() - _ATTACHMENT_SECONDS
-        self._reporting_owners.add(owner)
-        if any(
-            inboxes[other] and other not in self._reporting_owners and pull_time > oldest_time
-            for other, pull_time in self._pull_times.items()
-        ):
-            await self._node.waiters.wait_for_key("reports", _MAX_GATHER_SECONDS)
-        self._node.waiters.notify_key("reports")
+        return await self._reports.commit_report(caller.group, call)
