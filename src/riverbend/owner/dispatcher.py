@@ -1,8 +1,14 @@
-"""Spreads the leader's queue of computations over the workers of every replica."""
+"""Spreads the leader's queue of computations over the workers of every replica.
+
+When nodes share saturated cores, further workers add no throughput. They only take time from
+hospitals with longer queues, shrink the batches and add messages. So a replica whose workers wait
+for cores is used only as far as the hospital's backlog calls for. See journal/workers.md.
+"""
 
 import asyncio
 import collections
 import functools
+import math
 from dataclasses import dataclass
 
 from riverbend.owner import tasks
@@ -18,14 +24,36 @@ from riverbend.protocol.errors import RiverbendError, UnavailableError
 _PREFETCH_SECONDS = 0.01
 # A job waits this long for a local worker rather than go to a peer, which costs both replicas CPU.
 _LOCAL_WAIT_SECONDS = 0.005
+# A replica is contended if its workers wait for a core this long per second of CPU time.
+_MIN_CONTENDED_DELAY_RATIO = 0.5
+# The time constant with which earlier replies lose weight in that ratio.
+_DELAY_DECAY_SECONDS = 0.1
+# Contention ends this long after a replica's last reply, so a stuck job delays others no longer.
+_CONTENTION_EXPIRY_SECONDS = 0.5
+# Under contention, a hospital runs one further job for each such amount of outstanding work.
+_CONTENDED_SECONDS_PER_JOB = 0.4
 
 
 @dataclass(slots=True)
 class _Load:
-    """The unfinished tasks of one replica."""
+    """The unfinished tasks of one replica, and the contention that its replies have shown."""
 
     task_count: int = 0
     seconds: float = 0.0
+    # A decaying sum, which is positive if the delays exceed _MIN_CONTENDED_DELAY_RATIO.
+    excess_delay_seconds: float = 0.0
+    replied_at: float = -math.inf
+
+    def add_reply(self, cpu_seconds: float, delay_seconds: float, now: float) -> None:
+        self.excess_delay_seconds *= math.exp((self.replied_at - now) / _DELAY_DECAY_SECONDS)
+        self.excess_delay_seconds += delay_seconds - _MIN_CONTENDED_DELAY_RATIO * cpu_seconds
+        self.replied_at = now
+
+    def is_contended(self, now: float) -> bool:
+        return self.excess_delay_seconds > 0 and now < self.replied_at + _CONTENTION_EXPIRY_SECONDS
+
+    def has_room(self, worker_count: int) -> bool:
+        return self.task_count < worker_count or self.seconds < worker_count * _PREFETCH_SECONDS
 
 
 class Dispatcher:
@@ -38,6 +66,9 @@ class Dispatcher:
         self._loop = asyncio.get_running_loop()
         self._queue = JobQueue(snapshots.get_row_count)
         self._is_dispatch_scheduled = False
+        self._expiry_timer: asyncio.TimerHandle | None = None
+        # The CPU time of all finished jobs.
+        self.computed_seconds = 0.0
         # The key None is this replica.
         self._loads: dict[Peer | None, _Load] = collections.defaultdict(_Load)
 
@@ -84,18 +115,41 @@ class Dispatcher:
             if not replicas:
                 job.fail_runs(UnavailableError("no replica has the snapshot ready"))
                 continue
-            self._queue.worker_count = sum(replicas.values())
+            running_seconds = sum(self._loads[peer].seconds for peer in replicas)
             backlogs = {
-                peer: _estimate_backlog(load, count, peer is None)
-                for peer, count in replicas.items()
-                if (load := self._loads[peer]).task_count <= count
-                or load.seconds < count * _PREFETCH_SECONDS
+                peer: _estimate_backlog(self._loads[peer], count, peer is None)
+                for peer, count in self._limit_replicas(replicas, running_seconds).items()
+                if self._loads[peer].has_room(count)
             }
             if not backlogs:
                 return
-            running_seconds = sum(self._loads[peer].seconds for peer in replicas)
             job = self._queue.take_next_job(running_seconds)
             self._start_job(min(backlogs, key=backlogs.__getitem__), job)
+
+    def _limit_replicas(
+        self, replicas: dict[Peer | None, int], running_seconds: float
+    ) -> dict[Peer | None, int]:
+        """Set the queue's worker_count, and omit the contended replicas if enough jobs run."""
+        now, loads = self._loop.time(), self._loads
+        uncontended = {
+            peer: count for peer, count in replicas.items() if not loads[peer].is_contended(now)
+        }
+        outstanding_seconds = self._queue.queued_seconds + running_seconds
+        max_task_count = 1 + int(outstanding_seconds / _CONTENDED_SECONDS_PER_JOB)
+        worker_count = sum(replicas.values())
+        self._queue.worker_count = max(sum(uncontended.values()), min(max_task_count, worker_count))
+        task_count = sum(loads[peer].task_count for peer in replicas)
+        if task_count < max_task_count or len(uncontended) == len(replicas):
+            return replicas
+        if not self._expiry_timer:
+            replied_at = min(loads[peer].replied_at for peer in replicas.keys() - uncontended)
+            expiry_time = replied_at + _CONTENTION_EXPIRY_SECONDS
+            self._expiry_timer = self._loop.call_at(expiry_time, self._handle_expiry)
+        return uncontended
+
+    def _handle_expiry(self) -> None:
+        self._expiry_timer = None
+        self.dispatch_tasks()
 
     def _start_job(self, peer: Peer | None, job: Job) -> None:
         load, task = self._loads[peer], job.task
@@ -111,7 +165,11 @@ class Dispatcher:
         try:
             if reply.cancelled():
                 raise UnavailableError("cancelled")
-            self._queue.complete_job(job, job.task.decode_reply(reply.result()))
+            computed = job.task.decode_reply(reply.result())
+            cpu_seconds = computed.scan_seconds + computed.other_seconds
+            self.computed_seconds += cpu_seconds
+            load.add_reply(cpu_seconds, computed.delay_seconds, self._loop.time())
+            self._queue.complete_job(job, computed)
         except RiverbendError as error:
             if peer and isinstance(error, UnavailableError):
                 peer.status = None

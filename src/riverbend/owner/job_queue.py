@@ -63,7 +63,7 @@ class Job:
     runs: list[_Run] = field(compare=False)
     # The replies of the finished parts. None until the job has been batched and split.
     parts: list[tasks.Computed] | None = field(compare=False)
-    # The job's share of JobQueue._queued_seconds.
+    # The job's share of JobQueue.queued_seconds.
     queued_seconds: float = field(compare=False, default=0.0)
 
     def is_needed(self) -> bool:
@@ -82,12 +82,13 @@ class JobQueue:
 
     def __init__(self, get_row_count: Callable[[str], int]) -> None:
         self.worker_count = 1
+        # The estimated CPU time of the queued jobs.
+        self.queued_seconds = 0.0
         self._get_row_count = get_row_count
         self._loop = asyncio.get_running_loop()
         # Heaps, from which a job that is no longer needed is removed when it comes first.
         self._jobs: list[Job] = []
         self._batchable_jobs: dict[tasks.StatisticKey, list[Job]] = collections.defaultdict(list)
-        self._queued_seconds = 0.0
         self._sequence = itertools.count()
         self._virtual_clocks: dict[str, float] = {}
         self._estimates: dict[tasks.StatisticKey, _Estimate] = {}
@@ -117,7 +118,7 @@ class JobQueue:
     def add_job(self, job: Job) -> None:
         """Queue a job, which may be one that a replica has lost."""
         job.queued_seconds = job.task.estimated_seconds
-        self._queued_seconds += job.queued_seconds
+        self.queued_seconds += job.queued_seconds
         heapq.heappush(self._jobs, job)
 
     def find_next_job(self) -> Job | None:
@@ -128,7 +129,7 @@ class JobQueue:
             self._pop_job()
         self._batchable_jobs.clear()
         self._virtual_clocks.clear()
-        self._queued_seconds = 0.0
+        self.queued_seconds = 0.0
         return None
 
     def take_next_job(self, running_seconds: float) -> Job:
@@ -136,7 +137,7 @@ class JobQueue:
 
         running_seconds is the estimated time of the jobs that workers have not finished.
         """
-        share_seconds = (self._queued_seconds + running_seconds) / self.worker_count
+        share_seconds = (self.queued_seconds + running_seconds) / self.worker_count
         job = self._pop_job()
         if job.parts is not None:
             return job
@@ -216,7 +217,7 @@ class JobQueue:
 
     def _pop_job(self) -> Job:
         job = heapq.heappop(self._jobs)
-        self._queued_seconds -= job.queued_seconds
+        self.queued_seconds -= job.queued_seconds
         return job
 
     def _take_batch(self, first: Job, max_count: int) -> list[_Run]:
@@ -234,7 +235,7 @@ class JobQueue:
             job = heapq.heappop(jobs)
             if job.is_needed():
                 runs.append(job.runs.pop())
-                self._queued_seconds -= job.queued_seconds
+                self.queued_seconds -= job.queued_seconds
                 job.queued_seconds = 0.0
         return runs
 

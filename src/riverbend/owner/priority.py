@@ -27,3 +27,23 @@ def lower_priority() -> None:
             _SCHED_ATTR.size, os.SCHED_BATCH, 0, os.nice(0), 0, _TIME_SLICE_NANOSECONDS, 0, 0
         )
         ctypes.CDLL(None).syscall(number, 0, attributes, 0)
+
+
+class CoreDelay:
+    """Measures how long this process waits for a core. It is 0 where the kernel does not tell."""
+
+    def __init__(self) -> None:
+        self._descriptor: int | None = None
+        self._nanoseconds = 0
+        with contextlib.suppress(OSError):
+            self._descriptor = os.open("/proc/self/schedstat", os.O_RDONLY)
+        self.measure_seconds()
+
+    def measure_seconds(self) -> float:
+        """Return the delay since the previous call."""
+        if self._descriptor is None:
+            return 0.0
+        previous = self._nanoseconds
+        # The fields are the time on a core, the time on a run queue, and the number of slices.
+        self._nanoseconds = int(os.pread(self._descriptor, 64, 0).split()[1])
+        return (self._nanoseconds - previous) / 1e9

@@ -51,6 +51,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     # The time of the scans alone, and of everything else, for all runs together.
     scan_seconds: float
     other_seconds: float
+    # How long the worker has waited for a core, since it last computed.
+    delay_seconds: float = 0.0
 
 
 class ComputePartials(Call[Computed], frozen=True):

@@ -23,7 +23,7 @@ from riverbend.node.children import load_template_config, run_template
 from riverbend.owner import tasks
 from riverbend.owner.commands import Candidate
 from riverbend.owner.plan_cache import PlanCache
-from riverbend.owner.priority import lower_priority
+from riverbend.owner.priority import CoreDelay, lower_priority
 from riverbend.privacy.noise import add_noise, load_sampler, refill_reserve
 from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RunDocument, RunLimits
@@ -94,6 +94,7 @@ class _Worker:
         self._last_task_time = self._last_flush_time = 0.0
         self._is_idle_work_scheduled = False
         self._reserve_count = _MIN_RESERVE
+        self._core_delay = CoreDelay()
         node.on_message = self._handle_task
 
     def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
@@ -141,6 +142,8 @@ class _Worker:
             loop.call_later(_REFILL_INTERVAL_SECONDS, self._refill_noise, due_time)
         else:
             self._is_idle_work_scheduled = False
+            # The refill's waits for a core must not count against the next task.
+            self._core_delay.measure_seconds()
 
     def _run_task(self, task: object) -> object:
         match task:
@@ -167,14 +170,17 @@ class _Worker:
         scan_started_at = time.thread_time()
         exact_values = _compute_exact_values(statistic.prepared, task, runs, release.value_count)
         scan_seconds = time.thread_time() - scan_started_at
+        candidates, exact_part = [], b""
         if task.part_count > 1:
-            return tasks.Computed([], np.concatenate(exact_values).tobytes(), scan_seconds, 0.0)
-        candidates = [
-            self._create_candidate(run, add_noise(release, values, run.document.epsilon))
-            for run, values in zip(runs, exact_values, strict=True)
-        ]
+            exact_part = np.concatenate(exact_values).tobytes()
+        else:
+            candidates = [
+                self._create_candidate(run, add_noise(release, values, run.document.epsilon))
+                for run, values in zip(runs, exact_values, strict=True)
+            ]
         other_seconds = time.thread_time() - started_at - scan_seconds
-        return tasks.Computed(candidates, b"", scan_seconds, other_seconds)
+        delay_seconds = self._core_delay.measure_seconds()
+        return tasks.Computed(candidates, exact_part, scan_seconds, other_seconds, delay_seconds)
 
     def _check_run(self, signed: Signed, request_id: str, limits: RunLimits) -> _CheckedRun:
         signer = self._credentials.verifier.verify("run", signed)
