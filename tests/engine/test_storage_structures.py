@@ -1,4 +1,4 @@
-"""Wavelet trees and sparse arrays give what the plain array of codes gives."""
+"""Wavelet trees and packed arrays give what the plain array of codes gives."""
 
 import contextlib
 
@@ -63,8 +63,8 @@ def test_damaged_tree_gives_a_result_or_an_error():
     assert 500 < result_count < 1500
 
 
-@pytest.mark.parametrize("name", ["length_of_stay", "hba1c", "diagnosis_code/hba1c"])
-def test_sparse_array_is_read_like_a_plain_one(name, tmp_path):
+@pytest.mark.parametrize("name", ["length_of_stay", "hba1c", "diagnosis_code/hba1c", "systolic_bp"])
+def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
     snapshot, generator = write_synthetic_rows(tmp_path, 6000, 10**6), np.random.default_rng(0)
     (segment,), codes = get_storage(snapshot).segments, snapshot.segments[0].read_array(name)
     assert name not in segment.vectors
@@ -72,6 +72,9 @@ def test_sparse_array_is_read_like_a_plain_one(name, tmp_path):
     lows, highs = ends[:-1], ends[1:]
     for low, high in zip(lows.tolist(), highs.tolist(), strict=True):
         assert list(to_numpy(segment.read_range(name, low, high - low))) == list(codes[low:high])
+        for mask in (generator.random(high - low) < 0.3, codes[low:high] != np.median(codes)):
+            selected = segment.packed_arrays[name].read_range(low, high - low, from_numpy(mask))
+            assert list(to_numpy(selected)) == list(codes[low:high][mask])
     copied = segment.copy_ranges(name, from_numpy(lows), from_numpy(highs))
     np.testing.assert_array_equal(to_numpy(copied), codes)
     indexes = generator.permutation(6000).astype(np.uint32)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from riverbend.engine.snapshot_format import (
     FILE_PADDING,
     MANIFEST_NAME,
+    NARROW_SUFFIXES,
     SPARSE_SUFFIXES,
     Manifest,
     Segment,
@@ -60,7 +61,7 @@ class MappedSegment:
     def read_array(self, name: str) -> NDArray[Any]:
         """Return the array called name. A bitmap is unpacked to one byte per bit.
 
-        A sparse array is expanded, and that of an identifier is computed if it is left out.
+        A sparse or narrow array is decoded, and that of an identifier is computed if left out.
         """
         array = self.description.arrays.get(name)
         if array is None and name + SPARSE_SUFFIXES[0] in self.description.arrays:
@@ -68,8 +69,12 @@ class MappedSegment:
             indexes = np.flatnonzero(present.view(np.bool_))
             if len(indexes) != len(values) - 1:
                 raise SnapshotError(f"{name} in {self.path} has the wrong number of values")
-            codes = np.full(len(present), values[-1])
+            codes: NDArray[Any] = np.full(len(present), values[-1])
             codes[indexes] = values[:-1]
+            return codes
+        if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
+            base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
+            codes = base + differences
             return codes
         if array is None:
             return compute_ordinals(self.read_array("offsets"))

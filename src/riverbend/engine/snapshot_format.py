@@ -1,9 +1,9 @@
 """The stored form of a snapshot: `manifest.json` and one file of arrays per segment.
 
-A segment holds whole patients in ascending order of their row count, and all row and patient
-numbers are local to it. A patient's rows are adjacent, in `_ordinal` order: by the schema's
-order_column (NULL last), then by the other identifiers, then by the remaining columns. Every value
-is stored as an order-preserving code.
+A segment holds whole patients in ascending order of their row count (snapshot_clustering.py breaks
+the ties), and all row and patient numbers are local to it. A patient's rows are adjacent, in
+`_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers, then by
+the remaining columns. Every value is stored as an order-preserving code.
 
 Arrays are little-endian. Each starts at a multiple of ARRAY_ALIGNMENT, and each file ends with
 FILE_PADDING zero bytes, so that kernels can load whole registers. Bit i of a bitmap is bit i % 8 of
@@ -24,6 +24,11 @@ An array NAME of codes in which one default code is frequent can be stored spars
                   the bytes of NAME#valid.
     NAME#ranks    32 bits, per 64 rows: the number of bits that are set before those rows
     NAME#values   8 to 64 bits: the codes of the rows in NAME#present, and then the default
+
+Or, if the range of its codes fits half of its width:
+
+    NAME#base         16 to 64 bits, once: the least code
+    NAME#differences  8 to 32 bits, per row: the code less NAME#base
 
 A column can also have a wavelet tree, whose arrays snapshot_trees.py lists.
 
@@ -56,6 +61,7 @@ MONTH_SUFFIX = ".month"
 _MAX_HASHING_THREADS = 8
 VALIDITY_SUFFIX = "#valid"
 SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
+NARROW_SUFFIXES = ("#base", "#differences")
 LEAVES_SUFFIX = "#leaves"
 # In the order of the arguments of the kernel match_tree.
 TREE_SUFFIXES = ("#tree", "#tree_ranks", "#nodes", LEAVES_SUFFIX)

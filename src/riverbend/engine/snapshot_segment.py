@@ -10,12 +10,14 @@ import numpy as np
 
 from riverbend.engine.arrow_columns import Array
 from riverbend.engine.snapshot import compute_ordinals
+from riverbend.engine.snapshot_clustering import assign_partitions, order_patients
 from riverbend.engine.snapshot_encoding import PatientBlock
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
+    NARROW_SUFFIXES,
     SPARSE_SUFFIXES,
     VALIDITY_SUFFIX,
     Projection,
@@ -88,8 +90,23 @@ class _ArrayWriter:
             self.write_array(f"{prefix}{column.name}#{bit}", codes & (1 << bit) != 0)
         if column.has_validity:
             self.write_array(prefix + column.name + VALIDITY_SUFFIX, codes < column.value_count)
-        if not column.plane_count and not self._write_sparse(prefix + column.name, column, codes):
-            self.write_array(prefix + column.name, codes)
+        name = prefix + column.name
+        if not (
+            column.plane_count
+            or self._write_sparse(name, column, codes)
+            or self._write_narrow(name, codes)
+        ):
+            self.write_array(name, codes)
+
+    def _write_narrow(self, name: str, codes: Array) -> bool:
+        """Write codes at half their width if their range allows it, and return whether it does."""
+        if codes.itemsize == 1 or not len(codes) or np.ptp(codes) >> 4 * codes.itemsize:
+            return False
+        base_name, differences_name = (name + suffix for suffix in NARROW_SUFFIXES)
+        base = codes.min(keepdims=True)
+        self.write_array(base_name, base)
+        self.write_array(differences_name, (codes - base).astype(f"<u{codes.itemsize // 2}"))
+        return True
 
     def _write_sparse(self, name: str, column: StoredColumn, codes: Array) -> bool:
         """Write codes sparsely if that saves enough, and return whether it does."""
@@ -121,18 +138,17 @@ def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> Wri
     """Write and sync the file at path. It consumes the codes of blocks, to bound its memory."""
     row_counts = np.concatenate([block.row_counts for block in blocks])
     hashes = np.concatenate([block.hashes for block in blocks])
-    # Patients of equal size are adjacent, which makes the kernels' loops predictable. Those with
-    # equal hashes have equal rows, so the order between them changes no byte.
-    patient_order = np.lexsort((hashes, row_counts))
+    codes = {
+        name: np.concatenate([block.codes.pop(name) for block in blocks]) for name in layout.columns
+    }
+    patient_order = order_patients(layout, codes, row_counts, hashes)
     source_offsets = (row_counts.cumsum() - row_counts)[patient_order]
     row_counts = row_counts[patient_order]
     offsets = np.append(0, row_counts.cumsum())
     row_order = np.repeat(source_offsets - offsets[:-1], row_counts)
     row_order += np.arange(len(row_order))
-    codes = {
-        name: np.concatenate([block.codes.pop(name) for block in blocks]).take(row_order)
-        for name in layout.columns
-    }
+    for name in codes:
+        codes[name] = codes[name].take(row_order)
     del row_order
     patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts)
     with path.open("wb") as file:
@@ -173,8 +189,13 @@ def _write_trees(writer: _ArrayWriter, layout: Layout, codes: dict[str, Array]) 
     Text is rarely tested for a range, and a sparse array already takes few bits per row.
     """
     for column in layout.schema.columns:
-        array = writer.arrays.get(name := column.name)
-        if column.type in ("text", "identifier") or array is None or array.bit_width > 16:
+        name = column.name
+        if (
+            column.type in ("text", "identifier")
+            or layout.columns[name].plane_count
+            or codes[name].itemsize > 2
+            or name + SPARSE_SUFFIXES[0] in writer.arrays
+        ):
             continue
         for suffix, values in build_tree(codes[name]).items():
             writer.write_array(name + suffix, values)
@@ -191,12 +212,8 @@ def _write_projection(
     patients: Array,
 ) -> None:
     partition_count = len(projection.partitions)
-    code_count = layout.columns[projection.column].value_count + 1
-    # NumPy's stable sort is a radix sort for the narrow type. Omitted rows sort last.
-    table = np.full(code_count, partition_count, np.min_scalar_type(partition_count))
-    for partition, (start, end) in enumerate(projection.partitions):
-        table[start:end] = partition
-    partitions = table[codes[projection.column]]
+    # NumPy's stable sort is a radix sort for their narrow type. Omitted rows sort last.
+    partitions = assign_partitions(layout, projection, codes[projection.column])
     offsets = np.append(0, np.bincount(partitions, minlength=partition_count + 1)[:-1].cumsum())
     rows = np.argsort(partitions, kind="stable")[: offsets[-1]]
     entry_patients = patients.take(rows)

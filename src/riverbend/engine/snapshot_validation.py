@@ -12,6 +12,7 @@ from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
+    NARROW_SUFFIXES,
     SPARSE_SUFFIXES,
     TREE_SUFFIXES,
     VALIDITY_SUFFIX,
@@ -118,6 +119,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
 def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") -> None:
     """Raise SnapshotError unless the trees, and the ranks of sparse arrays, fit their codes."""
     names, expected = segment.description.arrays.keys(), {}
+    columns = {column.name: column for column in manifest.columns}
     present_suffix, ranks_suffix, _ = SPARSE_SUFFIXES
     for name in names:
         if name.endswith(present_suffix):
@@ -125,10 +127,13 @@ def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") ->
             ranks = compute_ranks(np.flatnonzero(present), len(present))
             expected[name.removesuffix(present_suffix) + ranks_suffix] = ranks
     for column in _list_tree_columns(manifest, segment.description):
-        codes, month = segment.read_array(column.name), column.name + MONTH_SUFFIX
+        codes = segment.read_codes(column).astype(np.uint16)
+        month = column.name + MONTH_SUFFIX
         expected |= {column.name + key: values for key, values in build_tree(codes).items()}
         if month + LEAVES_SUFFIX in names:
-            expected[month + LEAVES_SUFFIX] = find_coarse_leaves(codes, segment.read_array(month))
+            expected[month + LEAVES_SUFFIX] = find_coarse_leaves(
+                codes, segment.read_codes(columns[month])
+            )
     for name, values in expected.items():
         is_equal = np.array_equal(segment.read_array(name), values)
         _require(is_equal, f"{name} in {segment.description.file_name} does not match its column")
@@ -179,7 +184,8 @@ def _list_tree_columns(manifest: Manifest, segment: Segment) -> list[StoredColum
     return [
         column
         for column in manifest.columns
-        if {column.name, column.name + TREE_SUFFIXES[0]} <= segment.arrays.keys()
+        if column.name + TREE_SUFFIXES[0] in segment.arrays
+        and not column.plane_count
         and get_bit_width(column.value_count) <= 16
     ]
 
@@ -229,9 +235,13 @@ def _list_array_shapes(
         yield prefix + "starts", (length, 1)
         for name, bit_width in itertools.chain(*map(_list_code_arrays, columns)):
             present, ranks, values = (prefix + name + suffix for suffix in SPARSE_SUFFIXES)
+            base, differences = (prefix + name + suffix for suffix in NARROW_SUFFIXES)
             if bit_width > 1 and present in segment.arrays:
                 yield present, (length, 1)
                 yield ranks, (-(-length // 64), 32)
                 yield values, (max(_get_length(segment, values), 1), bit_width)
+            elif bit_width > 8 and base in segment.arrays:
+                yield base, (1, bit_width)
+                yield differences, (length, bit_width // 2)
             else:
                 yield prefix + name, (length, bit_width)

@@ -119,6 +119,10 @@ class Block(Rows):
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
         if column.stored_name == ROW_NAME:
             return add_vectors(find_bits(mask), self.first_row)
+        array = self.segment.packed_arrays.get(column.stored_name)
+        if array and column not in self.vectors:
+            self.stored_byte_count += self.length
+            return array.read_range(self.first_row, self.length, mask)
         return super().load_selected(column, mask)
 
     def gather_column(self, column: Operand, row_numbers: Vector) -> Vector:

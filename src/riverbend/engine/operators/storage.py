@@ -2,14 +2,14 @@
 
 import bisect
 import weakref
-from collections.abc import Iterable
+from collections.abc import Collection
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.sparse import SparseArray
+from riverbend.engine.operators.packed_arrays import open_packed_arrays
 from riverbend.engine.scalars.arrays import Values, to_months
 from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
@@ -18,7 +18,6 @@ from riverbend.engine.snapshot import MappedSegment, Snapshot
 from riverbend.engine.snapshot_format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
-    SPARSE_SUFFIXES,
     TREE_SUFFIXES,
     VALIDITY_SUFFIX,
     Projection,
@@ -36,7 +35,7 @@ _LOW_BITS = bytes(value & 1 for value in range(256))
 class SegmentVectors:
     """The arrays of one segment."""
 
-    def __init__(self, segment: MappedSegment, columns: Iterable[StoredColumn]) -> None:
+    def __init__(self, segment: MappedSegment, columns: Collection[StoredColumn]) -> None:
         self.row_count = segment.description.row_count
         self.patient_count = segment.description.patient_count
         buffer = memoryview(segment.mapping)
@@ -44,13 +43,12 @@ class SegmentVectors:
             name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
             for name, array in segment.description.arrays.items()
         }
-        self._sparse_arrays = {
-            name: SparseArray(self.vectors, name)
-            for name in _list_array_names(self.vectors, SPARSE_SUFFIXES[0])
-        }
+        self.packed_arrays = open_packed_arrays(self.vectors)
         # The leading arguments of match_tree, by column.
         self.trees = {
-            name: self._get_tree(name) for name in _list_array_names(self.vectors, LEAVES_SUFFIX)
+            column.name: self._get_tree(column.name)
+            for column in columns
+            if column.name + LEAVES_SUFFIX in self.vectors
         }
         for column in columns:
             # Row numbers replace an increasing identifier, so this is rare.
@@ -73,25 +71,25 @@ class SegmentVectors:
         return words, ranks, nodes, self.vectors[name + LEAVES_SUFFIX]
 
     def has_array(self, name: str) -> bool:
-        """Return whether the segment stores the array `name`, plainly or sparsely."""
-        return name in self.vectors or name in self._sparse_arrays
+        """Return whether the segment stores the array `name`, plain or packed."""
+        return name in self.vectors or name in self.packed_arrays
 
     def read_range(self, name: str, first: int, length: int) -> Vector:
         """Return `length` elements of the array `name`, from index `first` on."""
-        if name in self._sparse_arrays:
-            return self._sparse_arrays[name].read_range(first, length)
+        if name in self.packed_arrays:
+            return self.packed_arrays[name].read_range(first, length, None)
         return kernels.slice_vector(self.vectors[name], first, length, 0)
 
     def gather_values(self, name: str, indexes: Vector) -> Vector:
         """Return the element of the array `name` at each of indexes."""
-        if name in self._sparse_arrays:
-            return self._sparse_arrays[name].gather_values(indexes)
+        if name in self.packed_arrays:
+            return self.packed_arrays[name].gather_values(indexes)
         return kernels.gather_values(self.vectors[name], indexes)
 
     def copy_ranges(self, name: str, lows: Vector, highs: Vector) -> Vector:
         """Return the elements of the array `name` from each of lows up to its high."""
-        if name in self._sparse_arrays:
-            return self._sparse_arrays[name].copy_ranges(lows, highs)
+        if name in self.packed_arrays:
+            return self.packed_arrays[name].copy_ranges(lows, highs)
         return kernels.copy_ranges(self.vectors[name], lows, highs)
 
     def count_small_patients(self, max_row_count: int) -> int:
@@ -225,10 +223,6 @@ def get_storage(snapshot: Snapshot) -> Storage:
     if snapshot not in _storages:
         _storages[snapshot] = Storage(snapshot)
     return _storages[snapshot]
-
-
-def _list_array_names(names: Iterable[str], suffix: str) -> list[str]:
-    return [name.removesuffix(suffix) for name in names if name.endswith(suffix)]
 
 
 def _create_encoding(column: StoredColumn, is_text: bool) -> Encoding:
