@@ -74,8 +74,7 @@ class MappedSegment:
             return codes
         if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
             base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
-            codes = base + differences
-            return codes
+            return np.asarray(base + differences)
         if array is None:
             return compute_ordinals(self.read_array("offsets"))
         if array.bit_width == 1:

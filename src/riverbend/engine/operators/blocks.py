@@ -11,6 +11,7 @@ from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filt
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.engine.vectors import (
+    AND_NOT,
     OR,
     add_vectors,
     create_indexes,
@@ -20,8 +21,8 @@ from riverbend.engine.vectors import (
 )
 
 # Selected patients' rows are copied range by range, instead of through a mask of all rows, if the
-# block has at least this many rows for each of them, and they are at most this share of patients.
-MIN_ROWS_PER_RANGE = 150
+# block has this many rows for each range of adjacent ones, and they are at most this share.
+MIN_ROWS_PER_RANGE = 100
 MAX_RANGE_SHARE = 0.6
 # The patient of each selected row is looked up if the block has this many rows for each of them.
 _MIN_ROWS_PER_RANKED_ROW = 120
@@ -92,8 +93,11 @@ class Block(Rows):
 
     def prefers_ranges(self, groups: Vector) -> bool:
         """Return whether the rows of the patients in groups are best read as PatientRanges."""
-        count = kernels.count_bits(groups)
-        return count <= min(self.length / MIN_ROWS_PER_RANGE, self.patient_count * MAX_RANGE_SHARE)
+        if kernels.count_bits(groups) > self.patient_count * MAX_RANGE_SHARE:
+            return False
+        previous = kernels.slice_vector(groups, -1, groups.length, 0)
+        range_count = kernels.count_bits(kernels.combine_bits(AND_NOT, groups, previous))
+        return range_count * MIN_ROWS_PER_RANGE <= self.length
 
     def restrict_groups(self, groups: Vector) -> Rows:
         if self.prefers_ranges(groups):
@@ -157,19 +161,21 @@ class PatientRanges(GroupSubset):
 
     @cached_property
     def _ends(self) -> tuple[Vector, Vector]:
-        """The first row of each patient, and the row past the last. The offsets are read once."""
+        """The first row of each range of adjacent patients, and the row past its last."""
         length = self.groups.length + 1
-        is_first, is_last = (
+        current, previous = (
             kernels.slice_vector(self.groups, -shift, length, 0) for shift in (0, 1)
         )
-        is_end = kernels.combine_bits(OR, is_first, is_last)
         offsets = self._block.read_range("offsets", self._block.first_patient, length)
-        ends = kernels.compress_vector(offsets, is_end)
-        lows, highs = (
-            kernels.compress_vector(ends, kernels.compress_vector(item, is_end))
-            for item in (is_first, is_last)
+        return (
+            kernels.compress_vector(offsets, kernels.combine_bits(AND_NOT, current, previous)),
+            kernels.compress_vector(offsets, kernels.combine_bits(AND_NOT, previous, current)),
         )
-        return lows, highs
+
+    def _read_offsets(self, shift: int) -> Vector:
+        """Return each patient's first row or, with a shift of 1, the row past its last."""
+        offsets = self._block.read_patient_array("offsets", 0, shift)
+        return kernels.compress_vector(offsets, self.groups)
 
     @cached_property
     def starts(self) -> Vector:
@@ -187,7 +193,7 @@ class PatientRanges(GroupSubset):
             return operand.compute(self)
         if operand.stored_name == ROW_NAME:
             shifts = kernels.broadcast_runs(
-                add_vectors(self._ends[0], self.offsets, -1), self.starts
+                add_vectors(self._read_offsets(0), self.offsets, -1), self.starts
             )
             return add_vectors(shifts, 0, step=1)
         return self._block.segment.copy_ranges(operand.stored_name, *self._ends)
@@ -196,7 +202,7 @@ class PatientRanges(GroupSubset):
         is_last = mask is self.__dict__.get("ends")
         if column.planes or column in self.vectors or not (is_last or mask is self.starts):
             return Rows.load_selected(self, column, mask)
-        row_numbers = add_vectors(self._ends[1], -1) if is_last else self._ends[0]
+        row_numbers = add_vectors(self._read_offsets(1), -1) if is_last else self._read_offsets(0)
         return self._block.gather_column(column, row_numbers)
 
     def is_stored(self, operand: Operand | None) -> bool:
