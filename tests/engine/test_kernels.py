@@ -157,7 +157,7 @@ def test_arithmetic_converts_its_inputs_and_wraps(width):
 @each_width
 def test_division_is_exact_next_to_multiples(width):
     generator = np.random.default_rng(width)
-    for divisor in (1, 2, 3, 49, 100, 255, 10**6 + 3, 2**40 + 1):
+    for divisor in (1, 2, 3, 7, 49, 100, 255, 4096, 10**6 + 3, 2**40 - 1, 2**40 + 1, 2**61 - 1):
         limit = min(2**width, 2**62, divisor << 50)
         multiples = draw_values(generator, 999, 64, limit) // divisor * divisor
         values = np.concatenate([multiples, np.maximum(multiples, 1) - 1]).astype(
@@ -254,11 +254,26 @@ def test_runs_of_every_length_are_sorted_and_deduplicated(width):
         keys = draw_values(generator, len(numbers), width, limit)
         order = np.lexsort((keys, numbers))
         assert_equal(kernels.sort_runs(from_numpy(keys << (width - 8)), starts), order)
-        first_indexes = np.unique(numbers * limit + keys, return_index=True)[1]
-        assert_equal(
-            kernels.mark_distinct(from_numpy(keys), starts, limit),
-            np.isin(np.arange(len(keys)), first_indexes),
-        )
+        _, first_indexes, groups = np.unique(numbers * limit + keys, True, True)
+        is_first = np.isin(np.arange(len(keys)), first_indexes)
+        assert_equal(kernels.mark_distinct(from_numpy(keys), starts, limit), is_first)
+        group_numbers, first_rows = kernels.number_groups(from_numpy(keys), starts, limit)
+        assert_equal(first_rows, is_first)
+        assert_equal(group_numbers, np.cumsum(is_first)[first_indexes[groups]] - 1)
+
+
+@each_width
+def test_values_are_reduced_by_index(width):
+    for generator, length, _, _ in list_cases(4100):
+        values = draw_values(generator, length, width)
+        indexes = draw_values(generator, length, 32, 99)
+        for number, operator in enumerate((np.add, np.minimum, np.maximum)):
+            expected = np.full(90, 2**width - 1 if operator is np.minimum else 0, values.dtype)
+            operator.at(expected, indexes.clip(0, 89), values)
+            assert_equal(
+                kernels.reduce_by_index(number, width, *map(from_numpy, (values, indexes)), 90),
+                expected,
+            )
 
 
 @each_width
@@ -298,9 +313,10 @@ def test_random_programs_never_crash():
 
 
 def test_a_merge_is_stable():
-    for generator, length, mask, _ in list_cases(4100):
+    for generator, length, mask, _ in list_cases():
         values = draw_values(generator, length, 32, 300)
-        a, b = np.sort(values[~mask]), np.sort(values[mask])
+        shifts = generator.choice([0, 0, 200], 2).tolist()
+        a, b = np.sort(values[~mask]) + shifts[0], np.sort(values[mask]) + shifts[1]
         assert_equal(
             kernels.mark_merge(from_numpy(a), from_numpy(b)),
             np.argsort(np.concatenate([a, b]), kind="stable") >= len(a),
@@ -490,7 +506,9 @@ SIGNATURES = {
     "match_set": "vb",
     "merge_planes": "bbb",
     "multiply_values": "wvv",
+    "number_groups": "vbn",
     "rank_bits": "b44",
+    "reduce_by_index": "nwv4n",
     "reduce_runs": "nwvbb",
     "scan_bits": "bbn",
     "scan_runs": "nvb",

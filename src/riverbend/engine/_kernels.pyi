@@ -166,6 +166,14 @@ def search_ranges(keys: Vector, targets: Vector, lows: Vector, highs: Vector, /)
 def mark_distinct(keys: Vector, starts: Vector, key_count: int, /) -> Vector:
     """Return the first occurrence of each key within each run."""
 
+def number_groups(keys: Vector, starts: Vector, key_count: int, /) -> tuple[Vector, Vector]:
+    """Return the index of each key's first occurrence in its run among all such, and those."""
+
+def reduce_by_index(
+    operator: int, bit_width: int, values: Vector | int, indexes: Vector, length: int, /
+) -> Vector:
+    """Return the sum (0), minimum (1) or maximum (2) of the values at each index below length."""
+
 def mark_merge(a: Vector, b: Vector, /) -> Vector:
     """Return which elements of the stable merge of two sorted vectors come from b."""
 

@@ -132,35 +132,51 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t l
     }
 }
 #else
+/* The output's word at index has the bits `current`. `used` is their number less 64, so that an
+ * addition carries when the word is full. */
+typedef struct {
+    u64 index, current, used;
+} BitWriter;
+
+KERNEL void append_bits(u64 *output, BitWriter *writer, u64 input, u64 mask) {
+    u64 bits = extract_bits(input, mask), count = POPCOUNT(mask);
+    u64 spilled = bits >> 1 >> (~writer->used & 63);
+    output[writer->index] = writer->current |= bits << (writer->used & 63);
+#ifdef AVX2
+    /* GCC would use a branch, which half of all words mispredict. */
+    __asm__("add %3, %0; cmovc %4, %1; adc $0, %2"
+            : "+&r"(writer->used), "+r"(writer->current), "+r"(writer->index)
+            : "r"(count), "r"(spilled)
+            : "cc");
+#else
+    u64 is_full = (writer->used += count) < 64;
+    writer->current = (writer->current & (is_full - 1)) | spilled;
+    writer->index += is_full;
+#endif
+    writer->used |= -64;
+}
+
 KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length,
                           int is_sparse) {
-    size_t position = 0;
-    u64 current = 0;
-#define APPEND_WORD(word)                                                                          \
-    do {                                                                                           \
-        u64 bits = extract_bits(input[word], mask[word]);                                          \
-        size_t used = position % 64, bit_count = POPCOUNT(mask[word]);                             \
-        current |= bits << used;                                                                   \
-        output[position / 64] = current;                                                           \
-        u64 is_full = -((used + bit_count) / 64);                                                  \
-        current = (current & ~is_full) | bits >> 1 >> (63 - used);                                 \
-        position += bit_count;                                                                     \
-    } while (0)
+    BitWriter writer = {.used = -64};
     if (is_sparse) {
-        FOR_EACH_NONZERO_WORD(mask, APPEND_WORD(word));
+        FOR_EACH_NONZERO_WORD(mask, append_bits(output, &writer, input[word], mask[word]));
     } else {
-        FOR_EACH_WORD(word) APPEND_WORD(word);
+#pragma GCC unroll 4
+        FOR_EACH_WORD(word) append_bits(output, &writer, input[word], mask[word]);
     }
-    output[position / 64] = current;
+    output[writer.index] = writer.current;
 }
 
 KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
     size_t position = 0;
+#pragma GCC unroll 4
     FOR_EACH_WORD(word) {
+        u64 selected = mask[word];
         const u64 *source = input + position / 64;
-        u64 bits = source[0] >> position % 64 | source[1] << 1 << (63 - position % 64);
-        output[word] = deposit_bits(bits, mask[word]);
-        position += POPCOUNT(mask[word]);
+        u64 bits = source[0] >> position % 64 | source[1] << 1 << (~position & 63);
+        output[word] = deposit_bits(bits, selected);
+        position += POPCOUNT(selected);
     }
 }
 #endif
@@ -361,27 +377,7 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
     }
 }
 
-/* output is all zero. */
-KERNEL void mark_merge(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length) {
-    size_t left = 0, right = 0;
-    while (left < a_length && right < b_length) {
-        size_t position = left + right;
-        size_t count = MIN(64 - position % 64, MIN(a_length - left, b_length - right));
-        u64 bits = 0;
-        for (size_t index = 0; index < count; index++) {
-            u64 is_right = b[right] < a[left];
-            bits |= is_right << index;
-            right += is_right;
-            left += 1 - is_right;
-        }
-        output[position / 64] |= bits << position % 64;
-    }
-    if (left < a_length) return;
-    for (size_t position = left + right; position < a_length + b_length;
-         position = (position | 63) + 1)
-        output[position / 64] |= ~0ull << position % 64;
-}
-
+#include "merge_kernels.h"
 #include "double_kernels.h"
 #include "cell_kernels.h"
 #include "plane_kernels.h"

@@ -118,6 +118,12 @@ typedef struct {
     /* stamps has last + 1 elements, all zero, then one more and room for a copy of starts. */
     void (*mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last);
+    /* stamps has last + 1 elements, all zero. */
+    void (*number_groups)(u32 *output, u64 *first_rows, const void *keys, const u64 *starts,
+                          size_t length, u32 *stamps, u32 last);
+    /* length is at most TILE_LENGTH. */
+    void (*reduce_by_index)(void *output, u32 last, const void *input, const u32 *indexes,
+                            size_t length, int operator);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
     void (*extract_planes)(Plane *planes, const void *input, int bit_count);

@@ -225,6 +225,8 @@ static PyMethodDef methods[] = {
     METHOD(broadcast_runs),
     METHOD(is_sorted),
     METHOD(sort_runs),
+    METHOD(number_groups),
+    METHOD(reduce_by_index),
     METHOD(search_ranges),
     METHOD(mark_distinct),
     METHOD(reduce_runs),

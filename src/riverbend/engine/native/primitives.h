@@ -23,6 +23,16 @@
 typedef u64 Words __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 typedef int64_t SignedWords __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 
+/* Returns chosen if a is less than b, and otherwise other. GCC would use a branch on x86. */
+KERNEL u32 choose_if_less(u32 a, u32 b, u32 chosen, u32 other) {
+#ifdef HAS_X86_KERNELS
+    __asm__("cmp %2, %1; cmovb %3, %0" : "+r"(other) : "r"(a), "r"(b), "r"(chosen) : "cc");
+    return other;
+#else
+    return a < b ? chosen : other;
+#endif
+}
+
 KERNEL int has_set_bit(Words words) {
 #if defined(AVX512)
     return _mm512_test_epi64_mask((__m512i)words, (__m512i)words) != 0;

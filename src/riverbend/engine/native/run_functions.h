@@ -118,13 +118,43 @@ FUNCTION(mark_distinct) {
     return (PyObject *)result;
 }
 
+FUNCTION(number_groups) {
+    PARSE("VBn");
+    Argument keys = arguments[0];
+    u64 key_count = arguments[2].number;
+    REQUIRE(keys.bit_width > 1 && key_count > 0 && has_first_start(arguments[1]));
+    Vector *numbers = allocate_vector(length, 32);
+    if (!numbers) return NULL;
+    COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
+        memset(scratch->data, 0, key_count * sizeof(u32));
+        get_typed(keys.bit_width)
+            ->number_groups(numbers->data, result->data, keys.data, arguments[1].data, length,
+                            scratch->data, key_count - 1);
+    });
+    return Py_BuildValue("NN", numbers, result);
+}
+
+FUNCTION(reduce_by_index) {
+    PARSE("nwXIn");
+    int operator= arguments[0].number, width = arguments[1].number;
+    size_t group_count = arguments[4].number;
+    REQUIRE(arguments[0].number <= SCAN_MAX && (group_count > 0 || length == 0));
+    Tile tile;
+    COMPUTE(group_count, width, {
+        fill_elements(result->data, group_count, width, operator== SCAN_MIN ? ~0ull : 0);
+        FOR_EACH_TILE()
+            get_typed(width)->reduce_by_index(
+                result->data, group_count - 1, read_tile(arguments[2], first, size, width, &tile),
+                get_address(arguments[3].data, first, 32), size, operator);
+    });
+    return (PyObject *)result;
+}
+
 FUNCTION(mark_merge) {
     PARSE("ii");
     Argument a = arguments[0], b = arguments[1];
-    COMPUTE(a.length + b.length, 1, {
-        memset(result->data, 0, get_byte_count(result->length, 1));
-        kernels->mark_merge(result->data, a.data, a.length, b.data, b.length);
-    });
+    COMPUTE(a.length + b.length, 1,
+            kernels->mark_merge(result->data, a.data, a.length, b.data, b.length));
     return (PyObject *)result;
 }
 

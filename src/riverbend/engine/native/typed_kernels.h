@@ -71,6 +71,10 @@ KERNEL void TYPED(combine)(void *restrict output, const void *a, const void *b, 
         }
     } else if (a_factor == 1 && b_factor == 0) {
         FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(1, 0);
+    } else if (a_factor == 1 && b_factor == 1) {
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(1, 1);
+    } else if (a_factor == 1 && b_factor == (T)-1) {
+        FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(1, (T)-1);
     } else if (b_factor == 1) {
         FOR_EACH_ELEMENT(index) ((T *)output)[index] = SUM(a_factor, 1);
     } else {
@@ -89,10 +93,20 @@ KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t lengt
         int64_t remainder = (int64_t)(dividend - quotient * divisor);
         ((T *)output)[index] = quotient + (remainder >= (int64_t)divisor) - (remainder < 0);
     }
-#else
-#if BITS == 64
+#elif BITS == 64
+    /* A reciprocal of 64 bits that is rounded up is exact for dividends below 2**62. */
     typedef unsigned __int128 Product;
-#elif BITS == 32
+    const int shift = 63 - __builtin_clzll(divisor) - !(divisor & (divisor - 1));
+    if (divisor == 1) {
+        memcpy(output, input, length * sizeof(T));
+        return;
+    }
+    const u64 reciprocal = (((Product)1 << (64 + shift)) - 1) / divisor + 1;
+#pragma GCC unroll 8
+    FOR_EACH_ELEMENT(index)
+        ((T *)output)[index] = (u64)((Product)((const T *)input)[index] * reciprocal >> 64) >> shift;
+#else
+#if BITS == 32
     typedef u64 Product;
 #else
     typedef u32 Product;
@@ -315,6 +329,8 @@ static const TypedKernels TYPED(kernels) = {
     .search = TYPED(search),
     .is_sorted = TYPED(is_sorted),
     .sort = TYPED(sort),
+    .number_groups = TYPED(number_groups),
+    .reduce_by_index = TYPED(reduce_by_index),
     .mark_distinct = TYPED(mark_distinct),
     .extract_planes = TYPED(extract_planes),
     .sum_by_cell = TYPED(sum_by_cell),

@@ -1,5 +1,6 @@
 """GROUP BY and DISTINCT. Each aggregate is computed when it is read, for the groups that remain."""
 
+import math
 from collections.abc import Sequence
 from functools import partial, reduce
 from operator import attrgetter
@@ -13,19 +14,29 @@ from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import (
+    MAX_STAMP_COUNT,
     mark_key_changes,
     pack_keys,
     remove_determined_keys,
     select_distinct,
     sort_rows,
 )
-from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder, reduce_groups
+from riverbend.engine.operators.reductions import (
+    NUMBERED_FUNCTIONS,
+    Reducer,
+    Reduction,
+    ReductionBinder,
+    reduce_by_number,
+    reduce_groups,
+)
 from riverbend.engine.operators.rows import (
     ROW,
     Permuted,
     Regrouped,
     Rows,
     Subset,
+    filter_rows,
+    find_mask,
     is_sparse,
     restrict_rows,
 )
@@ -39,6 +50,7 @@ from riverbend.engine.vectors import (
     create_sequence,
     invert_bits,
     match_equal,
+    widen_vector,
 )
 from riverbend.protocol import relations
 from riverbend.protocol.expressions import Expression
@@ -170,42 +182,77 @@ class GroupRows(Rows):
         return self._reducers[mask].compute_result(self._reductions[column])
 
 
-class CodeGroupRows(Rows):
-    """One row for each patient and code of a key with few codes. Nothing is sorted.
-
-    The rows of each code are grouped by patient, and the results interleaved in row order.
-    """
+class UnsortedGroupRows(Rows):
+    """One row for each group of the rows of source, in the order of the bitmap first_rows."""
 
     def __init__(
-        self, source: Rows, tests: Sequence[Predicate], reductions: dict[Operand, Reduction]
+        self, source: Rows, first_rows: Vector, reductions: dict[Operand, Reduction]
     ) -> None:
         super().__init__()
+        self.length = kernels.count_bits(first_rows)
         self._source = source
+        self._first_rows = Subset(source, first_rows)
         self._reductions = reductions
-        masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
-        masks = masks or [source.get_vector(tests[0])]
-        self._first_rows = [kernels.scan_bits(mask, source.starts, True) for mask in masks]
-        self._all_first_rows = reduce(partial(kernels.combine_bits, OR), self._first_rows)
-        self._reducers = [Reducer(Regrouped(Subset(source, mask))) for mask in masks]
-        self.length = kernels.count_bits(self._all_first_rows)
 
     @cached_property
     def starts(self) -> Vector:
-        return kernels.compress_vector(self._source.starts, self._all_first_rows)
+        return kernels.compress_vector(self._source.starts, self._first_rows.mask)
 
     @cached_property
     def groups(self) -> Vector:
         return self._source.groups
 
-    @cached_property
-    def _code_masks(self) -> list[Vector]:
-        return [kernels.compress_vector(item, self._all_first_rows) for item in self._first_rows]
-
     def load_column(self, column: Operand) -> Vector:
         reduction = self._reductions[column]
-        is_first_row = not (reduction.conjuncts or reduction.sort_keys)
-        if reduction.function == "first" and reduction.argument and is_first_row:
-            return Subset(self._source, self._all_first_rows).get_vector(reduction.argument)
+        if reduction.argument and reduction.is_first_row:
+            return self._first_rows.get_vector(reduction.argument)
+        return self._compute_result(reduction)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        reduction = self._reductions[column]
+        if reduction.argument and reduction.is_first_row:
+            return Subset(self._first_rows, mask).get_vector(reduction.argument)
+        return super().load_selected(column, mask)
+
+    def _compute_result(self, reduction: Reduction) -> Vector:
+        raise NotImplementedError
+
+
+class NumberedGroupRows(UnsortedGroupRows):
+    """Each row has the number of its group, and is added to that group's result."""
+
+    def __init__(self, source: Rows, key: Operand, reductions: dict[Operand, Reduction]) -> None:
+        codes = widen_vector(source.get_vector(key))
+        self._numbers, first_rows = kernels.number_groups(codes, source.starts, key.encoding.size)
+        super().__init__(source, first_rows, reductions)
+
+    def _compute_result(self, reduction: Reduction) -> Vector:
+        rows = filter_rows(self._source, reduction.conjuncts)
+        numbers = kernels.compress_vector(self._numbers, find_mask(rows, self._source))
+        return reduce_by_number(reduction, rows, numbers, self.length)
+
+
+class CodeGroupRows(UnsortedGroupRows):
+    """The rows of each code are grouped by patient, and the results interleaved in row order."""
+
+    def __init__(
+        self, source: Rows, tests: Sequence[Predicate], reductions: dict[Operand, Reduction]
+    ) -> None:
+        masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
+        masks = masks or [source.get_vector(tests[0])]
+        self._code_rows = [kernels.scan_bits(mask, source.starts, True) for mask in masks]
+        self._reducers = [Reducer(Regrouped(Subset(source, mask))) for mask in masks]
+        first_rows = reduce(partial(kernels.combine_bits, OR), self._code_rows)
+        super().__init__(source, first_rows, reductions)
+
+    @cached_property
+    def _code_masks(self) -> list[Vector]:
+        return [kernels.compress_vector(item, self._first_rows.mask) for item in self._code_rows]
+
+    def _compute_result(self, reduction: Reduction) -> Vector:
+        if reduction.argument and not reduction.conjuncts:
+            # Each code then selects from these rows, instead of from all stored ones.
+            self._source.get_vector(reduction.argument)
         result, *others = (
             kernels.expand_vector(reducer.compute_result(reduction), mask, 0)
             for reducer, mask in zip(self._reducers, self._code_masks, strict=True)
@@ -229,21 +276,33 @@ class KeyGroup(Operator):
         self._is_sorted = all(map(source.is_sorted, keys))
         self._keys = keys if self._is_sorted else pack_keys(keys)
         self._reductions = reductions
-        self._code_tests: list[Predicate] = []
         key, *other_keys = self._keys
-        if not (self._is_sorted or other_keys) and key.encoding.size <= _MAX_SPLIT_CODE_COUNT:
-            codes = np.arange(key.encoding.size)
+        size = math.inf if other_keys else key.encoding.size
+        self._code_tests: list[Predicate] = []
+        if not self._is_sorted and size <= _MAX_SPLIT_CODE_COUNT:
+            codes = np.arange(size)
             self._code_tests = [match_table(key, codes == code) for code in range(len(codes))]
+        self._is_numbered = size <= MAX_STAMP_COUNT and all(
+            item.is_first_row or item.function in NUMBERED_FUNCTIONS for item in reductions.values()
+        )
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
+        starts = mark_key_changes(rows, self._keys, rows.starts)
+        # A key such as sex is often constant within each patient, though no schema promises it.
+        if self._is_sorted or kernels.count_bits(starts) == rows.count_runs():
+            return GroupRows(rows, Regrouped(rows, starts), self._reductions)
         if self._code_tests:
             return CodeGroupRows(rows, self._code_tests, self._reductions)
-        ordered = None if self._is_sorted else sort_rows(rows, self._keys)
-        starts = mark_key_changes(ordered or rows, self._keys, rows.starts)
-        groups = GroupRows(rows, Regrouped(ordered or rows, starts), self._reductions)
+        if self._is_numbered:
+            key = self._keys[0]
+            if not kernels.is_sorted(widen_vector(rows.get_vector(key)), rows.starts, False):
+                return NumberedGroupRows(rows, key, self._reductions)
+        ordered = None if self._is_numbered else sort_rows(rows, self._keys)
         if ordered is None:
-            return groups
+            return GroupRows(rows, Regrouped(rows, starts), self._reductions)
+        starts = mark_key_changes(ordered, self._keys, rows.starts)
+        groups = GroupRows(rows, Regrouped(ordered, starts), self._reductions)
         # Each group's number, counted from 1, goes to the position of its first row.
         numbers = kernels.expand_vector(create_sequence(1, groups.length), starts, 0)
         numbers = kernels.scatter_values(numbers, ordered.permutation)

@@ -14,7 +14,6 @@ from riverbend.engine.operators.rows import (
     Regrouped,
     Rows,
     Subset,
-    find_origin,
     select_rows,
 )
 from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
@@ -26,6 +25,7 @@ from riverbend.engine.vectors import (
     UNSIGNED_TYPES,
     add_vectors,
     convert_vector,
+    create_ones,
     create_sequence,
     find_ends,
     from_numpy,
@@ -35,7 +35,7 @@ from riverbend.engine.vectors import (
 )
 
 # The most codes for which a table of stamps finds repeated keys.
-_MAX_STAMP_COUNT = 2**17
+MAX_STAMP_COUNT = 2**17
 # For each width, the vector whose element i is 1 << i.
 _SINGLE_BITS = {
     width: from_numpy(np.array([1 << bit for bit in range(width)], dtype))
@@ -128,6 +128,8 @@ def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
 
 def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vector:
     """Return starts, and each row that differs in a key from the row before."""
+    if any(map(rows.is_unique, keys)):
+        return create_ones(starts.length)
     for key in keys:
         # Planes are cheaper to select than bytes, but not to permute.
         for part in (not isinstance(rows, Permuted) and key.planes) or [key]:
@@ -161,8 +163,7 @@ def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
     """Return the first of each run's last rows that are equal in keys."""
-    origin = find_origin(rows.inner if isinstance(rows, Regrouped) else rows)
-    if any(key.determined_tokens and origin.is_stored(key) for key in keys):
+    if any(map(rows.is_unique, keys)):
         return rows.ends
     changes = mark_key_changes(rows, remove_determined_keys(keys), rows.starts)
     last_changes = find_ends(kernels.compress_vector(rows.starts, changes))
@@ -197,7 +198,7 @@ def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
         table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
         return kernels.mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
-    if len(keys) == 1 and size <= _MAX_STAMP_COUNT:
+    if len(keys) == 1 and size <= MAX_STAMP_COUNT:
         return kernels.mark_distinct(widen_vector(rows.get_vector(keys[0])), rows.starts, size)
     ordered = sort_rows(rows, keys)
     changes = mark_key_changes(ordered or rows, keys, rows.starts)

@@ -103,10 +103,8 @@ class Ranges:
         assert reduction.argument is not None
         function, (lows, highs) = reduction.function, self._compress_ends()
         if function == "sum":
-            totals, width = (
-                compute_offsets(read_addends(reduction, self._right)),
-                reduction.encoding.bit_width,
-            )
+            width = reduction.encoding.bit_width
+            totals = compute_offsets(convert_vector(read_addends(reduction, self._right), width))
             before, after = (kernels.gather_values(totals, item) for item in (lows, highs))
             return add_constant(
                 kernels.combine_values(width, after, 1, before, -1, 0, 0),

@@ -51,6 +51,10 @@ from riverbend.engine.vectors import (
 from riverbend.protocol.expressions import Operation
 from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
 
+_OPERATORS = {"count": SCAN_SUM, "sum": SCAN_SUM, "min": SCAN_MIN, "max": SCAN_MAX}
+# The functions of reduce_by_number.
+NUMBERED_FUNCTIONS = frozenset({"exists", *_OPERATORS})
+
 
 @dataclass(eq=False)
 class Reduction:
@@ -69,6 +73,11 @@ class Reduction:
     def empty_code(self) -> int:
         """The code of the result over no rows."""
         return self.encoding.count if self.encoding.nullable else 0
+
+    @property
+    def is_first_row(self) -> bool:
+        """Whether it is the argument in a group's first row."""
+        return self.function == "first" and not (self.conjuncts or self.sort_keys)
 
     @property
     def tokens(self) -> Tokens:
@@ -243,13 +252,15 @@ def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding:
 
 
 def read_addends(reduction: Reduction, rows: Rows) -> Vector:
-    """Return the arguments of a sum, modulo the width of its result."""
+    """Return the arguments of a sum, in a vector that is to be extended to its result's width."""
     assert reduction.argument is not None
     codes, encoding = rows.get_vector(reduction.argument), reduction.argument.encoding
     if reduction.encoding is ANY_INTEGER:
         magnitudes = np.abs(encoding.decode_vector(codes).values, dtype=np.float64)
         if magnitudes.sum() >= 2.0**62:
             raise UnsupportedError("a sum may not fit 64 bits")
+    if not encoding.base:
+        return codes
     return add_constant(codes, encoding.base, reduction.encoding.bit_width)
 
 
@@ -265,16 +276,32 @@ def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
     if function == "last" or (function == "max" and reduction.is_sorted):
         return select_rows(rows, rows.ends).get_vector(argument)
     if function == "sum":
-        is_plain = not argument.encoding.base and reduction.encoding is not ANY_INTEGER
-        addends = rows.get_vector(argument) if is_plain else read_addends(reduction, rows)
+        addends = read_addends(reduction, rows)
         totals = reduce_runs(SCAN_SUM, addends, rows, reduction.encoding.bit_width)
         return add_constant(totals, -reduction.encoding.base, totals.bit_width)
     if function in ("min", "max"):
-        return reduce_runs(
-            SCAN_MIN if function == "min" else SCAN_MAX, rows.get_vector(argument), rows
-        )
+        return reduce_runs(_OPERATORS[function], rows.get_vector(argument), rows)
     assert reduction.quantile is not None
     return reduction.quantile.compute_result(rows)
+
+
+def reduce_by_number(reduction: Reduction, rows: Rows, numbers: Vector, group_count: int) -> Vector:
+    """Return the result for each group. rows satisfy the conjuncts, and are in groups `numbers`."""
+    function, encoding = reduction.function, reduction.encoding
+    if function == "exists":
+        return kernels.set_bits(numbers, 0, group_count)
+    values: Vector | int = 1
+    if reduction.argument:
+        is_sum = function == "sum"
+        values = read_addends(reduction, rows) if is_sum else rows.get_vector(reduction.argument)
+    width = encoding.bit_width
+    result = kernels.reduce_by_index(_OPERATORS[function], width, values, numbers, group_count)
+    if function == "sum":
+        result = add_constant(result, -encoding.base, width)
+    if not (encoding.nullable and reduction.conjuncts):
+        return result
+    has_row = kernels.set_bits(numbers, 0, group_count)
+    return kernels.blend_values(width, has_row, result, reduction.empty_code)
 
 
 class Reducer:

@@ -119,6 +119,10 @@ class Rows:
         """Return whether operand is read directly from the snapshot."""
         return False
 
+    def is_unique(self, operand: Operand) -> bool:
+        """Return whether it is known that no two rows of a patient are equal in operand."""
+        return bool(operand.determined_tokens) and self.is_stored(operand)
+
     def restrict_groups(self, groups: Vector) -> "Rows":
         """Return the rows whose group is in the bitmap `groups`, which is not full."""
         subset = GroupSubset(self, groups)
@@ -174,6 +178,9 @@ class Subset(Rows):
             if name in self.__dict__:
                 return kernels.count_bits(self.__dict__[name])
         return kernels.count_bits(kernels.scan_bits(self.mask, self.parent.starts, True))
+
+    def is_unique(self, operand: Operand) -> bool:
+        return self.parent.is_unique(operand)
 
     def lift_mask(self, mask: Vector) -> Vector:
         """Return a mask of these rows as a mask of the parent's."""
@@ -242,6 +249,9 @@ class Wrapper(Rows):
     def count_runs(self) -> int:
         return self.inner.count_runs()
 
+    def is_unique(self, operand: Operand) -> bool:
+        return self.inner.is_unique(operand)
+
     def compute_vector(self, operand: Operand) -> Vector:
         return self.inner.get_vector(operand)
 
@@ -295,6 +305,9 @@ class Extended(Wrapper):
         self._tokens = tokens
         self._load = load
         self._loads_expressions = loads_expressions
+
+    def is_unique(self, operand: Operand) -> bool:
+        return self._tokens.isdisjoint(operand.tokens) and self.inner.is_unique(operand)
 
     def compute_vector(self, operand: Operand) -> Vector:
         if self._tokens.isdisjoint(operand.tokens):

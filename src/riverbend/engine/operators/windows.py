@@ -59,6 +59,7 @@ from riverbend.engine.vectors import (
     add_vectors,
     broadcast_vector,
     convert_vector,
+    create_ones,
     invert_bits,
     match_less,
     scatter_vector,
@@ -66,6 +67,8 @@ from riverbend.engine.vectors import (
 from riverbend.protocol import relations
 
 _MAX_INDEX = 2**31 - 1
+# Up to this offset, shifts of a bitmap find the rows that have a LAG or LEAD faster than counting.
+_MAX_BIT_SHIFT_COUNT = 12
 # A frame's unit, and the offsets of its ends.
 Frame = tuple[str, int | None, int | None]
 
@@ -134,28 +137,40 @@ class Partitions:
             return find_mask(select_distinct(source, ordering.packed_partition_keys, False), source)
         return self.restore_order(self.rows.starts)
 
-    def count_preceding(self) -> Vector:
+    def count_preceding(self, bit_width: int = 32) -> Vector:
         """Return the number of rows before each row in its partition."""
+        if bit_width < 32:
+            return self._accumulate_values(invert_bits(self.rows.starts), bit_width)
         return kernels.combine_values(32, self._firsts, -1, 0, 0, 0, 1)
+
+    def _accumulate_values(self, values: Vector, bit_width: int) -> Vector:
+        """Return the sum of values up to each row of a partition."""
+        return kernels.scan_runs(SCAN_SUM, convert_vector(values, bit_width), self.rows.starts)
 
     def _count_remaining(self) -> Vector:
         return add_vectors(self._limits, 0, step=-1)
 
-    def compute_ranks(self) -> Vector:
+    def compute_ranks(self, bit_width: int) -> Vector:
         """Return the number of rows before each row's peers."""
-        return add_vectors(
-            kernels.broadcast_runs(self._peers.offsets, self._peers.starts), self._firsts, -1
+        starts = self._peers.starts
+        return kernels.broadcast_runs(
+            kernels.compress_vector(self.count_preceding(bit_width), starts), starts
         )
 
-    def compute_dense_ranks(self) -> Vector:
+    def compute_dense_ranks(self, bit_width: int) -> Vector:
         """Return the number of peer groups before each row's."""
         later_peers = kernels.combine_bits(AND_NOT, self._peers.starts, self.rows.starts)
-        return kernels.scan_runs(SCAN_SUM, convert_vector(later_peers, 32), self.rows.starts)
+        return self._accumulate_values(later_peers, bit_width)
 
     def mark_shifted(self, offset: int) -> Vector:
         """Return the rows whose partition has a row `offset` rows later."""
-        if abs(offset) == 1:
-            return invert_bits(self.rows.starts if offset < 0 else self.rows.ends)
+        if 0 < abs(offset) <= _MAX_BIT_SHIFT_COUNT:
+            # No row up to that one may start a partition.
+            starts, mask = self.rows.starts, create_ones(self.rows.length)
+            for shift in range(min(offset, 0) + 1, max(offset, 0) + 1):
+                shifted = kernels.slice_vector(starts, shift, starts.length, 1)
+                mask = kernels.combine_bits(AND_NOT, mask, shifted)
+            return mask
         if offset < 0:
             return kernels.match_range(32, self.count_preceding(), 0, -offset, 2**32 - 1, 0)
         return kernels.match_range(32, self._count_remaining(), 0, offset + 1, 2**32 - 1, 0)
@@ -192,11 +207,9 @@ class Partitions:
         rows, encoding = self.rows, reduction.encoding
         mask, width = rows.get_vector(match_all(reduction.conjuncts)), encoding.bit_width
         if reduction.argument is None:
-            return kernels.scan_runs(SCAN_SUM, convert_vector(mask, width), rows.starts)
+            return self._accumulate_values(mask, width)
         addends = kernels.expand_vector(read_addends(reduction, select_rows(rows, mask)), mask, 0)
-        totals = add_constant(
-            kernels.scan_runs(SCAN_SUM, addends, rows.starts), -encoding.base, width
-        )
+        totals = add_constant(self._accumulate_values(addends, width), -encoding.base, width)
         if not reduction.conjuncts:
             return totals
         return kernels.blend_values(
@@ -296,7 +309,10 @@ class Window(Operator):
 
     def _bind_ranking(self, name: str) -> Operand:
         encoding = get_integer_encoding(1, self.max_row_count, False)
-        column = self._add_loader(create_column(encoding), _RANKINGS[name])
+        column = self._add_loader(
+            create_column(encoding),
+            lambda partitions: _RANKINGS[name](partitions, encoding.bit_width),
+        )
         if name == "row_number" and encoding.is_small:
             is_first = create_column(BIT, is_bitmap=True)
             self._loaders[is_first] = Partitions.mark_first_rows
@@ -330,7 +346,7 @@ class Window(Operator):
         return result
 
 
-_RANKINGS: dict[str, Callable[[Partitions], Vector]] = {
+_RANKINGS: dict[str, Callable[[Partitions, int], Vector]] = {
     "row_number": Partitions.count_preceding,
     "rank": Partitions.compute_ranks,
     "dense_rank": Partitions.compute_dense_ranks,
