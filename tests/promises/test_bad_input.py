@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 import riverbend
 from riverbend.protocol import hub_calls
+from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.encoding import Signed, encode
+from riverbend.transport.identity import Credentials
 from tests.faults.recorder import build_request_source, build_run_document
 
 DATASET = "hospital-01/visits"
@@ -96,6 +98,33 @@ async def test_the_hub_refuses_a_bad_run_that_skips_the_client_checks(
         signed = rika.credentials.sign("run", encode(run))
         with pytest.raises(riverbend.InvalidRequestError, match=message):
             await rika.call_hub(hub_calls.SubmitRun(signed))
+
+
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [
+        ("signer", "another member's run"),
+        ("certificate", "another member's run"),
+        ("researcher", "another member's run"),
+        ("signature", "signature of the run is invalid"),
+    ],
+)
+async def test_the_hub_refuses_a_run_that_its_caller_did_not_sign(
+    cluster, request_id, fault, message
+):
+    other = Credentials(load_config(cluster.get_profile_path("admin"), Profile))
+    researcher = "admin" if fault == "researcher" else "rika"
+    payload = encode(build_run_document(researcher, request_id, "key", [DATASET]))
+    async with riverbend.connect_async(cluster.get_profile_path("rika")) as rika:
+        signed, other_signed = rika.credentials.sign("run", payload), other.sign("run", payload)
+        run = {
+            "signer": other_signed,
+            "certificate": replace(signed, certificate=other.certificate),
+            "researcher": signed,
+            "signature": replace(signed, signature=other_signed.signature),
+        }[fault]
+        with pytest.raises(riverbend.PermissionDeniedError, match=message):
+            await rika.call_hub(hub_calls.SubmitRun(run))
 
 
 async def test_an_oversized_message_is_refused_and_the_connection_still_works(cluster, request_id):

@@ -1,5 +1,6 @@
 import asyncio
 import concurrent.futures
+import ctypes
 import os
 
 import pytest
@@ -77,6 +78,33 @@ def test_data_of_any_size_survives_any_split(credentials, chunk_size):
     # The ciphertext of 2**16 - 88 bytes exactly fills the buffer.
     byte_counts = [1, 2**14 - 1, 2**14, 2**14 + 1, 2**16 - 88, 2**16, 2**18 + 3]
     asyncio.run(check_transfer(credentials, byte_counts, chunk_size))
+
+
+class HeapStatistics(ctypes.Structure):
+    """glibc's struct mallinfo2."""
+
+    _fields_ = [("fields", ctypes.c_size_t * 10)]
+
+
+def measure_heap_bytes():
+    get_statistics = ctypes.CDLL(None).mallinfo2
+    get_statistics.restype = HeapStatistics
+    fields = get_statistics().fields
+    # hblkhd and uordblks.
+    return fields[4] + fields[7]
+
+
+@pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="requires glibc 2.33")
+def test_a_connection_keeps_no_buffer_of_the_size_of_its_largest_message(credentials):
+    async def measure_retained_bytes():
+        pair = StreamPair(credentials)
+        initial_bytes = measure_heap_bytes()
+        pair.server.data_received(pair.encrypt_data(bytes(2**23)))
+        assert len(pair.receiver.data) == 2**23
+        pair.receiver.data.clear()
+        return measure_heap_bytes() - initial_bytes
+
+    assert asyncio.run(measure_retained_bytes()) < 2**20
 
 
 def test_concurrent_threads_do_not_share_a_buffer(credentials):

@@ -208,9 +208,10 @@ class StateStorage:
         self.snapshot = snapshot
 
     def truncate_wal(self) -> None:
-        """Empty the WAL after a checkpoint, unless the next transaction has begun."""
+        """Empty the WAL and the cache after a checkpoint, unless a transaction has begun."""
         if not self.database.in_transaction and not self._has_open_cursor():
             self.database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+            self.database.execute("PRAGMA shrink_memory")
 
     def read_file(self, offset: int, byte_count: int) -> bytes:
         """Return part of the database file. Blocking."""

@@ -58,7 +58,7 @@ FILE_PADDING = 512
 MAX_PLANE_COUNT = 3
 # The name suffix of the derived column that holds order_column as months since January 1970.
 MONTH_SUFFIX = ".month"
-_MAX_HASHING_THREADS = 8
+_MAX_HASHING_THREADS = 32
 VALIDITY_SUFFIX = "#valid"
 SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
 NARROW_SUFFIXES = ("#base", "#differences")

@@ -23,7 +23,7 @@ from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.protocol.release import validate_release
 from riverbend.protocol.request_file import validate_draft
 from riverbend.protocol.statistic import check_count
-from riverbend.transport.identity import Credentials, DocumentKind, Identity
+from riverbend.transport.identity import Credentials, DocumentKind, check_signature
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import listen
 
@@ -78,9 +78,9 @@ class _Gateway:
         caller = connection.peer
         call = decode_union(body, _ANY_CALL) if caller.role == "researcher" else None
         if isinstance(call, hub_calls.SubmitRun):
-            self._check_run(caller, call.run)
+            _check_run(connection, call.run)
         elif isinstance(call, hub_calls.SubmitRequest):
-            self._check_request(caller, call.request)
+            _check_request(connection, call.request)
         elif isinstance(call, CacheableCall):
             self._credentials.revocations.check_identity(caller)
             if cached_reply := self._requests.find_reply(caller.name, call):
@@ -105,23 +105,27 @@ class _Gateway:
         if isinstance(outstanding.call, CacheableCall):
             self._requests.store_reply(outstanding.call, body)
 
-    def _check_signer(
-        self, caller: Identity, kind: DocumentKind, signed: Signed, name: str
-    ) -> None:
-        if self._credentials.verifier.verify(kind, signed) != caller or name != caller.name:
-            raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
 
-    def _check_run(self, caller: Identity, run: Signed) -> None:
-        check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
-        self._check_signer(caller, "run", run, decode(run.payload, RunDocument).researcher)
+def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:
+    """The handshake has verified the caller's certificate, so no certificate cache is needed."""
+    caller = connection.peer
+    if signed.certificate != connection.peer_certificate or name != caller.name:
+        raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
+    check_signature(kind, signed, caller)
 
-    def _check_request(self, caller: Identity, request: Signed) -> None:
-        document = decode(request.payload, RequestDocument)
-        self._check_signer(caller, "request", request, document.author)
-        validate_draft(document.draft)
-        validate_release(document.release)
-        if encode(document) != request.payload:
-            raise InvalidRequestError("the request is not in canonical encoding")
+
+def _check_run(connection: Connection, run: Signed) -> None:
+    check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
+    _check_signer(connection, "run", run, decode(run.payload, RunDocument).researcher)
+
+
+def _check_request(connection: Connection, request: Signed) -> None:
+    document = decode(request.payload, RequestDocument)
+    _check_signer(connection, "request", request, document.author)
+    validate_draft(document.draft)
+    validate_release(document.release)
+    if encode(document) != request.payload:
+        raise InvalidRequestError("the request is not in canonical encoding")
 
 
 def _start_gateway(

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import msgspec
 
 from riverbend.hub.commands import AdmitRun
+from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
@@ -243,7 +244,7 @@ class RunTable:
     def _update_closed_run(self, run: Run) -> None:
         assert run.state not in FINAL_RUN_STATES
         if self.running.pop(run.id, None):
-            self.running_counts[run.document.researcher] -= 1
+            decrement_count(self.running_counts, run.document.researcher)
         if _ACCEPTED in run.answers:
             run.state = "delivering"
         else:

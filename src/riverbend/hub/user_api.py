@@ -9,6 +9,7 @@ from riverbend.hub import commands
 from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.runs import Run
 from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.counts import decrement_count
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
@@ -176,7 +177,7 @@ class UserApi:
             run: Run = await self._node.commit_command(command)
             return run
         finally:
-            counts[researcher] -= 1
+            decrement_count(counts, researcher)
             counts[None] -= 1
 
     async def _get_run_status(

@@ -31,12 +31,17 @@ def release_memory() -> None:
 
 
 async def release_memory_when_idle() -> NoReturn:
-    """Call release_memory in each idle period after work."""
+    """Call release_memory in each idle period after work, and trim the heap while it lasts."""
     released_at = 0.0
     while True:
         started_at = time.process_time()
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         now = time.process_time()
-        if now - started_at < _MAX_IDLE_CPU_SECONDS and now - released_at > _MIN_WORK_CPU_SECONDS:
+        if now - started_at >= _MAX_IDLE_CPU_SECONDS:
+            continue
+        if now - released_at > _MIN_WORK_CPU_SECONDS:
             release_memory()
             released_at = time.process_time()
+        elif _trim_heap:
+            # Some memory is freed later: the checkpoint of an idle replica empties SQLite's cache.
+            _trim_heap(0)

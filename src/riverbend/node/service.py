@@ -1,12 +1,14 @@
 """Dispatch of decoded calls to handlers, with the role check."""
 
 import asyncio
+import collections
 import functools
 import logging
 import operator
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any, TypeVar
 
+from riverbend.node.counts import decrement_count
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import decode_union, encode
 from riverbend.protocol.errors import (
@@ -40,7 +42,7 @@ class Service:
         self._call_union: Any = None
         self._is_stopped = False
         self._tasks: set[asyncio.Task[None]] = set()
-        self._call_counts: dict[str, int] = {}
+        self._call_counts: collections.Counter[str] = collections.Counter()
 
     def register(
         self,
@@ -70,7 +72,7 @@ class Service:
                 f"{caller.name} has the role {caller.role}, and {type(call).__name__} requires "
                 + " or ".join(roles)
             )
-        call_count = self._call_counts.get(caller.name, 0)
+        call_count = self._call_counts[caller.name]
         if call_count >= MAX_CALLS_PER_MEMBER:
             raise OverloadedError(f"{caller.name} has {call_count} calls outstanding, the limit")
         self._call_counts[caller.name] = call_count + 1
@@ -97,4 +99,4 @@ class Service:
             _logger.exception("a call failed", extra={"call": type(call).__name__})
             connection.reply_error(call_id, UnavailableError("internal error; see the node's log"))
         finally:
-            self._call_counts[caller.name] -= 1
+            decrement_count(self._call_counts, caller.name)

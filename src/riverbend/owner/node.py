@@ -66,6 +66,11 @@ class OwnerNode(Node):
         self.replica.on_restored = self.handle_applied
         self.workers.on_worker_started = self._prepare_recent_statistics
 
+    async def run_until_stopped(self) -> int:
+        """Also verify the snapshots, while the replica verifies and replays its own files."""
+        self.start_task(self.snapshots.verify_installed_snapshots())
+        return await super().run_until_stopped()
+
     async def start_serving(self) -> None:
         """Listen on the API address, and start the workers."""
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)

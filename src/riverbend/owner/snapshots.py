@@ -32,6 +32,7 @@ from riverbend.transport.group import Endpoint
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
 _STAGING_PREFIX = "staging-"
+_SNAPSHOT_ID_PATTERN = "[0-9a-f]" * 64
 
 
 def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
@@ -70,6 +71,12 @@ class SnapshotStore:
     def get_row_count(self, snapshot_id: str) -> int:
         """Return the row count of a verified snapshot, or 0."""
         return self._row_counts.get(snapshot_id, 0)
+
+    async def verify_installed_snapshots(self) -> None:
+        """Verify what is on disk, newest first, before the replica knows which it needs."""
+        snapshot_ids = [path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)]
+        for snapshot_id in sorted(snapshot_ids, key=lambda name: self.get_age_seconds(name) or 0):
+            await self.install_snapshot(snapshot_id)
 
     async def install_snapshot(self, snapshot_id: str) -> bool:
         """Verify the installed or else the staged files, and tell whether the snapshot is here."""

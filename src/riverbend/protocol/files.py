@@ -7,6 +7,10 @@ from pathlib import Path
 
 from riverbend.protocol.errors import InvalidRequestError
 
+# Beside a busy thread, each block waits twice for the GIL, 5 ms each time. With the 256 KiB blocks
+# of hashlib.file_digest that made hashing 13 times slower.
+_HASH_BLOCK_BYTES = 8 * 2**20
+
 
 def read_file(path: Path) -> bytes:
     """Return the content of path, or raise InvalidRequestError with the cause."""
@@ -18,8 +22,12 @@ def read_file(path: Path) -> bytes:
 
 def hash_file(path: Path) -> str:
     """Return the hexadecimal SHA-256 of a file of any size."""
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+    digest = hashlib.sha256()
+    with path.open("rb", buffering=0) as file:
+        buffer = memoryview(bytearray(min(os.fstat(file.fileno()).st_size + 1, _HASH_BLOCK_BYTES)))
+        while byte_count := file.readinto(buffer):
+            digest.update(buffer[:byte_count])
+    return digest.hexdigest()
 
 
 def try_lock_file(descriptor: int, operation: int = fcntl.LOCK_EX) -> bool:

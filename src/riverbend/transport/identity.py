@@ -101,6 +101,17 @@ class RevocationList(msgspec.Struct, frozen=True):
             raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
 
 
+def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> None:
+    """Check the role and signature of signer, which is the verified signed.certificate."""
+    if signer.role != _SIGNER_ROLES[kind]:
+        raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
+    try:
+        # libsodium takes 60% of OpenSSL's time, and also refuses points of small order.
+        VerifyKey(signer.public_key).verify(_CONTEXTS[kind] + signed.payload, signed.signature)
+    except CryptoError:
+        raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
+
+
 class Verifier:
     """Checks certificates and signatures against the CA certificate alone."""
 
@@ -123,13 +134,7 @@ class Verifier:
     def verify(self, kind: DocumentKind, signed: Signed) -> Identity:
         """Return the signer. Expiry is not checked, so that stored documents stay verifiable."""
         signer = self.identify(signed.certificate)
-        if signer.role != _SIGNER_ROLES[kind]:
-            raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
-        try:
-            # libsodium takes 60% of OpenSSL's time, and also refuses points of small order.
-            VerifyKey(signer.public_key).verify(_CONTEXTS[kind] + signed.payload, signed.signature)
-        except CryptoError:
-            raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
+        check_signature(kind, signed, signer)
         return signer
 
     def load_revocation_list(self, pem: bytes) -> RevocationList:

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.protocol import errors
 from riverbend.protocol.encoding import decode, encode
@@ -69,6 +70,8 @@ class Connection(asyncio.Protocol):
     """
 
     peer: Identity
+    # In DER, as in Signed.certificate.
+    peer_certificate: bytes
 
     def __init__(self, on_open: Callable[["Connection"], None] | None = None) -> None:
         self.on_message: Callable[[Connection, int, bytes], None] | None = None
@@ -187,6 +190,7 @@ class Connection(asyncio.Protocol):
         try:
             if certificate := transport.get_extra_info("peer_certificate"):
                 self.peer = read_identity(certificate)
+                self.peer_certificate = certificate.public_bytes(Encoding.DER)
             if self._on_open:
                 self._on_open(self)
         except RiverbendError as error:
