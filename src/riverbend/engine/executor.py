@@ -1,10 +1,10 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
-import collections
 import contextlib
 import gc
-import heapq
+import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +15,10 @@ from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block, BlockTooLargeError
 from riverbend.engine.operators.cells import create_key_indexes
 from riverbend.engine.operators.planner import bind_relation
+from riverbend.engine.operators.rows import SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
 from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
+from riverbend.engine.scalars.operands import draw_serial_number
 from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.vectors import UnsupportedError
@@ -34,6 +36,14 @@ _MAX_ATTEMPT_COUNT = 3
 _FALLBACK_ERRORS = (UnsupportedError, MemoryError, InvalidRequestError, RuntimeError)
 
 
+class _Scan(NamedTuple):
+    """The same aggregation of some runs, which advance together block by block."""
+
+    aggregations: Sequence[Aggregation]
+    # No parameter affects an operand whose serial number is lower.
+    min_serial_number: int
+
+
 class PreparedStatistic:
     """A plan on one snapshot. It keeps lookup tables that no parameter affects, but no results."""
 
@@ -45,12 +55,13 @@ class PreparedStatistic:
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
+        # The row count of a first block, by the index of the aggregation, its cost class, and
+        # whether several runs share the block.
+        self._block_row_counts: dict[tuple[int, int, bool], int] = {}
+        self._first_block_row_count = FIRST_BLOCK_ROW_COUNT
         # Binding once builds every table that no parameter affects, so that no run has to.
-        self._block_row_counts = [FIRST_BLOCK_ROW_COUNT] * len(plan.aggregations)
         with contextlib.suppress(*_FALLBACK_ERRORS), limit_allocations():
-            for index, item in enumerate(self._bind_aggregations(_create_sample_parameters(plan))):
-                cost = min(max(item.source.cost, 1 / 32), 8)
-                self._block_row_counts[index] = int(FIRST_BLOCK_ROW_COUNT / cost)
+            list(self._bind_aggregations(_create_sample_parameters(plan)))
         limit_static_cache(self, self._static_cache)
 
     def execute(
@@ -87,7 +98,9 @@ class PreparedStatistic:
                 self._static_cache.clear()
                 gc.collect()
                 # Blocks adapt to the memory that they take, so usually the first was too large.
-                self._block_row_counts = [max(count // 32, 1) for count in self._block_row_counts]
+                self._first_block_row_count //= 32
+                for key, count in self._block_row_counts.items():
+                    self._block_row_counts[key] = max(count // 32, 1)
         raise UnsupportedError("the kernels need more than MAX_EXECUTION_BYTES")
 
     def execute_batch(
@@ -115,41 +128,41 @@ class PreparedStatistic:
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
         )
+        min_serial_number = draw_serial_number()
         for index, aggregations in enumerate(
             zip(*map(self._bind_aggregations, batch), strict=True)
         ):
-            scans = [
-                self._scan_ranges(item, index, ranges, len(batch) > 1) for item in aggregations
-            ]
-            # Merging advances the scan that is furthest behind, so it finds its rows in the cache.
-            collections.deque(heapq.merge(*scans), maxlen=0)
+            # Runs that read very different shares of the rows need blocks of different sizes.
+            groups: dict[int, list[Aggregation]] = {}
+            for item in aggregations:
+                cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
+                groups.setdefault(cost_class, []).append(item)
+            for cost_class, group in groups.items():
+                self._scan_ranges(_Scan(group, min_serial_number), index, cost_class, ranges)
             for run_values, aggregation in zip(values, aggregations, strict=True):
                 run_values += aggregation.collect_values()
         return list(map(np.concatenate, values))
 
     def _scan_ranges(
         self,
-        aggregation: Aggregation,
+        scan: _Scan,
         index: int,
+        cost_class: int,
         ranges: list[tuple[SegmentVectors, int, int]],
-        is_shared: bool,
-    ) -> Iterator[tuple[int, int]]:
-        """Add all ranges to the aggregation at index. Yield each block's position before it."""
-        row_count = self._block_row_counts[index]
+    ) -> None:
+        """Add all ranges to the runs' aggregations at index, which read about 4**cost_class."""
+        key = index, cost_class, len(scan.aggregations) > 1
+        row_count = self._block_row_counts.get(key) or max(
+            int(self._first_block_row_count / 4**cost_class), 1
+        )
         max_stored_rows = self._plan.aggregations[index].max_stored_rows
-        for range_index, (segment, first, end) in enumerate(ranges):
+        for segment, first, end in ranges:
             if max_stored_rows < self._storage.max_patient_row_count:
                 end = min(end, segment.count_small_patients(max_stored_rows))
-            # The next segment starts with small patients, so it takes the first block's size.
-            block_row_count, is_first = row_count, True
-            while first < end:
-                yield range_index, first
-                first, block_row_count = _add_block(
-                    aggregation, segment, first, end, block_row_count, is_shared
-                )
-                if is_first:
-                    row_count, is_first = block_row_count, False
-        self._block_row_counts[index] = row_count
+            if first < end:
+                # The next segment starts with small patients, so it takes the first block's size.
+                row_count = _add_range(scan, segment, first, end, row_count)
+        self._block_row_counts[key] = row_count
 
     def _bind_aggregations(self, parameters: Parameters) -> Iterator[Aggregation]:
         for aggregation, key_indexes in zip(
@@ -165,43 +178,55 @@ def _create_sample_parameters(plan: Plan) -> Parameters:
     return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
 
 
-def _add_block(
-    aggregation: Aggregation,
-    segment: SegmentVectors,
-    first: int,
-    end: int,
-    row_count: int,
-    is_shared: bool,
-) -> tuple[int, int]:
-    """Add a block of about row_count rows from the start of a range of patients.
+def _add_range(scan: _Scan, segment: SegmentVectors, first: int, end: int, row_count: int) -> int:
+    """Add a range of patients in blocks, the first of about row_count rows.
 
-    Return the next patient, and the row count that would have suited the block. If is_shared,
-    other runs read the same rows next, so the stored arrays have to fit the cache too.
+    Return the row count that would have suited that first block.
     """
-    offsets = segment.integers["offsets"]
-    while True:
-        remaining = offsets[end] - offsets[first]
-        block_count = max(round(remaining / row_count), 1)
-        # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
-        row_limit = offsets[first] + remaining // block_count
+    offsets, first_row_count = segment.integers["offsets"], 0
+    while first < end:
+        first_row = offsets[first]
+        remaining = offsets[end] - first_row
+        block_count, last = round(remaining / row_count), end
         if block_count > 1:
-            row_limit = segment.align_row(row_limit, offsets[first])
-        last = segment.find_patient(row_limit, first + 1, end)
-        length = offsets[last] - offsets[first]
-        kernels.reset_peak_bytes()
-        block = Block(segment, first, last)
+            # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
+            row_limit = segment.align_row(first_row + remaining // block_count, first_row)
+            last = segment.find_patient(row_limit, first + 1, end)
+        suitable_count = _add_block(scan, segment, first, last)
+        row_count = max(min(suitable_count, 8 * max(row_count, offsets[last] - first_row)), 1)
+        first, first_row_count = last, first_row_count or row_count
+    return first_row_count
+
+
+def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> int:
+    """Add one block of patients, and return the row count that would have suited it."""
+    block = Block(segment, first, end)
+    sharing = SharedRows(block, scan.min_serial_number) if len(scan.aggregations) > 1 else None
+    length, byte_count, failed = block.length, 0, []
+    kernels.reset_peak_bytes()
+    for aggregation in scan.aggregations:
         try:
             aggregation.add_block(block)
         except BlockTooLargeError:
-            if last == first + 1:
-                raise UnsupportedError("one patient has too many pairs of rows") from None
-            row_count = max(length // 4, 1)
-            continue
-        byte_count = kernels.reset_peak_bytes()
-        if is_shared:
-            byte_count = (2 * byte_count + block.stored_byte_count) // 3
-        suitable_count = length * TARGET_BLOCK_BYTES // max(byte_count, 1)
-        return last, max(min(suitable_count, 8 * max(row_count, length)), 1)
+            failed.append(aggregation)
+        if sharing:
+            sharing.end_run()
+        byte_count = max(byte_count, kernels.reset_peak_bytes())
+    stored_byte_count = block.stored_byte_count
+    if sharing:
+        sharing.close()
+    del block
+    byte_count += kernels.reset_peak_bytes()
+    if failed:
+        if end == first + 1:
+            raise UnsupportedError("one patient has too many pairs of rows")
+        return _add_range(
+            _Scan(failed, scan.min_serial_number), segment, first, end, max(length // 4, 1)
+        )
+    if sharing:
+        # The next run reads the same rows, so the stored arrays have to fit the cache too.
+        byte_count = byte_count // 2 + stored_byte_count // 5
+    return length * TARGET_BLOCK_BYTES // max(byte_count, 1)
 
 
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:

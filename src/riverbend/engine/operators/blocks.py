@@ -259,8 +259,15 @@ class ProjectionRows(Rows):
         return self._block.is_projected(self._prefix, operand)
 
 
-def read_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
+def read_partition(block: Block, prefix: str, partition: int) -> Rows:
     """Return the rows of block that are in one partition of a projection."""
+    if block.sharing:
+        key = prefix, partition
+        return block.sharing.reuse_rows(key, partial(_find_partition, block, *key))
+    return _find_partition(block, prefix, partition)
+
+
+def _find_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
     segment = block.segment
     offsets, row_numbers = (segment.integers[prefix + name] for name in ("offsets", ROW_NAME))
     first, end = offsets[partition], offsets[partition + 1]

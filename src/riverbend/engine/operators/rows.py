@@ -6,6 +6,7 @@ aggregate, the runs and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -35,6 +36,8 @@ class Rows:
 
     # Whether find_groups costs less than `groups`, which is so for the rows of a projection.
     finds_groups_directly = False
+    # Set if the other runs of a batch read the same object.
+    sharing: "SharedRows | None" = None
 
     def __init__(self) -> None:
         self.vectors: dict[Operand, Vector] = {}
@@ -98,6 +101,12 @@ class Rows:
     def compute_vector(self, operand: Operand) -> Vector:
         """Return the codes of an operand that is read for the first time."""
         return operand.compute(self) if operand.compute else self.load_column(operand)
+
+    def forget_operands(self, min_serial_number: int) -> None:
+        """Free what has been computed for the operands from min_serial_number on."""
+        for operand in [item for item in self.vectors if item.serial_number >= min_serial_number]:
+            del self.vectors[operand]
+        self.arrays = {}
 
     def load_column(self, column: Operand) -> Vector:
         """Return the codes of a column that is read for the first time."""
@@ -181,6 +190,10 @@ class Subset(Rows):
 
     def is_unique(self, operand: Operand) -> bool:
         return self.parent.is_unique(operand)
+
+    def forget_operands(self, min_serial_number: int) -> None:
+        super().forget_operands(min_serial_number)
+        self._lifted_masks.clear()
 
     def lift_mask(self, mask: Vector) -> Vector:
         """Return a mask of these rows as a mask of the parent's."""
@@ -360,6 +373,59 @@ class Repeated(Rows):
         return broadcast_vector(self._source.get_vector(operand), self._repeats)
 
 
+class SharedRows:
+    """The rows of one block that no parameter affects, which the runs of a batch compute once."""
+
+    def __init__(self, block: Rows, min_serial_number: int) -> None:
+        # Older operands are static. The others belong to one of the runs.
+        self.min_serial_number = min_serial_number
+        self._rows_by_key: dict[object, Rows] = {}
+        self._masks: dict[Rows, Vector] = {}
+        self._members = [block]
+        block.sharing = self
+
+    def reuse_rows(self, key: object, create: Callable[[], Rows]) -> Rows:
+        """Return create(), which depends only on key and the block."""
+        rows = self._rows_by_key.get(key)
+        if rows is None:
+            member = rows = self._rows_by_key[key] = create()
+            while member.sharing is None:
+                member.sharing = self
+                self._members.append(member)
+                member = member.parent if isinstance(member, Subset) else member
+        return rows
+
+    def filter_rows(self, rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
+        """Implement filter_rows for a member. Its static predicates are tested first, and once."""
+        limit = self.min_serial_number
+        shared = [item for item in predicates if item.serial_number < limit]
+        if mask is not None or len(shared) < len(predicates):
+            # A computed predicate could cost more on all rows than on each run's few.
+            shared = [item for item in shared if rows.is_stored(item.source)]
+        if not shared:
+            return _apply_predicates(rows, predicates, mask)
+        subset = self.reuse_rows((rows, *shared), partial(_apply_predicates, rows, shared, None))
+        if mask is None and len(shared) == len(predicates):
+            return subset
+        if subset is not rows:
+            if subset not in self._masks:
+                self._masks[subset] = find_mask(subset, rows)
+            shared_mask = self._masks[subset]
+            mask = shared_mask if mask is None else kernels.combine_bits(AND, mask, shared_mask)
+        return _apply_predicates(rows, [item for item in predicates if item not in shared], mask)
+
+    def end_run(self) -> None:
+        """Free the vectors that only the last run could use."""
+        for rows in self._members:
+            rows.forget_operands(self.min_serial_number)
+
+    def close(self) -> None:
+        """Break the reference cycles, so that the block's vectors are freed at once."""
+        self._members.clear()
+        self._rows_by_key.clear()
+        self._masks.clear()
+
+
 def select_rows(rows: Rows, mask: Vector) -> Rows:
     """Return the rows in mask."""
     return rows if is_full(mask) else Subset(rows, mask)
@@ -377,6 +443,12 @@ def is_sparse(mask: Vector) -> bool:
 
 def filter_rows(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None = None) -> Rows:
     """Return the rows for which all predicates hold, among those in mask if there is one."""
+    if rows.sharing and predicates:
+        return rows.sharing.filter_rows(rows, predicates, mask)
+    return _apply_predicates(rows, predicates, mask)
+
+
+def _apply_predicates(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
     for predicate in predicates:
         if mask is not None and not rows.is_stored(predicate.source) and is_sparse(mask):
             rows, mask = Subset(rows, mask), None

@@ -1,5 +1,6 @@
 """Operands and predicates: expressions that are bound to kernel calls for one run's parameters."""
 
+import itertools
 import weakref
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, NamedTuple, Protocol
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 # Each column has a token, and an operand knows the tokens of the columns that it reads.
 Tokens = frozenset[object]
 NO_TOKENS: Tokens = frozenset()
+# Returns a larger number on each call.
+draw_serial_number = itertools.count().__next__
 
 
 class RowSource(Protocol):
@@ -91,6 +94,8 @@ class Operand:
         self.tokens = tokens
         # None for a column, which the rows load themselves.
         self.compute = compute
+        # An operand that is older than a run's binding has been kept, so no parameter affects it.
+        self.serial_number = draw_serial_number()
 
     def get_array(self, rows: RowSource) -> Array:
         """Return the values for rows."""
