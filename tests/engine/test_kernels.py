@@ -323,21 +323,52 @@ def test_a_merge_is_stable():
         )
 
 
+def keep_cyclic_windows(mask, starts, seeds, limit):
+    """Return the bounded mask, and the set bits of each run before the bound."""
+    offsets, runs = np.flatnonzero(starts), np.cumsum(starts) - 1
+    before = np.append(0, np.cumsum(mask))
+    counts = before[np.append(offsets, len(mask))[1:]] - before[offsets]
+    ranks = before[:-1] - before[offsets][runs] - (seeds * counts >> 16)[runs]
+    return mask & (ranks % np.maximum(counts, 1)[runs] < limit), counts
+
+
 @pytest.mark.parametrize("limit", [1, 3, 63, 64, 200])
 def test_the_bound_keeps_a_cyclic_window(limit):
     for generator, length, mask, starts in list_cases(66_000):
-        offsets, runs = np.flatnonzero(starts), np.cumsum(starts) - 1
+        offsets = np.flatnonzero(starts)
         limits, seeds = np.append(offsets, length)[1:], draw_values(generator, len(offsets), 16)
-        before = np.append(0, np.cumsum(mask))
-        counts = before[limits] - before[offsets]
-        ranks = before[:-1] - before[offsets][runs] - (seeds * counts >> 16)[runs]
-        expected = mask & (ranks % np.maximum(counts, 1)[runs] < limit)
+        expected, counts = keep_cyclic_windows(mask, starts, seeds, limit)
         for selected in (counts > limit, counts >= 0):
             ends = (from_numpy(item[selected].astype(np.uint32) + 5) for item in (offsets, limits))
             assert_equal(
                 kernels.bound_runs(from_numpy(mask), *ends, 5, from_numpy(seeds[selected]), limit),
                 expected,
             )
+
+
+@pytest.mark.parametrize("limit", [1, 2, 5, 24, 25, 55, 56, 100])
+def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
+    for seed, density in enumerate(DENSITIES):
+        generator, sizes = np.random.default_rng([seed, limit]), [*range(1, 67), 129, 700]
+        lengths = np.repeat(sizes, generator.choice([0, 1, 2, 7, 33, 70, 1024, 1100], len(sizes)))
+        offsets = np.append(0, np.cumsum(lengths)).astype(np.uint32)
+        mask, starts = generator.random(offsets[-1]) < density, np.zeros(offsets[-1], np.bool_)
+        starts[offsets[:-1]] = True
+        seeds = draw_values(generator, len(lengths), 16)
+        assert_equal(
+            kernels.bound_patients(
+                from_numpy(mask), from_numpy(offsets + 5), 5, from_numpy(seeds), limit
+            ),
+            keep_cyclic_windows(mask, starts, seeds, limit)[0],
+        )
+        # Damaged offsets give a wrong result, but AddressSanitizer sees no access outside the mask.
+        damaged = offsets + draw_values(generator, len(offsets), 32) * (
+            seeds[0] % 3 == offsets % 97
+        )
+        for vector, origin in ((damaged, 0), (offsets, 2**31), (offsets * 2, 9)):
+            arguments = from_numpy(vector), origin, from_numpy(seeds), limit
+            result = to_numpy(kernels.bound_patients(from_numpy(mask), *arguments))
+            assert not (result & ~mask).any()
 
 
 def draw_input(generator, length, size):

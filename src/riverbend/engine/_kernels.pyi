@@ -180,6 +180,11 @@ def mark_merge(a: Vector, b: Vector, /) -> Vector:
 def mark_changes(values: Vector, starts: Vector, /) -> Vector:
     """Return starts, and each element that differs from the one before, or from 0 if first."""
 
+def bound_patients(
+    mask: Vector, offsets: Vector, origin: int, seeds: Vector, limit: int, /
+) -> Vector:
+    """Like bound_runs, for runs whose lengths never decrease and that end at the next offset."""
+
 def bound_runs(
     mask: Vector, offsets: Vector, limits: Vector, origin: int, seeds: Vector, limit: int, /
 ) -> Vector:

@@ -202,7 +202,7 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
     """Add one block of patients, and return the row count that would have suited it."""
     block = Block(segment, first, end)
     sharing = SharedRows(block, scan.min_serial_number) if len(scan.aggregations) > 1 else None
-    length, byte_count, failed = block.length, 0, []
+    length, byte_count, stored_byte_count, failed = block.length, 0, 0, []
     kernels.reset_peak_bytes()
     for aggregation in scan.aggregations:
         try:
@@ -211,12 +211,14 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
             failed.append(aggregation)
         if sharing:
             sharing.end_run()
-        byte_count = max(byte_count, kernels.reset_peak_bytes())
-    stored_byte_count = block.stored_byte_count
+        byte_count += kernels.reset_peak_bytes()
+        stored_byte_count = max(stored_byte_count, block.stored_byte_count)
+        block.stored_byte_count = 0
     if sharing:
         sharing.close()
     del block
-    byte_count += kernels.reset_peak_bytes()
+    # The mean of the runs' own vectors, and those that the block has held for all of them.
+    byte_count = byte_count // len(scan.aggregations) + kernels.reset_peak_bytes()
     if failed:
         if end == first + 1:
             raise UnsupportedError("one patient has too many pairs of rows")
@@ -225,7 +227,7 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
         )
     if sharing:
         # The next run reads the same rows, so the stored arrays have to fit the cache too.
-        byte_count = byte_count // 2 + stored_byte_count // 5
+        byte_count = (2 * byte_count + stored_byte_count) // 4
     return length * TARGET_BLOCK_BYTES // max(byte_count, 1)
 
 

@@ -382,6 +382,7 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
 #include "cell_kernels.h"
 #include "plane_kernels.h"
 #include "range_kernels.h"
+#include "patient_bound_kernels.h"
 #include "tree_kernels.h"
 
 const Kernels KERNELS = {
@@ -412,6 +413,7 @@ const Kernels KERNELS = {
     .copy_byte_ranges = copy_byte_ranges,
     .copy_bit_ranges = copy_bit_ranges,
     .bound_runs = bound_runs,
+    .bound_patients = bound_patients,
     .match_planes = match_planes,
     .merge_planes = merge_planes,
 #ifdef AVX2_ONLY

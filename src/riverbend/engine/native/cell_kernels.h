@@ -1,6 +1,9 @@
 /* Kernels that count and add up rows by cell. bitmap_kernels.h includes this file. */
 
 #define PREFETCH_PART_COUNT 32
+/* The table of a shuffle that counts the set bits of a nibble. */
+#define NIBBLE_BIT_COUNTS _mm256_setr_epi64x(0x0302020102010100, 0x0403030203020201,              \
+                                             0x0302020102010100, 0x0403030203020201)
 
 /* Prefetches the parts from first up to end, out of PREFETCH_PART_COUNT, of each range. */
 KERNEL __attribute__((always_inline)) void prefetch_parts(const Prefetches *prefetches,
@@ -70,8 +73,7 @@ KERNEL __attribute__((always_inline)) void count_subsets(u64 (*totals)[8], const
     FOR_EACH_SUBSET(subset) STORE(totals[subset], counts[subset]);
 #elif defined(AVX2)
     /* A shuffle counts the bits of each low nibble. No byte's count exceeds 128. */
-    const __m256i bit_counts = _mm256_setr_epi64x(0x0302020102010100, 0x0403030203020201,
-                                                  0x0302020102010100, 0x0403030203020201);
+    const __m256i bit_counts = NIBBLE_BIT_COUNTS;
     __m256i counts[8], masks[8];
     FOR_EACH_SUBSET(subset) counts[subset] = _mm256_setzero_si256();
 #pragma GCC unroll 2

@@ -233,6 +233,7 @@ static PyMethodDef methods[] = {
     METHOD(mark_merge),
     METHOD(mark_changes),
     METHOD(bound_runs),
+    METHOD(bound_patients),
     METHOD(copy_ranges),
     METHOD(match_planes),
     METHOD(merge_planes),

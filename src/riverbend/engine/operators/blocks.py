@@ -81,10 +81,9 @@ class Block(Rows):
         self.stored_byte_count += self.length // 4
         return kernels.match_tree(*tree, self.first_row, self.length, low, high, mask)
 
-    def read_patient_array(self, name: str, first: int = 0, shift: int = 0) -> Vector:
-        """Return the element at index + shift for each of the block's patients from `first` on."""
-        start, length = self.first_patient + first + shift, self.patient_count - first
-        return self.read_range(name, start, length)
+    def read_patient_array(self, name: str) -> Vector:
+        """Return the block's part of an array that has an element per patient of the segment."""
+        return self.read_range(name, self.first_patient, self.patient_count)
 
     def count_small_patients(self, max_row_count: int) -> int:
         """Return how many patients have at most max_row_count rows. They precede the others."""

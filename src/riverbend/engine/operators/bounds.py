@@ -32,9 +32,10 @@ def bound_rows(block: Block, rows: Rows, limit: int) -> Rows:
     first = block.count_small_patients(limit)
     if first == block.patient_count:
         return rows
-    offsets, limits = (block.read_patient_array("offsets", first, shift) for shift in (0, 1))
-    seeds, mask = block.read_patient_array("seeds", first), find_mask(rows, block)
-    return Subset(block, kernels.bound_runs(mask, offsets, limits, block.first_row, seeds, limit))
+    patient, count = block.first_patient + first, block.patient_count - first
+    offsets = kernels.slice_vector(block.segment.vectors["offsets"], patient, count + 1, 0)
+    seeds, mask = block.read_range("seeds", patient, count), find_mask(rows, block)
+    return Subset(block, kernels.bound_patients(mask, offsets, block.first_row, seeds, limit))
 
 
 def count_bounded_rows(rows: Rows, limit: int) -> int:

@@ -1,0 +1,127 @@
+/* The bound on stored rows. Patients are sorted by their row count, so most neighbors have runs of
+ * one length, whose positions need no offsets. bitmap_kernels.h includes this file. */
+
+#define MAX_EQUAL_RUN_COUNT 1024
+/* With up to 7 bits before it, a run fits a 32-bit lane, and a pair of runs or a field a word. */
+#define MAX_LANE_RUN_LENGTH 25
+#define MAX_FIELD_LENGTH 56
+
+/* run_count adjacent runs of `length` bits each, from the bit `begin` on. */
+typedef struct {
+    size_t begin, length, run_count;
+    const u16 *seeds;
+} EqualRuns;
+
+/* For each of field_count adjacent fields of field_length bits, flips in output the set bits of
+ * mask whose rank is set in `excess`, an expression of the field's `index` and `bits`.
+ *
+ * Every eighth field starts at the same bit of a byte. Going in such steps also keeps a load from
+ * overlapping the previous store, which would stall it. */
+#define CLEAR_EXCESSES(field_count, field_length, excess)                                          \
+    for (size_t step = (field_length) < 8 ? 32 : 8, start = 0; start < step; start++) {            \
+        size_t position = runs.begin + start * (field_length), byte = position / 8;                \
+        const u64 field = set_low_bits(field_length) << position % 8;                              \
+        for (size_t index = start; index < (field_count);                                          \
+             index += step, byte += step / 8 * (field_length)) {                                   \
+            u64 bits, result;                                                                      \
+            memcpy(&bits, (const u8 *)mask + byte, 8);                                             \
+            memcpy(&result, (u8 *)output + byte, 8);                                               \
+            bits &= field;                                                                         \
+            result ^= deposit_bits(excess, bits);                                                  \
+            memcpy((u8 *)output + byte, &result, 8);                                               \
+        }                                                                                          \
+    }
+
+/* Returns the ranks outside the cyclic window, among `count` set bits. */
+KERNEL u64 find_excess(u64 window, size_t count, size_t seed) {
+    size_t start = seed * count >> 16;
+    return ~(window << start | window >> (count - start));
+}
+
+#ifdef AVX2
+KERNEL __m256i count_lane_bits(__m256i lanes) {
+#ifdef AVX512
+    return _mm256_popcnt_epi32(lanes);
+#else
+    const __m256i nibble = _mm256_set1_epi8(15), counts = NIBBLE_BIT_COUNTS;
+    __m256i low = _mm256_shuffle_epi8(counts, lanes & nibble);
+    __m256i high = _mm256_shuffle_epi8(counts, _mm256_srli_epi16(lanes, 4) & nibble);
+    __m256i halves = _mm256_maddubs_epi16(_mm256_add_epi8(low, high), _mm256_set1_epi8(1));
+    return _mm256_madd_epi16(halves, _mm256_set1_epi16(1));
+#endif
+}
+
+/* Computes find_excess in 32-bit lanes, and joins each two results so that they take one deposit.
+ * runs.run_count is even. */
+KERNEL void bound_run_pairs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
+    u64 excesses[MAX_EQUAL_RUN_COUNT / 2];
+    /* Eight runs take `length` bytes. Each half of a register loads and unpacks four. */
+    u32 shift = runs.begin % 8, length = runs.length, middle = shift + 4 * length;
+    __m256i positions = _mm256_add_epi32(
+        _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 0, 1, 2, 3), _mm256_set1_epi32(length)),
+        _mm256_setr_m128i(_mm_set1_epi32(shift), _mm_set1_epi32(middle % 8)));
+    const __m256i byte_indexes = _mm256_add_epi32(
+        _mm256_mullo_epi32(_mm256_srli_epi32(positions, 3), _mm256_set1_epi32(0x01010101)),
+        _mm256_set1_epi32(0x03020100));
+    const __m256i fields = _mm256_sllv_epi32(_mm256_set1_epi32(set_low_bits(length)),
+                                             positions & _mm256_set1_epi32(7));
+    const __m256i window = _mm256_set1_epi32(set_low_bits(limit)), ones = _mm256_set1_epi32(-1);
+    const u8 *bytes = (const u8 *)mask + runs.begin / 8;
+    __m256i max_counts = _mm256_setzero_si256();
+    for (size_t run = 0; run < runs.run_count; run += 8, bytes += length) {
+        __builtin_prefetch(runs.seeds + run + MAX_EQUAL_RUN_COUNT);
+        __m256i packed =
+            _mm256_loadu2_m128i((const void *)(bytes + middle / 8), (const void *)bytes);
+        __m256i counts = count_lane_bits(_mm256_shuffle_epi8(packed, byte_indexes) & fields);
+        __m256i seeds = _mm256_cvtepu16_epi32(_mm_loadu_si128((const void *)(runs.seeds + run)));
+        __m256i starts = _mm256_mulhi_epu16(seeds, counts);
+        __m256i kept = _mm256_sllv_epi32(window, starts) |
+                       _mm256_srlv_epi32(window, _mm256_sub_epi32(counts, starts));
+        __m256i first_counts = counts & _mm256_set1_epi64x(0xffffffff);
+        __m256i joined = _mm256_andnot_si256(_mm256_sllv_epi64(ones, first_counts), kept) |
+                         _mm256_sllv_epi64(_mm256_srli_epi64(kept, 32), first_counts);
+        _mm256_storeu_si256((__m256i *)(excesses + run / 2), ~joined);
+        max_counts = _mm256_max_epi32(max_counts, counts);
+    }
+    if (_mm256_movemask_epi8(_mm256_cmpgt_epi32(max_counts, _mm256_set1_epi32(limit))))
+        CLEAR_EXCESSES(runs.run_count / 2, 2 * runs.length, excesses[index]);
+}
+#endif
+
+KERNEL void bound_equal_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
+    size_t run = 0;
+#ifdef AVX2
+    if (runs.length <= MAX_LANE_RUN_LENGTH) {
+        run = runs.run_count / 2 * 2;
+        bound_run_pairs(output, mask, (EqualRuns){runs.begin, runs.length, run, runs.seeds}, limit);
+    } else
+#endif
+        if (runs.length <= MAX_FIELD_LENGTH) {
+        const u64 window = set_low_bits(limit);
+        CLEAR_EXCESSES(runs.run_count, runs.length,
+                       find_excess(window, POPCOUNT(bits), runs.seeds[index]));
+        return;
+    }
+    for (; run < runs.run_count; run++) {
+        size_t begin = runs.begin + run * runs.length;
+        bound_run(output, mask, begin, begin + runs.length, runs.seeds[run], limit);
+    }
+}
+
+KERNEL void bound_patients(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
+                           u32 origin, const u16 *seeds, size_t patient_count, u32 limit) {
+    for (size_t first = 0, count; first < patient_count; first += count) {
+        size_t length = offsets[first + 1] - offsets[first];
+        size_t begin = MIN(offsets[first] - origin, bit_count);
+        count = MIN(patient_count - first, MAX_EQUAL_RUN_COUNT);
+        __builtin_prefetch((const void *)((uintptr_t)(offsets + first) + 8 * MAX_EQUAL_RUN_COUNT));
+        /* Lengths never decrease, so all are equal if their sum says so. */
+        if (offsets[first + count] - offsets[first] != count * length) {
+            size_t max_count = count;
+            for (count = 1; count < max_count; count++)
+                if (offsets[first + count + 1] - offsets[first + count] != length) break;
+        }
+        if (length > limit && begin + count * length <= bit_count)
+            bound_equal_runs(output, mask, (EqualRuns){begin, length, count, seeds + first}, limit);
+    }
+}
