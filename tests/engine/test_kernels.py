@@ -372,20 +372,23 @@ def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
 
 
 def draw_input(generator, length, size):
-    """Return the five arguments of a key or a value below size, and its code for each row."""
+    """Return the six arguments of a key or a value below size, and its code for each row."""
     width = int(generator.choice([1, 8, 16, 32, 64]))
     codes = draw_values(generator, length, max(width, 8), min(2**width, max(3000, 2 * size)))
     source = from_numpy(codes == 1 if width == 1 else codes)
-    low, span = int(generator.choice([0, 0, 9, 300])), size - 1
+    base, low = generator.choice([0, 0, 0, 9, 300], 2).tolist()
+    codes = codes.astype(np.int64) + base
     if generator.random() < 0.5:
-        return (source, low, low + span, 0, size), codes.astype(np.uint64).clip(
-            low, low + span
-        ) - low
-    span = int(generator.choice([0, 11, 200, 2000, 2900]))
+        high = low + size - 1
+        return (source, base, low, high, 0, size), (codes.clip(low, high) - low).astype(np.uint64)
+    high = low + int(generator.choice([0, 11, 200, 2000, 2900]))
     table_width = min(item for item in UNSIGNED_TYPES if size <= 2**item)
-    table = draw_values(generator, span + 1, table_width, size)
-    expected = table[codes.astype(np.int64).clip(low, low + span) - low].astype(np.uint64)
-    return (source, low, low + span, from_numpy(table), size), expected
+    table = draw_values(generator, high - low + 1, table_width, size)
+    if generator.random() < 0.5:
+        # A table of few steps takes another kernel.
+        table.sort()
+    expected = table[codes.clip(low, high) - low].astype(np.uint64)
+    return (source, base, low, high, from_numpy(table), size), expected
 
 
 @pytest.mark.parametrize(
@@ -434,8 +437,8 @@ def test_cell_totals(plane_count, key_sizes):
 @pytest.mark.parametrize("bit_count", [11, 26, 31, 32])
 def test_partial_sums_of_the_largest_values_do_not_overflow(cell_count, bit_count):
     length, value = 200_000, 2**bit_count - 1
-    key = kernels.fill_vector(length, 16, 1), 0, cell_count - 1, 0, cell_count
-    values = kernels.fill_vector(length, 32, value), 0, value, 0, value + 1
+    key = kernels.fill_vector(length, 16, 1), 0, 0, cell_count - 1, 0, cell_count
+    values = kernels.fill_vector(length, 32, value), 0, 0, value, 0, value + 1
     totals = np.zeros((2, cell_count), np.uint64)
     kernels.accumulate_cells(totals, 0, 0, 1, *key, *values)
     assert totals[:, 1].tolist() == totals.sum(axis=1).tolist() == [length, length * value]
@@ -449,13 +452,13 @@ def test_cells_stay_inside_the_totals_whatever_the_arguments():
             for size in sizes:
                 width, table_width = generator.choice(list(UNSIGNED_TYPES), 2).tolist()
                 table = draw_values(generator, generator.choice([1, 300, 3000]), table_width)
-                limits = generator.choice([0, 7, 2000, -1], 2).tolist()
+                limits = generator.choice([0, 7, 2000, -1], 3).tolist()
                 source = from_numpy(draw_values(generator, length, width))
                 arguments += source, *limits, from_numpy(table) if width < 64 else 0, size
             for row_count in (1, 2):
                 totals = np.zeros((row_count, sizes[0]), np.uint64)
                 kernels.accumulate_cells(
-                    totals, from_numpy(mask), 0, 1, *arguments[: 5 * row_count]
+                    totals, from_numpy(mask), 0, 1, *arguments[: 6 * row_count]
                 )
                 assert (
                     totals[0].sum() >= mask.sum() if row_count > 1 else totals.sum() == mask.sum()
@@ -502,8 +505,8 @@ def test_invalid_arguments_are_refused():
             bits,
             from_numpy(np.ones(9, bool)),
         ),
-        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 1, bits, 2),
-        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 1, 0, 0),
+        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 0, 1, bits, 2),
+        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 0, 1, 0, 0),
     ]
     for function, *arguments in calls:
         with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
@@ -513,7 +516,7 @@ def test_invalid_arguments_are_refused():
 # v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
 # n: any integer, t: totals, z: 0 or 1.
 SIGNATURES = {
-    "accumulate_cells": "tbzzvnnvn",
+    "accumulate_cells": "tbzzvnnnvn",
     "blend_values": "wbvv",
     "bound_runs": "b44n2n",
     "broadcast_runs": "vb",

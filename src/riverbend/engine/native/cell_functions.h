@@ -3,7 +3,7 @@
 
 #define MAX_KEY_COUNT 4
 #define MAX_VALUE_COUNT 4
-#define INPUT_ARGUMENT_COUNT 5
+#define INPUT_ARGUMENT_COUNT 6
 #define MAX_REPLICATED_CELL_COUNT 1024
 #define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
 
@@ -11,10 +11,10 @@ typedef struct {
     _Alignas(64) u64 words[PLANE_LENGTH + PADDING / 8];
 } Chunk;
 
-/* A key or a value: table[min(max(source, low), high) - low], which is less than size. */
+/* A key or a value: table[min(max(source + base, low), high) - low], which is less than size. */
 typedef struct {
     Argument source, table;
-    u64 low, high, size;
+    u64 base, low, high, size;
     int is_translated, has_steps;
     StepTable steps;
     u8 table_bytes[4][MAX_TRANSLATED_LENGTH];
@@ -61,13 +61,21 @@ static void find_steps(StepTable *table, const u8 *entries) {
     }
 }
 
-/* Limits the clamp to the source's width and the table's length, and splits the table by byte. */
+/* Moves the clamp to the source's own codes, so that only a base that exceeds low is added after
+ * it. Limits the clamp to the source's width and the table's length, and splits the table by byte.
+ */
 static void prepare_input(Input *input, size_t row_count) {
-    Argument table = input->table;
+    u64 base = input->base;
+    input->base = MAX(MIN(base, input->high), input->low) - input->low;
+    input->low -= MIN(input->low, base), input->high -= MIN(input->high, base);
     input->high = MIN(input->high, ~0ull >> (64 - MAX(input->source.bit_width, 8)));
     input->low = MIN(input->low, input->high);
     input->is_translated = input->has_steps = 0;
-    if (!table.vector) return;
+    if (!input->table.vector) return;
+    size_t first_entry = MIN(input->base, input->table.length - 1);
+    input->table.data = get_address(input->table.data, first_entry, input->table.bit_width);
+    input->table.length -= first_entry, input->base = 0;
+    Argument table = input->table;
     input->high = input->low + MIN(input->high - input->low, table.length - 1);
     size_t entry_count = input->high - input->low + 1, byte_count = table.bit_width / 8;
     input->is_translated = byte_count <= 4 && row_count >= 2048 + 8 * entry_count &&
@@ -151,6 +159,10 @@ static void *read_input(Accumulator *state, const Input *input, Selection rows, 
                     input->high, -input->low);
     if (input->table.vector) look_up_codes(&codes, input, state->spare);
     convert_codes(&codes, bit_width);
+    source = codes.data;
+    if (input->base)
+        get_typed(bit_width)->clamp(advance_codes(&codes, bit_width), source, codes.length, 0,
+                                    ~0ull, input->base);
     return (void *)codes.data;
 }
 
@@ -434,7 +446,7 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
     objects += 3;
     state->cell_count = 1 << plane_count;
     for (size_t index = 0; index < plane_count + input_count; index++) {
-        const char *format = index < plane_count ? "B" : "Vnnxn";
+        const char *format = index < plane_count ? "B" : "Vnnnxn";
         Py_ssize_t length = parse_arguments(objects, strlen(format), format, arguments);
         if (length < 0) return NULL;
         REQUIRE(index == 0 || (size_t)length == state->length);
@@ -445,9 +457,9 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
             continue;
         }
         Input *input = &state->inputs[index - plane_count];
-        input->source = arguments[0], input->table = arguments[3];
-        input->low = arguments[1].number, input->high = arguments[2].number;
-        input->size = arguments[4].number;
+        input->source = arguments[0], input->table = arguments[4];
+        input->base = arguments[1].number, input->size = arguments[5].number;
+        input->low = arguments[2].number, input->high = arguments[3].number;
         REQUIRE(input->size > 0);
         REQUIRE(!input->table.vector || (input->table.length > 0 && input->table.bit_width > 1));
         if (index - plane_count >= key_count) continue;

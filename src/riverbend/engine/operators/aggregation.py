@@ -5,6 +5,7 @@ from functools import partial, reduce
 
 import numpy as np
 
+from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.bounds import (
@@ -15,16 +16,26 @@ from riverbend.engine.operators.bounds import (
 )
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
 from riverbend.engine.operators.components import bind_outputs
-from riverbend.engine.operators.ordering import select_distinct
-from riverbend.engine.operators.rows import Rows, Subset, filter_origin, filter_rows
+from riverbend.engine.operators.ordering import mark_key_changes, select_distinct
+from riverbend.engine.operators.rows import (
+    Rows,
+    Subset,
+    filter_origin,
+    filter_rows,
+    find_mask,
+    find_origin,
+)
 from riverbend.engine.operators.totals import Addends, Total, add_addends
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.engine.vectors import invert_bits
 from riverbend.query import plan
 
 # The index of a pass, and what it adds.
 Addition = tuple[int, Addends]
+# Selecting bits skips the empty words of a sparser mask.
+_MAX_ROWS_PER_SELECTED_ROW = 32
 
 
 class Aggregation:
@@ -100,8 +111,11 @@ class Aggregation:
                 for index, total in enumerate(totals)
             ]
         is_single, is_sorted = self.source.max_row_count == 1, self.source.is_sorted(cell)
-        first_rows = rows if is_single else select_distinct(rows, [cell], is_sorted)
-        may_exceed = min(self.source.max_row_count, cell.encoding.size) > limit
+        first_rows = rows if is_single else _select_only_cells(rows, cell)
+        may_exceed = (
+            first_rows is None and min(self.source.max_row_count, cell.encoding.size) > limit
+        )
+        first_rows = first_rows or select_distinct(rows, [cell], is_sorted)
         kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
         if kept is not None:
             if any(total.conjuncts for total in totals):
@@ -135,3 +149,24 @@ class Aggregation:
             values[indexes, first_bin : first_bin + bins.shape[1]] = bins
             results.append(values[:-1].ravel())
         return results
+
+
+def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
+    """Return each patient's first row, if stored planes show that no patient has two cells.
+
+    The test reads all rows of the origin, which costs less than selecting many from the planes.
+    """
+    origin = find_origin(rows)
+    if (
+        origin is rows
+        or not cell.planes
+        or rows.length * _MAX_ROWS_PER_SELECTED_ROW < origin.length
+    ):
+        return None
+    for plane in cell.planes:
+        source = plane.source if isinstance(plane, Predicate) else None
+        if not (source and source.planes and origin.is_stored(source)):
+            return None
+    if kernels.count_bits(mark_key_changes(origin, [cell], origin.starts)) > origin.count_runs():
+        return None
+    return Subset(origin, kernels.scan_bits(find_mask(rows, origin), origin.starts, True))

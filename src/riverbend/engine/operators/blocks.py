@@ -7,6 +7,7 @@ from functools import partial, reduce
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
+from riverbend.engine.operators.packed_arrays import NarrowArray
 from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
@@ -81,9 +82,27 @@ class Block(Rows):
         self.stored_byte_count += self.length // 4
         return kernels.match_tree(*tree, self.first_row, self.length, low, high, mask)
 
-    def read_patient_array(self, name: str) -> Vector:
-        """Return the block's part of an array that has an element per patient of the segment."""
-        return self.read_range(name, self.first_patient, self.patient_count)
+    def read_patient_array(self, name: str, shift: int = 0) -> Vector:
+        """Return the element at index + shift for each of the block's patients."""
+        return self.read_range(name, self.first_patient + shift, self.patient_count)
+
+    def read_narrow_range(self, name: str, first: int, length: int) -> tuple[Vector, int] | None:
+        """Return read_range(...) as differences from a base, if the array is stored that way."""
+        array = self.segment.packed_arrays.get(name)
+        if not isinstance(array, NarrowArray):
+            return None
+        self.stored_byte_count += length * array.differences.bit_width >> 3
+        return kernels.slice_vector(array.differences, first, length, 0), array.base
+
+    def read_differences(self, operand: Operand) -> tuple[Vector, int]:
+        narrow = self.read_narrow_range(operand.stored_name, self.first_row, self.length)
+        return narrow or (self.get_vector(operand), 0)
+
+    def is_read_in_place(self, operand: Operand) -> bool:
+        name = operand.stored_name
+        return name in self.segment.vectors or isinstance(
+            self.segment.packed_arrays.get(name), NarrowArray
+        )
 
     def count_small_patients(self, max_row_count: int) -> int:
         """Return how many patients have at most max_row_count rows. They precede the others."""
@@ -173,7 +192,7 @@ class PatientRanges(GroupSubset):
 
     def _read_offsets(self, shift: int) -> Vector:
         """Return each patient's first row or, with a shift of 1, the row past its last."""
-        offsets = self._block.read_patient_array("offsets", 0, shift)
+        offsets = self._block.read_patient_array("offsets", shift)
         return kernels.compress_vector(offsets, self.groups)
 
     @cached_property
@@ -256,6 +275,9 @@ class ProjectionRows(Rows):
 
     def is_stored(self, operand: Operand | None) -> bool:
         return self._block.is_projected(self._prefix, operand)
+
+    def is_read_in_place(self, operand: Operand) -> bool:
+        return self._prefix + operand.stored_name in self._block.segment.vectors
 
 
 def read_partition(block: Block, prefix: str, partition: int) -> Rows:

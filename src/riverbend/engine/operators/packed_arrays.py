@@ -51,23 +51,23 @@ class NarrowArray:
     """An array that is stored as differences from its least element, with SparseArray's methods."""
 
     def __init__(self, vectors: dict[str, Vector], name: str) -> None:
-        base, self._differences = (vectors[name + suffix] for suffix in NARROW_SUFFIXES)
-        self._base, self._bit_width = kernels.sum_values(base), base.bit_width
+        base, self.differences = (vectors[name + suffix] for suffix in NARROW_SUFFIXES)
+        self.base, self._bit_width = kernels.sum_values(base), base.bit_width
 
     def read_range(self, first: int, length: int, mask: Vector | None) -> Vector:
-        differences = kernels.slice_vector(self._differences, first, length, 0)
+        differences = kernels.slice_vector(self.differences, first, length, 0)
         if mask is not None:
             differences = kernels.compress_vector(differences, mask)
         return self._add_base(differences)
 
     def gather_values(self, indexes: Vector) -> Vector:
-        return self._add_base(kernels.gather_values(self._differences, indexes))
+        return self._add_base(kernels.gather_values(self.differences, indexes))
 
     def copy_ranges(self, lows: Vector, highs: Vector) -> Vector:
-        return self._add_base(kernels.copy_ranges(self._differences, lows, highs))
+        return self._add_base(kernels.copy_ranges(self.differences, lows, highs))
 
     def _add_base(self, differences: Vector) -> Vector:
-        return kernels.combine_values(self._bit_width, differences, 1, 0, 0, self._base, 0)
+        return kernels.combine_values(self._bit_width, differences, 1, 0, 0, self.base, 0)
 
 
 def open_packed_arrays(vectors: dict[str, Vector]) -> dict[str, SparseArray | NarrowArray]:

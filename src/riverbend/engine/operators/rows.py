@@ -132,6 +132,14 @@ class Rows:
         """Return whether it is known that no two rows of a patient are equal in operand."""
         return bool(operand.determined_tokens) and self.is_stored(operand)
 
+    def is_read_in_place(self, operand: Operand) -> bool:
+        """Return whether read_differences(operand) only maps an array of the snapshot."""
+        return False
+
+    def read_differences(self, operand: Operand) -> tuple[Vector, int]:
+        """Return the codes of operand less a base, and that base."""
+        return self.get_vector(operand), 0
+
     def restrict_groups(self, groups: Vector) -> "Rows":
         """Return the rows whose group is in the bitmap `groups`, which is not full."""
         subset = GroupSubset(self, groups)
@@ -503,7 +511,7 @@ def find_holder(rows: Rows, operands: Sequence[Operand], may_read: bool = True) 
                 for conjunct in operand.conjuncts or (operand,):
                     if not holder.is_stored(conjunct.source):
                         return rows
-            elif operand.planes or not holder.is_stored(operand):
+            elif not holder.is_read_in_place(operand):
                 return rows
         break
     return holder

@@ -74,11 +74,11 @@ class Pass:
         if holder is rows and self.sources and not isinstance(mask, int):
             last_code = 2 ** len(planes) - 1
             merged = kernels.merge_planes(mask, *planes)
-            addends = [0, 0, 1 + self._key_count, merged, 0, last_code, 0, last_code + 1]
+            addends = [0, 0, 1 + self._key_count, merged, 0, 0, last_code, 0, last_code + 1]
         else:
             addends = [mask, len(planes), self._key_count, *planes]
         for (source, low, high, table), size in self._inputs:
-            addends += holder.get_vector(source), low, high, table, size
+            addends += *holder.read_differences(source), low, high, table, size
         return addends
 
 
