@@ -51,6 +51,14 @@ _EXIT_CODES: dict[type[Exception], int] = {
 }
 
 
+class _PandasBlocker:
+    """Hides pandas, which no command uses. PyArrow would import it, which takes 0.3 s."""
+
+    def find_spec(self, name: str, *_: object, **__: object) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError("the riverbend command does not load pandas", name=name)
+
+
 def create_app(selected_name: str) -> click.Group:
     """Return the application, with only the command selected_name loaded."""
     app = CommandGroup(
@@ -88,6 +96,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.meta_path.insert(0, _PandasBlocker())
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
     gc.set_threshold(_GC_THRESHOLD)
     exit_code: object = None

@@ -2,6 +2,7 @@
 
 import tempfile
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
 from riverbend.client import display
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
+from riverbend.protocol.cores import count_cores
 from riverbend.protocol.epsilon import to_decimal
 from riverbend.protocol.request_file import RequestDraft
 from riverbend.protocol.schema import Schema
@@ -114,7 +116,13 @@ def dry_run_draft(
         snapshot = open_snapshot(Path(directory, snapshot_id))
         exact_values = prepare_statistic(plan, snapshot).execute(decoded)
         cutoffs = count_cutoffs(plan, snapshot, decoded)
-    partials = [add_noise(plan.release, exact_values, draft.epsilon) for _ in draft.datasets]
+    # OpenDP takes 20 microseconds per value and dataset, and releases the GIL meanwhile.
+    with ThreadPoolExecutor(count_cores()) as executor:
+        partials = list(
+            executor.map(
+                lambda _: add_noise(plan.release, exact_values, draft.epsilon), draft.datasets
+            )
+        )
     table = combine_partials(plan.release, partials, draft.epsilon, decoded)
     return DryRun(
         row_count=row_count,
