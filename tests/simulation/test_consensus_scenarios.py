@@ -419,6 +419,18 @@ def test_followers_get_and_apply_unawaited_entries_with_the_next_heartbeat():
     assert [replica.node.applied_index for replica in followers] == [start_index + 3] * 2
 
 
+def test_a_commit_cancels_the_tick_for_deferred_appends():
+    scenario = Scenario(3, is_subscribed=False)
+    leader = scenario.replicas[0]
+    heartbeat_time = leader.node.core.leadership.heartbeat_time
+    scenario.wait_until(lambda: leader.node.core.leadership.heartbeat_time > heartbeat_time)
+    regular_tick_time = leader.node.tick_time
+    key = scenario.send_write(leader)
+    scenario.wait_until(lambda: leader.node.tick_time < regular_tick_time)
+    scenario.wait_until(lambda: scenario.is_acknowledged(key))
+    assert leader.node.tick_time == pytest.approx(regular_tick_time)
+
+
 def test_a_subscription_starts_at_once_survives_an_election_and_expires():
     scenario = Scenario(3, is_subscribed=False)
     first, second, subscriber = scenario.replicas

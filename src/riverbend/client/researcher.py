@@ -41,6 +41,7 @@ if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
 Epsilon = str | Decimal | int | float
+_MAX_OWN_RUN_COUNT = 1000
 
 
 class ResearcherClient(BaseClient):
@@ -48,7 +49,12 @@ class ResearcherClient(BaseClient):
 
     # A command replaces this with one that has a child process.
     combiner = Combiner()
-    _last_signed_run: Signed | None = None
+    _has_submitted_run = False
+
+    @functools.cached_property
+    def _own_runs(self) -> dict[str, Signed]:
+        """The runs that this client signed and has not read, by id. They need no verification."""
+        return {}
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
@@ -216,9 +222,12 @@ class ResearcherClient(BaseClient):
                 f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
             ) from None
         # A client that makes only one run would not recover the cost of a second handshake.
-        if self._last_signed_run:
+        if self._has_submitted_run:
             self._hub.prefer_address(status.preferred_address)
-        self._last_signed_run = signed
+        self._has_submitted_run = True
+        if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
+            self._own_runs.clear()
+        self._own_runs[run_id] = signed
         return self._read_run(run_id, status)
 
     async def find_earlier_run(
@@ -300,7 +309,7 @@ class ResearcherClient(BaseClient):
                 + (f"; it awaits {', '.join(awaited)}" if awaited else "")
             ) from None
         verifier = self.credentials.verifier
-        is_own_run = status.run == self._last_signed_run
+        is_own_run = status.run == self._own_runs.pop(run_id, None)
         if not is_own_run and verifier.verify("run", status.run).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)

@@ -49,6 +49,7 @@ class Result:
         self.signed_request = signed_request
         self.signed_run = status.run
         self.openings: dict[str, tuple[Signed, bytes]] = {}
+        value_count = request.release.value_count
         for (owner, answer), encoded in zip(run.owners.items(), status.partials, strict=True):
             if encoded is None:
                 self.excluded[owner] = "delivering" if answer == "accepted" else answer
@@ -58,7 +59,7 @@ class Result:
             plaintext = open_envelope(partial, partial_key)
             self.partials[owner] = read_values(plaintext, partial.commitment)
             self.openings[owner] = (signed, plaintext)
-            if len(self.partials[owner]) != request.release.value_count:
+            if len(self.partials[owner]) != value_count:
                 raise PermissionDeniedError(f"the partial of {owner} has the wrong length")
         self.contributors = list(self.partials)
         self.columns = [column.name for column in request.release.columns]

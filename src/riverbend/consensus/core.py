@@ -240,7 +240,7 @@ class RaftCore:
     def get_tick_delay(self) -> float:
         """Return the number of seconds after which tick is due."""
         if self.leadership:
-            due_time = self.leadership.get_due_time()
+            due_time = self.leadership.heartbeat_time
         else:
             due_time = self._campaign_time
             if self._is_campaign_extended:

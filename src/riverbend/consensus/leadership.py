@@ -307,12 +307,9 @@ class Leadership:
                 self._replicate(name, progress, is_heartbeat_due)
                 self._has_unsent_entries |= self._can_send_entries(progress)
 
-    def get_due_time(self) -> float:
-        """Return the time of the next heartbeat or deferred append."""
-        deadline = self._stall_deadline
-        if deadline is not None and self._core.clock.now < deadline < self.heartbeat_time:
-            return deadline
-        return self.heartbeat_time
+    def get_stall_delay(self) -> float:
+        """Return the seconds until spare followers get the uncommitted entries, or else 0."""
+        return max((self._stall_deadline or 0.0) - self._core.clock.now, 0.0)
 
     def _can_send_entries(self, progress: Progress) -> bool:
         log = self._core.log

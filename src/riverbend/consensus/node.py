@@ -58,7 +58,8 @@ class ConsensusNode:
         self.clock = Clock(monotonic_time)
         self.core = RaftCore(name, founding_members, stored, self.clock, draw_random)
         self.applied_index = stored.snapshot.position.index
-        self.tick_time = monotonic_time
+        # The first flush sets both. The second disregards a leader's deferred appends.
+        self.tick_time = self._regular_tick_time = math.inf
         self._applied_term = stored.snapshot.position.term
         self._state_machine = state_machine
         self._requests = RequestTracker(self.core)
@@ -159,7 +160,7 @@ class ConsensusNode:
     def tick(self) -> None:
         """Act on the timeouts that have expired."""
         self.clock.observe_delay(self.clock.monotonic_time - self.tick_time)
-        self.tick_time = math.inf
+        self.tick_time = self._regular_tick_time = math.inf
         self.core.tick()
         if self._requests.has_requests():
             self._requests.expire_requests(self.clock.monotonic_time, self._describe_failure)
@@ -186,12 +187,20 @@ class ConsensusNode:
         if core.log.cached_byte_count > _EVICTION_BYTES:
             self._evict_entries()
             core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
-        tick_delay = max(core.get_tick_delay(), _MIN_TICK_SECONDS)
-        self.tick_time = min(self.tick_time, self.clock.monotonic_time + tick_delay)
+        self._update_tick_time()
         effects = Effects(core.outbox, core.take_write_batch(), core.snapshot_source, has_more)
         core.outbox = []
         core.snapshot_source = None
         return effects
+
+    def _update_tick_time(self) -> None:
+        core, now = self.core, self.clock.monotonic_time
+        tick_time = now + max(core.get_tick_delay(), _MIN_TICK_SECONDS)
+        tick_time = self._regular_tick_time = min(self._regular_tick_time, tick_time)
+        # A commit ends the stall delay, and so cancels a wake-up that would find nothing to do.
+        if core.leadership and (stall_delay := core.leadership.get_stall_delay()):
+            tick_time = min(tick_time, self.tick_time, now + max(stall_delay, _MIN_TICK_SECONDS))
+        self.tick_time = tick_time
 
     def _deliver_local_messages(self) -> None:
         core = self.core

@@ -129,7 +129,6 @@ class Replica:
         self._log_writer = LogWriter(self._storage, on_synced, self._exit_process)
         self._is_running = True
         self._advance_clock()
-        self._node.tick_time = self._node.clock.monotonic_time
         self._flush()
 
     async def stop(self) -> None:

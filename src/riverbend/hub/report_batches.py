@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 # An owner uses this replica if it has pulled from it this recently.
 _ATTACHMENT_SECONDS = 1.0
-_MAX_GATHER_SECONDS = 0.01
+_MAX_GATHER_SECONDS = 0.02
 
 
 @dataclass(slots=True)

@@ -28,6 +28,10 @@ if TYPE_CHECKING:
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
 # With no more open runs than this, researchers are sent to the leader, which saves them three hops.
 _MAX_RUNS_AT_LEADER = 4
+# With this many open runs, admissions wait for the end of the current period. They then share a
+# commit, and at each owner a pull. Such runs spend far longer than a period in the owners' queues.
+_BUSY_RUN_COUNT = 32
+_ADMISSION_PERIOD_SECONDS = 0.025
 # Other replicas do not see this one's proposals, so this bounds how far a limit can be exceeded.
 _MAX_PROPOSED_ADMISSIONS = 128
 _MAX_ADMISSION_SECONDS = 15
@@ -144,6 +148,8 @@ class UserApi:
         def assess_run() -> OverloadedError | Undecided | None:
             return self._admission.assess_run(document, loop.time(), loop.time() - received_at)
 
+        if len(node.state.runs.running) >= _BUSY_RUN_COUNT:
+            await asyncio.sleep(_ADMISSION_PERIOD_SECONDS - received_at % _ADMISSION_PERIOD_SECONDS)
         while True:
             if not assess_run():
                 async with self._admission_slots:
