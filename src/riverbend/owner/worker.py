@@ -48,11 +48,11 @@ _TASK = (
 _MAX_REPLY_DELAY_SECONDS = 0.01
 # After this long without a task, a worker draws noise for this many runs of each statistic.
 _IDLE_SECONDS = 1.0
-_RESERVED_RUN_COUNT = 4
-_MIN_RESERVE, _MAX_RESERVE = 2048, 32_768
-# A timer that is this late shows that other processes need the CPU, so drawing noise pauses.
-_MAX_TIMER_DELAY_SECONDS = 0.01
-_REFILL_PAUSE_SECONDS = 0.5
+_RESERVED_RUN_COUNT = 8
+_MIN_RESERVE, _MAX_RESERVE = 2048, 65_536
+# After waiting this long for a core, a worker pauses its drawing: other processes need the CPU.
+_MAX_REFILL_DELAY_SECONDS = 0.001
+_REFILL_PAUSE_SECONDS = 0.2
 # Without a sleep between batches, a worker would keep its core for a whole time slice.
 _REFILL_INTERVAL_SECONDS = 0.001
 
@@ -127,23 +127,19 @@ class _Worker:
         self._plans.release_memory()
         added_count = _RESERVED_RUN_COUNT * self._plans.value_count
         self._reserve_count = min(_MIN_RESERVE + added_count, _MAX_RESERVE)
-        # delay_seconds is negative by as much as this call was late.
-        self._refill_noise(time.monotonic() + delay_seconds)
+        self._refill_noise()
 
-    def _refill_noise(self, due_time: float) -> None:
-        """Draw one short batch per timer, while no process waits for this core."""
-        loop, now = asyncio.get_running_loop(), time.monotonic()
-        if now < self._last_task_time + _IDLE_SECONDS:
+    def _refill_noise(self) -> None:
+        """Draw one short batch per timer, while no other process needs this core."""
+        loop = asyncio.get_running_loop()
+        if time.monotonic() < self._last_task_time + _IDLE_SECONDS:
             self._release_memory()
-        elif now > due_time + _MAX_TIMER_DELAY_SECONDS:
-            loop.call_later(_REFILL_PAUSE_SECONDS, self._refill_noise, now + _REFILL_PAUSE_SECONDS)
+        elif self._core_delay.measure_seconds() > _MAX_REFILL_DELAY_SECONDS:
+            loop.call_later(_REFILL_PAUSE_SECONDS, self._refill_noise)
         elif refill_reserve(self._reserve_count):
-            due_time = time.monotonic() + _REFILL_INTERVAL_SECONDS
-            loop.call_later(_REFILL_INTERVAL_SECONDS, self._refill_noise, due_time)
+            loop.call_later(_REFILL_INTERVAL_SECONDS, self._refill_noise)
         else:
             self._is_idle_work_scheduled = False
-            # The refill's waits for a core must not count against the next task.
-            self._core_delay.measure_seconds()
 
     def _run_task(self, task: object) -> object:
         match task:
