@@ -45,7 +45,16 @@ def split_runs(values, starts):
 def assert_equal(vector, expected):
     np.testing.assert_array_equal(to_numpy(vector), expected)
     if vector.bit_width == 1:
+        assert kernels.is_full(vector) == np.all(expected)
         assert kernels.count_bits(vector) == np.count_nonzero(expected)
+
+
+@pytest.mark.parametrize("length", [0, 70, 262_143, 262_144, 3_000_001])
+def test_set_bits_are_estimated_until_they_are_counted(length):
+    mask = np.random.default_rng(0).random(length) < np.linspace(0, 0.6, length)
+    vector = from_numpy(mask)
+    assert kernels.estimate_bits(vector) == pytest.approx(mask.sum(), rel=0.05)
+    assert kernels.count_bits(vector) == kernels.estimate_bits(vector) == mask.sum()
 
 
 def test_bitmap_functions():
@@ -346,10 +355,10 @@ def test_the_bound_keeps_a_cyclic_window(limit):
             )
 
 
-@pytest.mark.parametrize("limit", [1, 2, 5, 24, 25, 55, 56, 100])
+@pytest.mark.parametrize("limit", [1, 2, 5, 24, 25, 55, 56, 64, 111])
 def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
     for seed, density in enumerate(DENSITIES):
-        generator, sizes = np.random.default_rng([seed, limit]), [*range(1, 67), 129, 700]
+        generator, sizes = np.random.default_rng([seed, limit]), [*range(1, 67), 111, 112, 113, 700]
         lengths = np.repeat(sizes, generator.choice([0, 1, 2, 7, 33, 70, 1024, 1100], len(sizes)))
         offsets = np.append(0, np.cumsum(lengths)).astype(np.uint32)
         mask, starts = generator.random(offsets[-1]) < density, np.zeros(offsets[-1], np.bool_)
@@ -527,11 +536,13 @@ SIGNATURES = {
     "copy_ranges": "v44",
     "count_bits": "b",
     "divide_values": "wvn",
+    "estimate_bits": "b",
     "expand_vector": "vbn",
     "fill_vector": "nwn",
     "find_boundaries": "b",
     "gather_values": "vv",
     "is_sorted": "vbn",
+    "is_full": "b",
     "mark_changes": "vb",
     "mark_distinct": "vbn",
     "mark_merge": "44",

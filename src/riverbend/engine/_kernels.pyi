@@ -43,6 +43,12 @@ def slice_vector(vector: Vector, start: int, length: int, fill: int, /) -> Vecto
     """Return length elements from start on. Those outside vector are fill."""
 
 def count_bits(bits: Vector, /) -> int: ...
+def estimate_bits(bits: Vector, /) -> int:
+    """Return count_bits(bits) or, if that is long and not yet known, an estimate from a sample."""
+
+def is_full(bits: Vector, /) -> bool:
+    """Return whether every bit is set."""
+
 def combine_bits(truth_table: int, a: Vector, b: Vector, /) -> Vector:
     """Return bit a + 2 * b of truth_table."""
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 
+is_full = kernels.is_full
 # Truth tables for combine_bits.
 AND, OR, AND_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b0101
 # Operators for scan_runs.
@@ -99,11 +100,6 @@ def create_sequence(first: int, length: int) -> Vector:
 def invert_bits(bits: Vector) -> Vector:
     """Return NOT bits."""
     return kernels.combine_bits(NOT, bits, bits)
-
-
-def is_full(bits: Vector) -> bool:
-    """Return whether every bit is set."""
-    return kernels.count_bits(bits) == bits.length
 
 
 def match_equal(a: Vector, b: Vector | int) -> Vector:

@@ -419,6 +419,7 @@ const Kernels KERNELS = {
 #ifdef AVX2_ONLY
     .translate_steps = translate_steps,
 #endif
+    .extract_planes = extract_planes,
     .find_chunk_end = find_chunk_end,
     .count_supersets = count_supersets,
     .accumulate_narrow = accumulate_narrow,

@@ -29,14 +29,15 @@ typedef struct {
 typedef struct {
     u64 *totals;
     const u64 *mask, *planes[MAX_PLANE_COUNT];
+    /* row_count is an estimate of the rows in mask. */
     size_t length, row_count, cell_count;
     int plane_count, key_count, value_count;
     /* The keys, and then the values. */
     Input inputs[MAX_KEY_COUNT + MAX_VALUE_COUNT];
     /* The counts of count_supersets. */
     _Alignas(64) u64 superset_counts[MAX_PLANE_CELL_COUNT][8];
-    /* Four replicas of the sums of each value, or of the counts if there is no value. */
-    u64 replicas[MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
+    /* Four replicas of the counts, and of the sums of each value. */
+    u64 replicas[1 + MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
     Prefetches prefetches;
     /* Each points to one of the chunks. read_input alternates between the two of `codes`. */
     Chunk *cells, *codes[2], *spare;
@@ -239,7 +240,7 @@ static void count_by_planes(Accumulator *state, int plane_count, size_t first_wo
         planes[bit] =
             bit < plane_count ? state->planes[bit] + first_word : extracted[bit - plane_count];
     int bit_count = get_bit_count(state->cell_count - 1) - plane_count;
-    if (bit_count) get_typed(8)->extract_planes(extracted, state->cells, bit_count);
+    if (bit_count) kernels->extract_planes(extracted, (u8 *)state->cells, bit_count);
     if (!mask || row_count < PLANE_LENGTH) {
         memset(rows, 0, sizeof(Plane));
         if (mask)
@@ -340,62 +341,56 @@ static void accumulate_by_passes(Accumulator *state) {
     add_superset_counts(state);
 }
 
-/* Moves the replicas to the totals. The first sums have the count from bit count_shift on. */
+/* Moves the replicas to the totals. If count_shift is not 0, the first sums have the counts from
+ * that bit on. */
 static void flush_replicas(Accumulator *state, int count_shift) {
     size_t cell_count = state->cell_count;
-    for (int index = 0; index < MAX(state->value_count, 1); index++) {
+    for (int index = count_shift > 0; index <= state->value_count; index++) {
         u64 *replicas = state->replicas[index];
         for (size_t cell = 0; cell < cell_count; cell++) {
             u64 sum = replicas[cell] + replicas[cell_count + cell] +
                       replicas[2 * cell_count + cell] + replicas[3 * cell_count + cell];
-            u64 count = index ? 0 : sum >> count_shift;
+            u64 count = count_shift && index == 1 ? sum >> count_shift : 0;
             state->totals[cell] += count;
-            if (state->value_count)
-                state->totals[(1 + index) * cell_count + cell] += sum - (count << count_shift);
+            state->totals[index * cell_count + cell] += sum - (count << count_shift);
         }
         memset(replicas, 0, 4 * cell_count * sizeof(u64));
     }
 }
 
-/* Adds each row to replicated totals. One addition updates both the count and the first sum. */
-static void accumulate_replicated(Accumulator *state) {
+/* Adds one row at a time. If is_narrow, cells have 16 bits and values 32, and one addition to a
+ * replica updates both the count and the first sum. */
+static void accumulate_by_rows(Accumulator *state, int is_narrow) {
     const Input *values = state->inputs + state->key_count;
-    int count_shift = state->value_count ? 32 + (get_bit_count(values->size - 1) + 1) / 2 : 0;
-    size_t pending_count = 0;
-    for (int index = 0; index < MAX(state->value_count, 1); index++)
-        memset(state->replicas[index], 0, 4 * state->cell_count * sizeof(u64));
+    size_t cell_count = state->cell_count, pending_count = 0;
+    size_t stride =
+        cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16) ? cell_count : 0;
+    int count_shift = stride && is_narrow && state->value_count
+                          ? 32 + (get_bit_count(values->size - 1) + 1) / 2
+                          : 0;
+    int first_index = count_shift > 0;
+    for (int index = first_index; index <= state->value_count; index++)
+        memset(state->replicas[index], 0, 4 * stride * sizeof(u64));
     FOR_EACH_CHUNK(rows) {
         if ((pending_count += rows.row_count) > ~0ull >> count_shift) {
             flush_replicas(state, count_shift);
             pending_count = rows.row_count;
         }
-        compute_cells(state, rows, 1, 16);
-        for (int index = 0; index < MAX(state->value_count, 1); index++)
-            kernels->accumulate_narrow(
-                state->replicas[index], state->cell_count, (u16 *)state->cells,
-                state->value_count ? read_input(state, values + index, rows, 32) : NULL,
-                index ? 0 : 1ull << count_shift, rows.row_count, &state->prefetches);
-    }
-    flush_replicas(state, count_shift);
-}
-
-/* Adds each row to the totals themselves. If is_narrow, cells have 16 bits and values 32. */
-static void accumulate_directly(Accumulator *state, int is_narrow) {
-    FOR_EACH_CHUNK(rows) {
         compute_cells(state, rows, 1, is_narrow ? 16 : 32);
-        for (int index = 0; index <= state->value_count; index++) {
-            u64 *totals = state->totals + index * state->cell_count;
-            const void *values = index ? read_input(state,
-                                                    &state->inputs[state->key_count + index - 1],
-                                                    rows, is_narrow ? 32 : 64)
-                                       : NULL;
+        for (int index = first_index; index <= state->value_count; index++) {
+            u64 *totals = stride ? state->replicas[index] : state->totals + index * cell_count;
+            void *codes =
+                index ? read_input(state, values + index - 1, rows, is_narrow ? 32 : 64) : NULL;
             if (is_narrow)
-                kernels->accumulate_narrow(totals, 0, (u16 *)state->cells, values, !index,
+                kernels->accumulate_narrow(totals, stride, (u16 *)state->cells, codes,
+                                           index == first_index ? 1ull << count_shift : 0,
                                            rows.row_count, &state->prefetches);
             else
-                kernels->accumulate_wide(totals, (u32 *)state->cells, values, rows.row_count);
+                kernels->accumulate_wide(totals, stride, (u32 *)state->cells, codes,
+                                         rows.row_count);
         }
     }
+    if (stride) flush_replicas(state, count_shift);
 }
 
 /* Chooses the cheapest method. Costs are in passes of count_supersets over one cell. */
@@ -426,10 +421,8 @@ static void accumulate_rows(Accumulator *state) {
     else if (cell_count == 1 || (cell_count <= MAX_PLANE_CELL_COUNT &&
                                  pass_cost <= MAX(state->value_count, 1) * scalar_cost))
         accumulate_by_passes(state);
-    else if (is_narrow && cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16))
-        accumulate_replicated(state);
     else
-        accumulate_directly(state, is_narrow);
+        accumulate_by_rows(state, is_narrow);
 }
 
 /* Reads the arguments that follow the totals into state. Returns None, or NULL after an error. */
@@ -469,10 +462,7 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
     REQUIRE(!mask.vector || (mask.bit_width == 1 && mask.length == state->length));
     state->plane_count = plane_count, state->key_count = key_count;
     state->value_count = input_count - key_count;
-    /* The number of selected rows only matters for inputs that could be selected first. */
-    state->row_count = mask.vector && (input_count || state->cell_count > 16)
-                           ? count_set_bits(mask.vector)
-                           : state->length;
+    state->row_count = mask.vector ? estimate_set_bits(mask.vector) : state->length;
     state->mask = mask.data;
     Py_RETURN_NONE;
 }

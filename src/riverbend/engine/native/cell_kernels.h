@@ -40,6 +40,30 @@ KERNEL void translate_steps(u8 *restrict output, const StepTable *table, const u
 }
 #endif
 
+/* Writes each of the lowest bit_count bits of PLANE_LENGTH codes as a plane. */
+KERNEL void extract_planes(Plane *planes, const u8 *codes, int bit_count) {
+    for (int word = 0; word < PLANE_WORD_COUNT; word += 4, codes += 256)
+        for (int bit = 0; bit < bit_count; bit++) {
+#if defined(AVX512)
+            /* volatile keeps the compiler from collecting the masks in a register. */
+            for (int part = 0; part < 4; part++)
+                ((volatile u64 *)planes[bit])[word + part] =
+                    _mm512_test_epi8_mask(LOAD(codes + 64 * part), _mm512_set1_epi8(1 << bit));
+#elif defined(AVX2)
+            for (int part = 0; part < 8; part++)
+                ((volatile u32 *)planes[bit])[2 * word + part] = _mm256_movemask_epi8(
+                    _mm256_sllv_epi32(LOAD_256(codes + 32 * part), _mm256_set1_epi32(7 - bit)));
+#else
+            for (int part = 0; part < 4; part++) {
+                u8 flags[64];
+                for (int index = 0; index < 64; index++)
+                    flags[index] = -(codes[64 * part + index] >> bit & 1);
+                planes[bit][word + part] = pack_flags(flags);
+            }
+#endif
+        }
+}
+
 /* Returns the end of the longest range from `first`, a multiple of 512, that has at most
  * PLANE_LENGTH set bits and ends at such a multiple or at length. Sets row_count to those bits. */
 KERNEL size_t find_chunk_end(const u64 *mask, size_t first, size_t length, size_t *row_count) {
@@ -117,9 +141,12 @@ KERNEL void count_supersets(u64 (*counts)[8], size_t cell_count, const u64 *cons
             size_t rest = index & (index - 1);
             const u64 *others = rest ? intersections[rest] : rows;
             const u64 *plane = planes[3 + __builtin_ctzll(index)];
+            u64 any_row = 0;
 #pragma GCC ivdep
             for (int word = 0; word < PLANE_WORD_COUNT; word++)
-                intersections[index][word] = others[word] & plane[word];
+                any_row |= intersections[index][word] = others[word] & plane[word];
+            /* Declared domains are often wider than the data. */
+            if (!any_row) continue;
             mask = intersections[index];
         }
         size_t remaining = cell_count - 8 * index;
@@ -153,8 +180,13 @@ KERNEL void accumulate_narrow(u64 *totals, size_t stride, const u16 *cells, cons
     for (; index < length; index++) totals[cells[index]] += (values ? values[index] : 0) + addend;
 }
 
-/* Adds each value, or 1 if values is NULL, to its cell. */
-KERNEL void accumulate_wide(u64 *totals, const u32 *cells, const u64 *values, size_t length) {
-    for (size_t index = 0; index < length; index++)
-        totals[cells[index]] += values ? values[index] : 1;
+/* Like accumulate_narrow. It adds each value, or 1 if values is NULL. */
+KERNEL void accumulate_wide(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
+                            size_t length) {
+    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
+    size_t index = 0;
+    for (; index + 4 <= length; index += 4)
+        for (int row = 0; row < 4; row++)
+            tables[row][cells[index + row]] += values ? values[index + row] : 1;
+    for (; index < length; index++) totals[cells[index]] += values ? values[index] : 1;
 }

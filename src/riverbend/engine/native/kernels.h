@@ -126,7 +126,6 @@ typedef struct {
                             size_t length, int operator);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
-    void (*extract_planes)(Plane *planes, const void *input, int bit_count);
     /* No lane's sum over length / (512 / width) values may exceed the width. */
     void (*sum_by_cell)(u64 *totals, size_t cell_count, const void *cells, const void *values,
                         size_t length);
@@ -185,14 +184,16 @@ typedef struct {
                          size_t length, int truth_table);
     void (*merge_planes)(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
                          size_t length);
-    /* cell_kernels.h documents the next five. translate_steps is NULL if translate is faster. */
+    /* cell_kernels.h documents the next six. translate_steps is NULL if translate is faster. */
     void (*translate_steps)(u8 *output, const StepTable *table, const u8 *indexes, size_t length);
+    void (*extract_planes)(Plane *planes, const u8 *codes, int bit_count);
     size_t (*find_chunk_end)(const u64 *mask, size_t first, size_t length, size_t *row_count);
     void (*count_supersets)(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,
                             const u64 *rows, const Prefetches *prefetches);
     void (*accumulate_narrow)(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
                               u64 addend, size_t length, const Prefetches *prefetches);
-    void (*accumulate_wide)(u64 *totals, const u32 *cells, const u64 *values, size_t length);
+    void (*accumulate_wide)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
+                            size_t length);
 } Kernels;
 
 extern const Kernels portable_kernels;

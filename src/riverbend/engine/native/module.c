@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
+#define SAMPLE_LINE_COUNT 64
 
 static const Kernels *kernels = &portable_kernels;
 
@@ -104,6 +105,17 @@ static size_t count_set_bits(Vector *vector) {
     return vector->set_count;
 }
 
+/* Counts the set bits of a short vector, and otherwise extrapolates from some cache lines. */
+static size_t estimate_set_bits(Vector *vector) {
+    size_t line_count = vector->length / 512, count = 0;
+    if (vector->set_count >= 0 || line_count < 8 * SAMPLE_LINE_COUNT) return count_set_bits(vector);
+    for (size_t sample = 0; sample < SAMPLE_LINE_COUNT; sample++) {
+        size_t line = (2 * sample + 1) * line_count / (2 * SAMPLE_LINE_COUNT);
+        count += kernels->count_bits((u64 *)vector->data + 8 * line, 512);
+    }
+    return count * vector->length / (512 * SAMPLE_LINE_COUNT);
+}
+
 static int has_first_start(Argument starts) { return !starts.length || *(u64 *)starts.data & 1; }
 
 static void fill_elements(void *output, size_t length, int bit_width, u64 number) {
@@ -200,6 +212,8 @@ static PyMethodDef methods[] = {
     METHOD(fill_vector),
     METHOD(slice_vector),
     METHOD(count_bits),
+    METHOD(estimate_bits),
+    METHOD(is_full),
     METHOD(combine_bits),
     METHOD(find_boundaries),
     METHOD(set_bits),

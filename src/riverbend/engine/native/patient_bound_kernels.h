@@ -12,17 +12,18 @@ typedef struct {
     const u16 *seeds;
 } EqualRuns;
 
-/* For each of field_count adjacent fields of field_length bits, flips in output the set bits of
- * mask whose rank is set in `excess`, an expression of the field's `index` and `bits`.
+/* For each of field_count fields of field_length bits, which start `stride` bits apart from the bit
+ * `begin` on, flips in output the set bits of mask whose rank is set in `excess`. That is an
+ * expression of the field's `index` and `bits`.
  *
  * Every eighth field starts at the same bit of a byte. Going in such steps also keeps a load from
  * overlapping the previous store, which would stall it. */
-#define CLEAR_EXCESSES(field_count, field_length, excess)                                          \
-    for (size_t step = (field_length) < 8 ? 32 : 8, start = 0; start < step; start++) {            \
-        size_t position = runs.begin + start * (field_length), byte = position / 8;                \
+#define CLEAR_EXCESSES(begin, stride, field_count, field_length, excess)                           \
+    for (size_t step = (stride) < 8 ? 32 : 8, start = 0; start < step; start++) {                  \
+        size_t position = (begin) + start * (stride), byte = position / 8;                         \
         const u64 field = set_low_bits(field_length) << position % 8;                              \
         for (size_t index = start; index < (field_count);                                          \
-             index += step, byte += step / 8 * (field_length)) {                                   \
+             index += step, byte += step / 8 * (stride)) {                                         \
             u64 bits, result;                                                                      \
             memcpy(&bits, (const u8 *)mask + byte, 8);                                             \
             memcpy(&result, (u8 *)output + byte, 8);                                               \
@@ -84,27 +85,50 @@ KERNEL void bound_run_pairs(u64 *output, const u64 *mask, EqualRuns runs, u32 li
         max_counts = _mm256_max_epi32(max_counts, counts);
     }
     if (_mm256_movemask_epi8(_mm256_cmpgt_epi32(max_counts, _mm256_set1_epi32(limit))))
-        CLEAR_EXCESSES(runs.run_count / 2, 2 * runs.length, excesses[index]);
+        CLEAR_EXCESSES(runs.begin, 2 * length, runs.run_count / 2, 2 * length, excesses[index]);
 }
 #endif
 
+/* Bounds runs that are longer than one field and at most as long as two. */
+KERNEL void bound_split_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
+    u64 excesses[2][MAX_EQUAL_RUN_COUNT], bits[2];
+    const unsigned __int128 window = ((unsigned __int128)1 << limit) - 1;
+    size_t lengths[2] = {MAX_FIELD_LENGTH, runs.length - MAX_FIELD_LENGTH}, max_count = 0;
+    for (size_t run = 0, begin = runs.begin; run < runs.run_count; run++, begin += runs.length) {
+        for (int part = 0; part < 2; part++) {
+            memcpy(&bits[part], (const u8 *)mask + begin / 8 + part * MAX_FIELD_LENGTH / 8, 8);
+            bits[part] = keep_low_bits(bits[part] >> begin % 8, lengths[part]);
+        }
+        size_t count = POPCOUNT(bits[0]) + POPCOUNT(bits[1]), start = runs.seeds[run] * count >> 16;
+        unsigned __int128 excess = ~(window << start | window >> (count - start));
+        excesses[0][run] = excess, excesses[1][run] = excess >> POPCOUNT(bits[0]) % 64;
+        max_count = MAX(max_count, count);
+    }
+    for (int part = 0; part < 2 && max_count > limit; part++)
+        CLEAR_EXCESSES(runs.begin + part * MAX_FIELD_LENGTH, runs.length, runs.run_count,
+                       lengths[part], excesses[part][index]);
+}
+
+/* runs.length exceeds limit. */
 KERNEL void bound_equal_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
-    size_t run = 0;
 #ifdef AVX2
     if (runs.length <= MAX_LANE_RUN_LENGTH) {
-        run = runs.run_count / 2 * 2;
-        bound_run_pairs(output, mask, (EqualRuns){runs.begin, runs.length, run, runs.seeds}, limit);
-    } else
-#endif
-        if (runs.length <= MAX_FIELD_LENGTH) {
-        const u64 window = set_low_bits(limit);
-        CLEAR_EXCESSES(runs.run_count, runs.length,
-                       find_excess(window, POPCOUNT(bits), runs.seeds[index]));
-        return;
+        size_t count = runs.run_count / 2 * 2;
+        bound_run_pairs(output, mask, (EqualRuns){runs.begin, runs.length, count, runs.seeds},
+                        limit);
+        runs.begin += count * runs.length, runs.seeds += count, runs.run_count -= count;
+        if (!runs.run_count) return;
     }
-    for (; run < runs.run_count; run++) {
-        size_t begin = runs.begin + run * runs.length;
-        bound_run(output, mask, begin, begin + runs.length, runs.seeds[run], limit);
+#endif
+    if (runs.length <= MAX_FIELD_LENGTH) {
+        const u64 window = set_low_bits(limit);
+        CLEAR_EXCESSES(runs.begin, runs.length, runs.run_count, runs.length,
+                       find_excess(window, POPCOUNT(bits), runs.seeds[index]));
+    } else if (runs.length <= 2 * MAX_FIELD_LENGTH) {
+        bound_split_runs(output, mask, runs, limit);
+    } else {
+        for (size_t run = 0, begin = runs.begin; run < runs.run_count; run++, begin += runs.length)
+            bound_run(output, mask, begin, begin + runs.length, runs.seeds[run], limit);
     }
 }
 

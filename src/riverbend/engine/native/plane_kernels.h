@@ -32,6 +32,21 @@ KERNEL __attribute__((always_inline)) void merge_planes_with(u8 *output, const u
             codes =
                 _mm512_mask_add_epi8(codes, planes[bit][word], codes, _mm512_set1_epi8(1 << bit));
         STORE(output, _mm512_mask_compress_epi8(codes, selected, codes));
+#elif defined(AVX2)
+        /* A byte tests its own bit of a plane. Most masks leave at most 32 rows of a word. */
+        const __m256i sources = _mm256_set_epi64x(3 * EACH_BYTE, 2 * EACH_BYTE, EACH_BYTE, 0);
+        const __m256i tests = _mm256_set1_epi64x(0x8040201008040201);
+        for (int half = 0; half < 2; half++) {
+            __m256i codes = _mm256_setzero_si256();
+            for (int bit = plane_count - 1; bit >= 0; bit--) {
+                u32 bits = extract_bits(planes[bit][word], selected) >> 32 * half;
+                __m256i bytes = _mm256_shuffle_epi8(_mm256_set1_epi32(bits), sources) & tests;
+                codes = _mm256_sub_epi8(_mm256_add_epi8(codes, codes),
+                                        _mm256_cmpeq_epi8(bytes, tests));
+            }
+            STORE_256(output + 32 * half, codes);
+            if (POPCOUNT(selected) <= 32) break;
+        }
 #else
         if (!selected) continue;
         u8 codes[64] = {0}, flags[64];
@@ -47,7 +62,9 @@ KERNEL __attribute__((always_inline)) void merge_planes_with(u8 *output, const u
 
 KERNEL void merge_planes(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
                          size_t length) {
-    if (plane_count == 2)
+    if (plane_count == 1)
+        merge_planes_with(output, planes, 1, mask, length);
+    else if (plane_count == 2)
         merge_planes_with(output, planes, 2, mask, length);
     else if (plane_count == 3)
         merge_planes_with(output, planes, 3, mask, length);

@@ -141,6 +141,18 @@ FUNCTION(count_bits) {
     return PyLong_FromSize_t(count_set_bits(arguments[0].vector));
 }
 
+FUNCTION(estimate_bits) {
+    PARSE("b");
+    return PyLong_FromSize_t(estimate_set_bits(arguments[0].vector));
+}
+
+FUNCTION(is_full) {
+    PARSE("B");
+    /* The first word usually spares the count. */
+    if (length >= 64 && ~*(u64 *)arguments[0].data) Py_RETURN_FALSE;
+    return PyBool_FromLong(count_set_bits(arguments[0].vector) == length);
+}
+
 FUNCTION(combine_bits) {
     PARSE("nBB");
     COMPUTE(length, 1,

@@ -230,34 +230,6 @@ KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 
         ((T *)output)[MIN(indexes[first], last)] = ((const T *)input)[first];
 }
 
-KERNEL void TYPED(extract_planes)(Plane *planes, const void *input, int bit_count) {
-    for (int shift = 0; shift < MIN(bit_count, BITS); shift += 8) {
-        _Alignas(64) u8 narrowed[64 * PLANE_WORD_COUNT];
-        const u8 *bytes = BITS == 8 ? input : narrowed;
-        for (int index = 0; BITS > 8 && index < 64 * PLANE_WORD_COUNT; index++)
-            narrowed[index] = (T)(((const T *)input)[index] >> (shift & (BITS - 1)));
-        for (int word = 0; word < PLANE_WORD_COUNT; word += 8) {
-#ifdef AVX512
-            __m512i values[8];
-            for (int part = 0; part < 8; part++) values[part] = LOAD(bytes + (word + part) * 64);
-#endif
-            for (int bit = 0; bit < MIN(bit_count - shift, 8); bit++)
-                for (int part = 0; part < 8; part++) {
-#ifdef AVX512
-                    /* volatile keeps the compiler from collecting the masks in a register. */
-                    ((volatile u64 *)planes[shift + bit])[word + part] =
-                        _mm512_test_epi8_mask(values[part], _mm512_set1_epi8(1 << bit));
-#else
-                    u8 flags[64];
-                    for (int index = 0; index < 64; index++)
-                        flags[index] = -((bytes[(word + part) * 64 + index] & (u8)(1 << bit)) != 0);
-                    planes[shift + bit][word + part] = pack_flags(flags);
-#endif
-                }
-        }
-    }
-}
-
 /* Makes one pass for every four cells. length is a multiple of 64. */
 KERNEL void TYPED(sum_by_cell)(u64 *totals, size_t cell_count, const void *cells,
                                const void *values, size_t length) {
@@ -332,7 +304,6 @@ static const TypedKernels TYPED(kernels) = {
     .number_groups = TYPED(number_groups),
     .reduce_by_index = TYPED(reduce_by_index),
     .mark_distinct = TYPED(mark_distinct),
-    .extract_planes = TYPED(extract_planes),
     .sum_by_cell = TYPED(sum_by_cell),
     .sum = TYPED(sum),
 };

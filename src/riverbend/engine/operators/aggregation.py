@@ -157,16 +157,15 @@ def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
     The test reads all rows of the origin, which costs less than selecting many from the planes.
     """
     origin = find_origin(rows)
-    if (
-        origin is rows
-        or not cell.planes
-        or rows.length * _MAX_ROWS_PER_SELECTED_ROW < origin.length
-    ):
+    if origin is rows or not cell.planes:
         return None
     for plane in cell.planes:
         source = plane.source if isinstance(plane, Predicate) else None
         if not (source and source.planes and origin.is_stored(source)):
             return None
+    mask = find_mask(rows, origin)
+    if kernels.estimate_bits(mask) * _MAX_ROWS_PER_SELECTED_ROW < mask.length:
+        return None
     if kernels.count_bits(mark_key_changes(origin, [cell], origin.starts)) > origin.count_runs():
         return None
-    return Subset(origin, kernels.scan_bits(find_mask(rows, origin), origin.starts, True))
+    return Subset(origin, kernels.scan_bits(mask, origin.starts, True))

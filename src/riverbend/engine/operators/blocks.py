@@ -76,7 +76,7 @@ class Block(Rows):
         tree = self.segment.trees.get(column.stored_name)
         if tree is None or (
             not isinstance(mask, int)
-            and kernels.count_bits(mask) < _MIN_TREE_SEARCH_SHARE * self.length
+            and kernels.estimate_bits(mask) < _MIN_TREE_SEARCH_SHARE * self.length
         ):
             return None
         self.stored_byte_count += self.length // 4
@@ -128,7 +128,7 @@ class Block(Rows):
         return kernels.rank_bits(vectors["starts"], vectors["ranks"], row_numbers)
 
     def find_groups(self, mask: Vector) -> Vector:
-        if kernels.count_bits(mask) * _MIN_ROWS_PER_RANKED_ROW > self.length:
+        if kernels.estimate_bits(mask) * _MIN_ROWS_PER_RANKED_ROW > self.length:
             return super().find_groups(mask)
         patients = self.find_patients(add_vectors(find_bits(mask), self.first_row))
         return kernels.set_bits(patients, self.first_patient, self.patient_count)

@@ -446,7 +446,7 @@ def restrict_rows(rows: Rows, groups: Vector | None) -> Rows:
 
 def is_sparse(mask: Vector) -> bool:
     """Return whether the rows in mask are worth copying out."""
-    return kernels.count_bits(mask) <= MAX_SPARSE_SHARE * mask.length
+    return kernels.estimate_bits(mask) <= MAX_SPARSE_SHARE * mask.length
 
 
 def filter_rows(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None = None) -> Rows:

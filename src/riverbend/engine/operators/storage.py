@@ -28,7 +28,7 @@ from riverbend.engine.vectors import from_numpy, to_numpy
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
-_MAX_ALIGNMENT_WORD_COUNT = 200
+_ALIGNMENT_WORD_COUNTS = 100, 1000, 6000
 _LOW_BITS = bytes(value & 1 for value in range(256))
 
 
@@ -118,11 +118,13 @@ class SegmentVectors:
 
         The bitmaps of a block between two such rows are read in place.
         """
-        first = max(min_row // 64 + 1, row // 64 - _MAX_ALIGNMENT_WORD_COUNT)
-        index = (
-            self._start_bytes[8 * first : row // 8 + 1 : 8].tobytes().translate(_LOW_BITS).rfind(1)
-        )
-        return row if index < 0 else 64 * (first + index)
+        # Patients of an even size may never start a word, so the search can take a whole size.
+        for word_count in _ALIGNMENT_WORD_COUNTS:
+            first = max((min_row + row) // 128 + 1, row // 64 - word_count)
+            bits = self._start_bytes[8 * first : row // 8 + 1 : 8].tobytes().translate(_LOW_BITS)
+            if (index := bits.rfind(1)) >= 0:
+                return 64 * (first + index)
+        return row
 
 
 class ProjectionIndex:
