@@ -383,13 +383,21 @@ def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
 def draw_input(generator, length, size):
     """Return the six arguments of a key or a value below size, and its code for each row."""
     width = int(generator.choice([1, 8, 16, 32, 64]))
-    codes = draw_values(generator, length, max(width, 8), min(2**width, max(3000, 2 * size)))
+    codes = draw_values(
+        generator,
+        length,
+        max(width, 8),
+        min(2**width, int(generator.choice([size, max(3000, 2 * size)]))),
+    )
     source = from_numpy(codes == 1 if width == 1 else codes)
     base, low = generator.choice([0, 0, 0, 9, 300], 2).tolist()
     codes = codes.astype(np.int64) + base
     if generator.random() < 0.5:
-        high = low + size - 1
-        return (source, base, low, high, 0, size), (codes.clip(low, high) - low).astype(np.uint64)
+        # A clamp that cannot change any code is left out.
+        high = 2**64 - 1 if codes.max(initial=0) < low + size else low + size - 1
+        return (source, base, low, high, 0, size), (codes.clip(low, low + size - 1) - low).astype(
+            np.uint64
+        )
     high = low + int(generator.choice([0, 11, 200, 2000, 2900]))
     table_width = min(item for item in UNSIGNED_TYPES if size <= 2**item)
     table = draw_values(generator, high - low + 1, table_width, size)

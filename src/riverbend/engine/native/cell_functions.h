@@ -154,7 +154,10 @@ static void *read_input(Accumulator *state, const Input *input, Selection rows, 
                                    rows.end - rows.first);
     source = codes.data;
     /* table_bytes repeats the last entry, so it clamps a byte by itself. */
-    if (!input->is_translated || codes.bit_width > 8 || input->low)
+    int is_clamped = input->is_translated ? codes.bit_width == 8
+                                          : input->high == ~0ull >> (64 - codes.bit_width);
+    int is_copied = mask || width != bit_width || input->table.vector;
+    if (input->low || !is_clamped || !is_copied)
         get_typed(codes.bit_width)
             ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, input->low,
                     input->high, -input->low);
@@ -358,17 +361,16 @@ static void flush_replicas(Accumulator *state, int count_shift) {
     }
 }
 
-/* Adds one row at a time. If is_narrow, cells have 16 bits and values 32, and one addition to a
- * replica updates both the count and the first sum. */
-static void accumulate_by_rows(Accumulator *state, int is_narrow) {
+/* Adds one row at a time. If cells have 16 bits and the first value at most 32, one addition to a
+ * replica updates both the count and that value's sum. */
+static void accumulate_by_rows(Accumulator *state) {
     const Input *values = state->inputs + state->key_count;
     size_t cell_count = state->cell_count, pending_count = 0;
     size_t stride =
         cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16) ? cell_count : 0;
-    int count_shift = stride && is_narrow && state->value_count
-                          ? 32 + (get_bit_count(values->size - 1) + 1) / 2
-                          : 0;
-    int first_index = count_shift > 0;
+    int cell_width = cell_count <= 1 << 16 ? 16 : 32;
+    int first_index = stride && state->value_count && get_code_width(values) <= 32;
+    int count_shift = first_index ? 32 + (get_bit_count(values->size - 1) + 1) / 2 : 0;
     for (int index = first_index; index <= state->value_count; index++)
         memset(state->replicas[index], 0, 4 * stride * sizeof(u64));
     FOR_EACH_CHUNK(rows) {
@@ -376,17 +378,19 @@ static void accumulate_by_rows(Accumulator *state, int is_narrow) {
             flush_replicas(state, count_shift);
             pending_count = rows.row_count;
         }
-        compute_cells(state, rows, 1, is_narrow ? 16 : 32);
+        compute_cells(state, rows, 1, cell_width);
         for (int index = first_index; index <= state->value_count; index++) {
             u64 *totals = stride ? state->replicas[index] : state->totals + index * cell_count;
+            int is_narrow =
+                cell_width == 16 && (!index || get_code_width(&values[index - 1]) <= 32);
             void *codes =
-                index ? read_input(state, values + index - 1, rows, is_narrow ? 32 : 64) : NULL;
+                index ? read_input(state, &values[index - 1], rows, is_narrow ? 32 : 64) : NULL;
             if (is_narrow)
                 kernels->accumulate_narrow(totals, stride, (u16 *)state->cells, codes,
                                            index == first_index ? 1ull << count_shift : 0,
                                            rows.row_count, &state->prefetches);
             else
-                kernels->accumulate_wide(totals, stride, (u32 *)state->cells, codes,
+                kernels->accumulate_wide(totals, stride, state->cells, cell_width, codes,
                                          rows.row_count);
         }
     }
@@ -397,7 +401,6 @@ static void accumulate_by_rows(Accumulator *state, int is_narrow) {
 static void accumulate_rows(Accumulator *state) {
     size_t cell_count = state->cell_count, scalar_cost = kernels->max_pass_count;
     size_t pass_cost = cell_count, key_cost = 0, step_cost = scalar_cost / 4;
-    int is_narrow = cell_count <= 1 << 16;
     state->cells = &state->chunks[0], state->spare = &state->chunks[1];
     state->codes[0] = &state->chunks[2], state->codes[1] = &state->chunks[3];
     for (int index = 0; index < state->key_count + state->value_count; index++) {
@@ -408,7 +411,6 @@ static void accumulate_rows(Accumulator *state) {
             key_cost += is_fast ? step_cost : scalar_cost;
         } else {
             pass_cost += ((cell_count + 3) / 4 * 3 + 2) * get_lane_width(input) / 2;
-            is_narrow &= get_code_width(input) <= 32;
         }
     }
     /* Selecting a key or the planes takes a step for each row, whether or not it is selected. */
@@ -422,7 +424,7 @@ static void accumulate_rows(Accumulator *state) {
                                  pass_cost <= MAX(state->value_count, 1) * scalar_cost))
         accumulate_by_passes(state);
     else
-        accumulate_by_rows(state, is_narrow);
+        accumulate_by_rows(state);
 }
 
 /* Reads the arguments that follow the totals into state. Returns None, or NULL after an error. */

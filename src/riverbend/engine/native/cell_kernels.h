@@ -180,13 +180,19 @@ KERNEL void accumulate_narrow(u64 *totals, size_t stride, const u16 *cells, cons
     for (; index < length; index++) totals[cells[index]] += (values ? values[index] : 0) + addend;
 }
 
-/* Like accumulate_narrow. It adds each value, or 1 if values is NULL. */
-KERNEL void accumulate_wide(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
-                            size_t length) {
+/* Like accumulate_narrow, for cells of 16 or 32 bits. It adds each value, or 1 if values is NULL,
+ * which requires cells of 32 bits. */
+KERNEL void accumulate_wide(u64 *totals, size_t stride, const void *cells, int cell_width,
+                            const u64 *values, size_t length) {
     u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
     size_t index = 0;
-    for (; index + 4 <= length; index += 4)
-        for (int row = 0; row < 4; row++)
-            tables[row][cells[index + row]] += values ? values[index + row] : 1;
-    for (; index < length; index++) totals[cells[index]] += values ? values[index] : 1;
+    if (cell_width == 32) {
+        for (; index < length; index++)
+            totals[((const u32 *)cells)[index]] += values ? values[index] : 1;
+        return;
+    }
+    for (; index + 8 <= length; index += 8)
+        for (int row = 0; row < 8; row++)
+            tables[row % 4][((const u16 *)cells)[index + row]] += values[index + row];
+    for (; index < length; index++) totals[((const u16 *)cells)[index]] += values[index];
 }

@@ -192,8 +192,8 @@ typedef struct {
                             const u64 *rows, const Prefetches *prefetches);
     void (*accumulate_narrow)(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
                               u64 addend, size_t length, const Prefetches *prefetches);
-    void (*accumulate_wide)(u64 *totals, size_t stride, const u32 *cells, const u64 *values,
-                            size_t length);
+    void (*accumulate_wide)(u64 *totals, size_t stride, const void *cells, int cell_width,
+                            const u64 *values, size_t length);
 } Kernels;
 
 extern const Kernels portable_kernels;

@@ -160,7 +160,7 @@ def create_view(operand: Operand, encoding: Encoding) -> Operand:
 
 def get_lookup(operand: Operand) -> Lookup:
     """Return the codes of operand as a lookup, if need be on itself."""
-    return operand.lookup or Lookup(operand, 0, operand.encoding.size - 1)
+    return operand.lookup or Lookup(operand, 0, 2**64 - 1)
 
 
 def compose_lookup(source: Operand, low: int, high: int, table: Vector | int = 0) -> Lookup:
