@@ -42,6 +42,11 @@ def test_pyarrow_does_not_import_pandas(tmp_path):
     assert "pyarrow" in modules and "pandas.core" not in modules
 
 
+def test_run_commands_work_without_the_ssl_module(cluster):
+    modules = list_imports("run", "list", "--profile", cluster.get_profile_path("rika"))
+    assert "asyncio" in modules and "_ssl" not in modules
+
+
 def test_run_commands_import_the_client_only_after_they_have_forked():
     assert not list_imports("run", "--help") & {"asyncio", "cryptography"}
 

@@ -28,6 +28,18 @@ def test_event_after_finalization_does_not_crash_the_process(cluster):
     assert (process.returncode, process.stderr) == (0, "")
 
 
+def test_command_with_a_child_prints_the_result_of_the_python_api(cluster):
+    request = {"title": "x", "purpose": "x", "datasets": cluster.datasets[:1], "epsilon": 1}
+    request |= {"max_runs": 1, "max_rows_per_patient": 1}
+    request |= {"sql": "SELECT lower(sex) AS label, AVG(age) AS age FROM visits GROUP BY sex"}
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
+        request_id = owner.approve_request(rika.submit_request(request).id).id
+        command = [sys.executable, "-m", "riverbend", "run", "submit", request_id, "--format=csv"]
+        command += ["--profile", cluster.get_profile_path("rika")]
+        process = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert process.stdout == rika.wait_for_result(rika.list_runs()[0].id).to_csv()
+
+
 HANDLER_SCRIPT = """
 import atexit, sys
 from riverbend.cli import main

@@ -15,7 +15,7 @@ from typing import Literal
 import msgspec
 
 from riverbend.client.formatting import SHORT_ID_LENGTH, format_csv, format_value, is_number
-from riverbend.protocol.text import escape_for_terminal
+from riverbend.protocol.text import escape_for_terminal, is_printable_ascii
 
 OutputFormat = Literal["table", "json", "csv"]
 Row = Mapping[str, object]
@@ -88,8 +88,7 @@ def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
     padded_columns = []
     for column in columns:
         values = [row[column] for row in rows]
-        cells = [escape_for_terminal(format_value(value)) for value in (column, *values)]
-        widths = _measure_widths(cells)
+        cells, widths = _escape_cells(list(map(format_value, (column, *values))))
         column_width = max(widths)
         paddings = [" " * (column_width - width) for width in widths]
         operands = (paddings, cells) if any(map(is_number, values)) else (cells, paddings)
@@ -99,13 +98,14 @@ def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
     print("\n".join(lines), flush=True)
 
 
-def _measure_widths(texts: Sequence[str]) -> list[int]:
-    """Return the terminal columns that each escaped text occupies."""
-    if all(map(str.isascii, texts)):
-        return list(map(len, texts))
+def _escape_cells(texts: list[str]) -> tuple[list[str], list[int]]:
+    """Return each text in escaped form, and the terminal columns that it then occupies."""
+    if is_printable_ascii("".join(texts)):
+        return texts, list(map(len, texts))
     from rich.cells import cell_len
 
-    return list(map(cell_len, texts))
+    cells = list(map(escape_for_terminal, texts))
+    return cells, list(map(cell_len, cells))
 
 
 class _ProgressDisplay(threading.Thread):

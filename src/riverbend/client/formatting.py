@@ -39,20 +39,19 @@ class FormattedNumber(str):
     """Text that a table aligns as a number."""
 
 
-_BINARY_NUMBER_TYPES = (int, float)
-_NUMBER_TYPES = (*_BINARY_NUMBER_TYPES, Decimal, FormattedNumber)
+_NUMBER_TYPES = (int, float, Decimal, FormattedNumber)
+# Nearly every cell of a large table has one of these types.
+_PLAIN_TYPES = {str, int, float, datetime.date, FormattedNumber}
 
 
 def format_value(value: object) -> str:
     """Return value as unescaped text for a table or a CSV cell."""
-    if isinstance(value, str):
-        return value
+    if type(value) in _PLAIN_TYPES:
+        return str(value)
     if value is None:
         return ""
     if isinstance(value, bool):
         return str(value).lower()
-    if isinstance(value, _BINARY_NUMBER_TYPES):
-        return str(value)
     if isinstance(value, Decimal):
         return f"{value:f}"
     if isinstance(value, datetime.datetime):
@@ -137,9 +136,9 @@ def _format_number(value: Any, places: int) -> object:
 
 
 def _format_estimate(value: Any, places: int) -> str:
-    if not is_number(value):
-        return str(value)
-    return f"{value:,}" if isinstance(value, int) else f"{value:z,.{places}f}"
+    if type(value) is int:
+        return f"{value:,}"
+    return f"{value:z,.{places}f}" if is_number(value) else str(value)
 
 
 def _format_range(interval: tuple[Any, Any], places: int) -> object:

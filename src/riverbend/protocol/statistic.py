@@ -4,6 +4,7 @@ Parameter and key values are held as canonical text (see scalars.py), which has 
 every format.
 """
 
+import calendar
 import datetime
 import itertools
 import re
@@ -227,8 +228,6 @@ def _generate_dates(start: datetime.date, step: str, name: str) -> Iterator[date
         ordinals = range(start.toordinal(), datetime.date.max.toordinal() + 1, day_count)
         yield from map(datetime.date.fromordinal, ordinals)
         return
-    import calendar
-
     first_month_index = start.year * 12 + start.month - 1
     for month_index in range(first_month_index, (datetime.MAXYEAR + 1) * 12, _STEP_MONTHS[step]):
         year, month = month_index // 12, month_index % 12 + 1

@@ -40,13 +40,13 @@ def check_prose(text: str, name: str) -> None:
     _refuse_match(_PROSE_PATTERN, text, name)
 
 
-def _is_printable_ascii(text: str) -> bool:
+def is_printable_ascii(text: str) -> bool:
     """Tell whether text is within U+0020 to U+007E, in which no pattern above matches."""
     return text.isascii() and text.isprintable()
 
 
 def _refuse_match(pattern: str, text: str, name: str) -> None:
-    match = None if _is_printable_ascii(text) else re.search(pattern, text)
+    match = None if is_printable_ascii(text) else re.search(pattern, text)
     if match is None:
         return
     character, offset = match.group(), match.start()
@@ -64,7 +64,7 @@ def escape_for_terminal(text: str, *, multiline: bool = False) -> str:
 
     multiline keeps tabs and line feeds. The result is plain text, not Rich markup.
     """
-    if _is_printable_ascii(text):
+    if is_printable_ascii(text):
         return text
     pattern = _MULTILINE_PATTERN if multiline else _SINGLE_LINE_PATTERN
     return re.sub(pattern, lambda match: match.group().encode("unicode_escape").decode(), text)
