@@ -19,7 +19,7 @@ from typing import NoReturn
 
 import uvloop
 
-from riverbend.node.memory import release_memory, release_memory_when_idle
+from riverbend.node.memory import fork_process, release_memory, release_memory_when_idle
 from riverbend.protocol.config import NodeConfig, load_config
 from riverbend.transport.identity import Credentials
 from riverbend.transport.monitoring import configure_logging
@@ -61,9 +61,9 @@ def fork_template(module: str) -> None:
     Call it before any thread or event loop exists. See journal/footprint.md.
     """
     control, template_end = socket.socketpair()
-    # A collection writes to every object that is not frozen, which would copy the shared pages.
+    # This process too must not write to the shared objects.
     gc.freeze()
-    if process_id := os.fork():
+    if process_id := fork_process():
         template_end.close()
         _forked_templates[module] = control, _ForkedProcess(process_id)
         return
@@ -168,12 +168,10 @@ def run_template(
         if message == _LOAD_STATE and load_state:
             with open(descriptors[0], "rb") as file:
                 load_state(file.read())
-            gc.unfreeze()
             release_memory()
-            gc.freeze()
             continue
         streams = [socket.socket(fileno=descriptor) for descriptor in descriptors]
-        if message == _BECOME_CHILD or os.fork() == 0:
+        if message == _BECOME_CHILD or fork_process() == 0:
             os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
             _run_child(set_up_child, config, streams)
         for stream in streams:

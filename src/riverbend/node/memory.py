@@ -3,6 +3,8 @@
 import asyncio
 import ctypes
 import gc
+import os
+import sys
 import time
 from typing import NoReturn
 
@@ -21,6 +23,17 @@ def share_heap_between_threads() -> None:
     """Make glibc use one arena. It cannot trim the end of a thread's own arena."""
     if _trim_heap:
         _C_LIBRARY.mallopt(_M_ARENA_MAX, 1)
+
+
+def fork_process() -> int:
+    """Like os.fork, but avoid two kinds of writes that would copy pages of old objects."""
+    # Evicting an entry of the attribute cache changes the reference count of its name.
+    sys._clear_type_cache()
+    process_id = os.fork()
+    if process_id == 0:
+        # A collection writes to every object that is not frozen.
+        gc.freeze()
+    return process_id
 
 
 def release_memory() -> None:
