@@ -135,5 +135,10 @@ def _start_gateway(
     return _Gateway(credentials, node, sockets[0])
 
 
-if __name__ == "__main__":
+def main() -> None:
+    """Run the template."""
     run_template(_start_gateway)
+
+
+if __name__ == "__main__":
+    main()

@@ -5,18 +5,13 @@ import asyncio
 import gc
 import logging
 import signal
-import sys
 import time
-from collections.abc import Callable, Coroutine
-from pathlib import Path
+from collections.abc import Coroutine
 from typing import Any, Protocol
-
-import uvloop
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
-from riverbend.node.children import fork_template
-from riverbend.node.memory import release_memory_when_idle, share_heap_between_threads
+from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
@@ -24,14 +19,12 @@ from riverbend.protocol.config import (
     HUB_GROUP,
     NodeConfig,
     get_node_role,
-    load_config,
 )
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
-from riverbend.protocol.files import try_lock_file
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.transport.identity import ROLES, Credentials, Identity
-from riverbend.transport.monitoring import Metric, Sample, configure_logging, start_monitoring
+from riverbend.transport.monitoring import Metric, Sample, start_monitoring
 
 _logger = logging.getLogger(__name__)
 # A burst allocates many short-lived objects, and few cycles.
@@ -212,25 +205,3 @@ class Node(abc.ABC):
     async def _vouch(self, caller: Identity, _call: calls.Vouch) -> None:
         self._check_operator(caller)
         await self.replica.vouch(caller.name)
-
-
-def run_node(create_node: Callable[[str, NodeConfig], Node], child_module: str) -> None:
-    """Run the node whose configuration file is the process's argument, and exit."""
-
-    async def serve(config_path: str, config: NodeConfig) -> int:
-        return await create_node(config_path, config).run_until_stopped()
-
-    share_heap_between_threads()
-    try:
-        config_path = str(Path(sys.argv[1]).absolute())
-        config = load_config(config_path, NodeConfig)
-        configure_logging(config.name)
-        Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
-        with config.lock_path.open("a") as lock_file:
-            if not try_lock_file(lock_file.fileno()):
-                raise InvalidRequestError(f"another node uses {config.data_directory}")
-            fork_template(child_module)
-            sys.exit(uvloop.run(serve(config_path, config)))
-    except (RiverbendError, OSError) as error:
-        _logger.critical("cannot run the node: %s", error)
-        sys.exit(1)

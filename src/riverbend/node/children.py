@@ -6,9 +6,9 @@ talks to its node over a socket pair and exits when the socket closes, so none o
 """
 
 import gc
+import importlib
 import logging
 import os
-import runpy
 import signal
 import socket
 import subprocess
@@ -19,7 +19,12 @@ from typing import NoReturn
 
 import uvloop
 
-from riverbend.node.memory import fork_process, release_memory, release_memory_when_idle
+from riverbend.node.memory import (
+    configure_allocators,
+    fork_process,
+    release_memory,
+    release_memory_when_idle,
+)
 from riverbend.protocol.config import NodeConfig, load_config
 from riverbend.transport.identity import Credentials
 from riverbend.transport.monitoring import configure_logging
@@ -56,7 +61,7 @@ _forked_templates: dict[str, tuple[socket.socket, _ForkedProcess]] = {}
 
 
 def fork_template(module: str) -> None:
-    """Start the first template of module as a fork, which shares this process's imported modules.
+    """Start the first template, module's main, in a fork that shares the imported modules.
 
     Call it before any thread or event loop exists. See journal/footprint.md.
     """
@@ -72,7 +77,7 @@ def fork_template(module: str) -> None:
         # The node's locks must end with the node.
         os.closerange(3, os.sysconf("SC_OPEN_MAX"))
         os.environ.update(_CHILD_ENVIRONMENT)
-        runpy.run_module(module, run_name="__main__")
+        importlib.import_module(module).main()
         os._exit(0)
     except BaseException:
         _logger.exception("the child template failed")
@@ -193,6 +198,7 @@ def _run_child(
 
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        configure_allocators()
         uvloop.run(serve())
     except BaseException:
         _logger.exception("a child process failed")

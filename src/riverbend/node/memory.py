@@ -8,6 +8,8 @@ import sys
 import time
 from typing import NoReturn
 
+from riverbend.node._allocator import install_allocator, release_empty_slabs
+
 CHECK_INTERVAL_SECONDS = 5.0
 # A process is idle if it used less CPU time than this during the last interval.
 _MAX_IDLE_CPU_SECONDS = 0.15
@@ -19,9 +21,11 @@ _trim_heap = getattr(_C_LIBRARY, "malloc_trim", None)
 _M_ARENA_MAX = -8
 
 
-def share_heap_between_threads() -> None:
-    """Make glibc use one arena. It cannot trim the end of a thread's own arena."""
+def configure_allocators() -> None:
+    """Make later allocations such that release_memory can return their pages."""
+    install_allocator()
     if _trim_heap:
+        # glibc cannot trim the end of a thread's own arena.
         _C_LIBRARY.mallopt(_M_ARENA_MAX, 1)
 
 
@@ -37,14 +41,19 @@ def fork_process() -> int:
 
 
 def release_memory() -> None:
-    """Collect garbage, and return the heap's free pages."""
+    """Collect garbage, and return the free pages."""
     gc.collect()
+    _release_free_pages()
+
+
+def _release_free_pages() -> None:
+    release_empty_slabs()
     if _trim_heap:
         _trim_heap(0)
 
 
 async def release_memory_when_idle() -> NoReturn:
-    """Call release_memory in each idle period after work, and trim the heap while it lasts."""
+    """Call release_memory in each idle period after work, and return free pages while it lasts."""
     released_at = 0.0
     while True:
         started_at = time.process_time()
@@ -55,6 +64,6 @@ async def release_memory_when_idle() -> NoReturn:
         if now - released_at > _MIN_WORK_CPU_SECONDS:
             release_memory()
             released_at = time.process_time()
-        elif _trim_heap:
+        else:
             # Some memory is freed later: the checkpoint of an idle replica empties SQLite's cache.
-            _trim_heap(0)
+            _release_free_pages()

@@ -1,0 +1,22 @@
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.engine.synthetic import create_synthetic_snapshots
+from riverbend.owner.snapshots import SnapshotStore
+
+
+def test_the_verification_at_the_start_accepts_only_intact_snapshots(tmp_path):
+    jobs = [(1000, seed, tmp_path) for seed in range(2)]
+    create_synthetic_snapshots(ClusterSettings().schema, jobs)
+    intact_path, damaged_path = tmp_path.iterdir()
+    shutil.copytree(intact_path, tmp_path / f".{intact_path.name}.linking")
+    segment_path = max(damaged_path.iterdir(), key=lambda path: path.stat().st_size)
+    content = segment_path.read_bytes()
+    segment_path.chmod(0o600)
+    segment_path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    store = SnapshotStore(SimpleNamespace(snapshot_directory=tmp_path))
+    assert not store.list_snapshot_ids()
+    asyncio.run(store.verify_installed_snapshots())
+    assert store.list_snapshot_ids() == {intact_path.name}
