@@ -8,7 +8,7 @@ import sys
 import time
 from typing import NoReturn
 
-from riverbend.node._allocator import install_allocator, release_empty_slabs
+from riverbend.node import _allocator
 
 CHECK_INTERVAL_SECONDS = 5.0
 # A process is idle if it used less CPU time than this during the last interval.
@@ -23,7 +23,7 @@ _M_ARENA_MAX = -8
 
 def configure_allocators() -> None:
     """Make later allocations such that release_memory can return their pages."""
-    install_allocator()
+    _allocator.install_allocator()
     if _trim_heap:
         # glibc cannot trim the end of a thread's own arena.
         _C_LIBRARY.mallopt(_M_ARENA_MAX, 1)
@@ -47,7 +47,7 @@ def release_memory() -> None:
 
 
 def _release_free_pages() -> None:
-    release_empty_slabs()
+    _allocator.release_empty_slabs()
     if _trim_heap:
         _trim_heap(0)
 
