@@ -10,28 +10,6 @@ KERNEL __attribute__((always_inline)) void deposit_child_with(u64 *output, const
                                                               size_t position, const u64 *node,
                                                               size_t word_count, u64 flip,
                                                               u64 inversion, int accumulates) {
-#ifdef AVX512
-    __m512i positions = _mm512_set1_epi64(position);
-    for (size_t first = 0; first < word_count; first += 64) {
-        _Alignas(64) u64 fields[64];
-        size_t size = MIN(word_count - first, 64);
-        for (size_t word = 0; word < size; word += 8) {
-            prefetch_64(node, first + word + 8 * PREFETCH_DISTANCE, 8);
-            const u64 *source = input + _mm_cvtsi128_si64(_mm512_castsi512_si128(positions)) / 64;
-            __m512i origin = _mm512_srli_epi64(positions, 6),
-                    counts = _mm512_popcnt_epi64(LOAD(node + first + word) ^ (long long)flip);
-            __m512i begins = _mm512_sub_epi64(sum_lanes(counts, &positions), counts);
-            __m512i indexes = _mm512_sub_epi64(_mm512_srli_epi64(begins, 6), origin);
-            STORE(fields + word,
-                  _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
-                                     _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), begins));
-        }
-        for (size_t line = 0; line < size; line += 8)
-            for (size_t word = first + line; word < first + line + 8; word++)
-                output[word] = deposit_bits(fields[word - first], node[word] ^ flip) ^
-                               (accumulates ? output[word] : inversion);
-    }
-#else
     for (size_t first = 0; first < word_count; first += 8) {
         prefetch_64(node, first + 8 * PREFETCH_DISTANCE, 8);
 #pragma GCC unroll 8
@@ -42,7 +20,6 @@ KERNEL __attribute__((always_inline)) void deposit_child_with(u64 *output, const
             position += POPCOUNT(selected);
         }
     }
-#endif
 }
 
 KERNEL void deposit_child(u64 *output, const u64 *input, size_t position, const u64 *node,
