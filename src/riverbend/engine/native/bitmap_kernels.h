@@ -274,7 +274,9 @@ KERNEL void set_bits(u64 *output, u32 last, const u32 *indexes, size_t length, u
 KERNEL void rank_bits(u32 *output, const u64 *bits, const u32 *ranks, u32 last, const u32 *indexes,
                       size_t length) {
     for (size_t index = 0; index < length; index++) {
-        u32 position = MIN(indexes[index], last);
+        u32 position = MIN(indexes[index], last), ahead = MIN(indexes[index + 32], last) / 64;
+        __builtin_prefetch(bits + ahead);
+        __builtin_prefetch(ranks + ahead);
         output[index] =
             ranks[position / 64] + POPCOUNT(bits[position / 64] << (63 - position % 64)) - 1;
     }
