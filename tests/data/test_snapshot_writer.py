@@ -179,3 +179,16 @@ def test_writing_again_repairs_the_snapshot_and_removes_only_abandoned_staging(t
         write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
         assert set(tmp_path.iterdir()) == {directory, active_directory}
     open_snapshot(directory).verify()
+
+
+def test_patients_of_one_size_and_cohort_are_adjacent(tmp_path):
+    patient_count, template = 600, TABLE.slice(0, 1).to_pylist()[0]
+    rows = [
+        template | {"patient_id": patient, "visit_id": 2 * patient + visit, "diagnosis_code": code}
+        for patient in range(patient_count)
+        for visit, code in enumerate(2 * [("E11.9", "I10", "J45.20")[patient % 3]])
+    ]
+    batches = pa.Table.from_pylist(rows, TABLE.schema).to_batches()
+    snapshot = open_snapshot(tmp_path / write_snapshot(batches, SCHEMA, tmp_path))
+    codes = snapshot.segments[0].read_codes(snapshot.columns["diagnosis_code"])
+    assert np.count_nonzero(np.diff(codes)) == 2

@@ -7,7 +7,10 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.storage import get_storage
+from riverbend.engine.snapshot import open_snapshot
+from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.snapshot_trees import build_tree
+from riverbend.engine.snapshot_validation import validate_arrays
 from riverbend.engine.vectors import from_numpy, to_numpy
 from tests.engine.cases import write_synthetic_rows
 
@@ -80,3 +83,32 @@ def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
     indexes = generator.permutation(6000).astype(np.uint32)
     gathered = segment.gather_values(name, from_numpy(indexes))
     np.testing.assert_array_equal(to_numpy(gathered), codes[indexes])
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "admit_date#tree",
+        "admit_date#tree_ranks",
+        "admit_date#nodes",
+        "admit_date#leaves",
+        "admit_date.month",
+        "admit_date.month#leaves",
+        "systolic_bp#base",
+        "systolic_bp#differences",
+        "length_of_stay#present",
+        "length_of_stay#ranks",
+        "diagnosis_code/hba1c#ranks",
+        "diagnosis_code/hba1c#values",
+    ],
+)
+def test_inconsistent_array_is_found_without_its_hash(name, tmp_path):
+    original = write_synthetic_rows(tmp_path, 3000, 10**6)
+    (segment,) = original.segments
+    validate_arrays(original.manifest, segment)
+    content = bytearray(segment.path.read_bytes())
+    content[segment.description.arrays[name].byte_offset] ^= 1
+    segment.path.unlink()
+    segment.path.write_bytes(content)
+    with pytest.raises(SnapshotError):
+        validate_arrays(original.manifest, open_snapshot(original.directory).segments[0])

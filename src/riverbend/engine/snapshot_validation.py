@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from riverbend.engine.scalars.arrays import to_months
 from riverbend.engine.snapshot_format import (
     ARRAY_ALIGNMENT,
     LEAVES_SUFFIX,
@@ -93,6 +94,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
         is_in_range = codes.max() < column.value_count + column.has_nulls
         _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
+    _validate_months(manifest, segment)
     _validate_search_structures(manifest, segment)
     for projection in manifest.projections:
         prefix = f"{projection.column}/"
@@ -114,6 +116,16 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             has_entry = np.bincount(patients, minlength=len(offsets) - 1) > 0
             is_equal = np.array_equal(segment.read_array(name), has_entry)
             _require(is_equal, f"{name} in {file_name} does not match its partition")
+
+
+def _validate_months(manifest: Manifest, segment: "MappedSegment") -> None:
+    columns, name = {item.name: item for item in manifest.columns}, manifest.schema.order_column
+    if (date := columns.get(name)) and (month := columns.get(name + MONTH_SUFFIX)):
+        days = segment.read_codes(date)
+        months = to_months(days + date.minimum) - month.minimum
+        expected = np.where(days < date.value_count, months, month.value_count)
+        is_equal = np.array_equal(segment.read_codes(month), expected)
+        _require(is_equal, f"{month.name} in {segment.description.file_name} does not match {name}")
 
 
 def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") -> None:
@@ -185,7 +197,7 @@ def _list_tree_columns(manifest: Manifest, segment: Segment) -> list[StoredColum
         column
         for column in manifest.columns
         if column.name + TREE_SUFFIXES[0] in segment.arrays
-        and not column.plane_count
+        and not (column.plane_count or column.name.endswith(MONTH_SUFFIX))
         and get_bit_width(column.value_count) <= 16
     ]
 

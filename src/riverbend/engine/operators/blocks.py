@@ -341,8 +341,13 @@ class MergedPartitions(Subset):
 
     @cached_property
     def _entries(self) -> Rows:
-        entries = PartitionEntries(self._block, self._prefix, self._partitions)
-        return filter_rows(entries, self._conjuncts)
+        return filter_rows(self._read_entries(self._partitions), self._conjuncts)
+
+    def _read_entries(self, partitions: Sequence[int]) -> Rows:
+        create = partial(PartitionEntries, self._block, self._prefix, partitions)
+        if sharing := self._block.sharing:
+            return sharing.reuse_rows((self._prefix, tuple(partitions)), create)
+        return create()
 
     @cached_property
     def mask(self) -> Vector:
@@ -361,7 +366,7 @@ class MergedPartitions(Subset):
             block.read_patient_array(name) for item, name in names.items() if item not in others
         ]
         if others:
-            bitmaps.append(PartitionEntries(block, prefix, others).groups)
+            bitmaps.append(self._read_entries(others).groups)
         return reduce(partial(kernels.combine_bits, OR), bitmaps)
 
     def count_runs(self) -> int:
