@@ -381,7 +381,7 @@ def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
 
 
 def draw_input(generator, length, size):
-    """Return the six arguments of a key or a value below size, and its code for each row."""
+    """Return the eight arguments of a key or a value below size, and its code for each row."""
     width = int(generator.choice([1, 8, 16, 32, 64]))
     codes = draw_values(
         generator,
@@ -395,9 +395,9 @@ def draw_input(generator, length, size):
     if generator.random() < 0.5:
         # A clamp that cannot change any code is left out.
         high = 2**64 - 1 if codes.max(initial=0) < low + size else low + size - 1
-        return (source, base, low, high, 0, size), (codes.clip(low, low + size - 1) - low).astype(
-            np.uint64
-        )
+        return (source, base, low, high, 0, 0, 0, size), (
+            codes.clip(low, low + size - 1) - low
+        ).astype(np.uint64)
     high = low + int(generator.choice([0, 11, 200, 2000, 2900]))
     table_width = min(item for item in UNSIGNED_TYPES if size <= 2**item)
     table = draw_values(generator, high - low + 1, table_width, size)
@@ -405,7 +405,7 @@ def draw_input(generator, length, size):
         # A table of few steps takes another kernel.
         table.sort()
     expected = table[codes.clip(low, high) - low].astype(np.uint64)
-    return (source, base, low, high, from_numpy(table), size), expected
+    return (source, base, low, high, from_numpy(table), 0, 0, size), expected
 
 
 @pytest.mark.parametrize(
@@ -454,11 +454,30 @@ def test_cell_totals(plane_count, key_sizes):
 @pytest.mark.parametrize("bit_count", [11, 26, 31, 32])
 def test_partial_sums_of_the_largest_values_do_not_overflow(cell_count, bit_count):
     length, value = 200_000, 2**bit_count - 1
-    key = kernels.fill_vector(length, 16, 1), 0, 0, cell_count - 1, 0, cell_count
-    values = kernels.fill_vector(length, 32, value), 0, 0, value, 0, value + 1
+    key = kernels.fill_vector(length, 16, 1), 0, 0, cell_count - 1, 0, 0, 0, cell_count
+    values = kernels.fill_vector(length, 32, value), 0, 0, value, 0, 0, 0, value + 1
     totals = np.zeros((2, cell_count), np.uint64)
     kernels.accumulate_cells(totals, 0, 0, 1, *key, *values)
     assert totals[:, 1].tolist() == totals.sum(axis=1).tolist() == [length, length * value]
+
+
+@pytest.mark.parametrize("cell_count", [1, 3, 40])
+@pytest.mark.parametrize("span", [200, 50_000, 5_000_000, 2**31 - 1])
+def test_squares_are_centered_divided_and_added(cell_count, span):
+    divisor = span**2 // 2**35 + 1
+    for generator, length, mask, _ in list_cases(66_000):
+        cells, codes = (
+            draw_values(generator, length, 8, cell_count),
+            draw_values(generator, length, 32, span + 50),
+        )
+        codes[:2] = (0, span + 49)[:length]
+        key = from_numpy(cells), 0, 0, 255, 0, 0, 0, cell_count
+        value = from_numpy(codes), 0, 9, 9 + span, 0, span, divisor, span**2 // divisor + 1
+        totals, expected = np.zeros((2, cell_count), np.uint64), np.zeros(cell_count, np.int64)
+        kernels.accumulate_cells(totals, from_numpy(mask), 0, 1, *key, *value)
+        differences = 2 * (codes.astype(np.int64).clip(9, 9 + span) - 9) - span
+        np.add.at(expected, cells[mask], differences[mask] ** 2 // divisor)
+        np.testing.assert_array_equal(totals[1], expected)
 
 
 def test_cells_stay_inside_the_totals_whatever_the_arguments():
@@ -471,11 +490,12 @@ def test_cells_stay_inside_the_totals_whatever_the_arguments():
                 table = draw_values(generator, generator.choice([1, 300, 3000]), table_width)
                 limits = generator.choice([0, 7, 2000, -1], 3).tolist()
                 source = from_numpy(draw_values(generator, length, width))
-                arguments += source, *limits, from_numpy(table) if width < 64 else 0, size
+                arguments += source, *limits, from_numpy(table) if width < 64 else 0
+                arguments += (*generator.choice([0, 0, 1, 2**33], 2).tolist(), size)
             for row_count in (1, 2):
                 totals = np.zeros((row_count, sizes[0]), np.uint64)
                 kernels.accumulate_cells(
-                    totals, from_numpy(mask), 0, 1, *arguments[: 6 * row_count]
+                    totals, from_numpy(mask), 0, 1, *arguments[: 8 * row_count]
                 )
                 assert (
                     totals[0].sum() >= mask.sum() if row_count > 1 else totals.sum() == mask.sum()
@@ -522,8 +542,8 @@ def test_invalid_arguments_are_refused():
             bits,
             from_numpy(np.ones(9, bool)),
         ),
-        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 0, 1, bits, 2),
-        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 0, 1, 0, 0),
+        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 0, 1, bits, 0, 0, 2),
+        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 0, 1, 0, 0, 0, 0),
     ]
     for function, *arguments in calls:
         with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
@@ -533,7 +553,7 @@ def test_invalid_arguments_are_refused():
 # v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
 # n: any integer, t: totals, z: 0 or 1.
 SIGNATURES = {
-    "accumulate_cells": "tbzzvnnnvn",
+    "accumulate_cells": "tbzzvnnnvzzn",
     "blend_values": "wbvv",
     "bound_runs": "b44n2n",
     "broadcast_runs": "vb",

@@ -141,9 +141,12 @@ def accumulate_cells(totals: NDArray[Any], /, *arguments: Vector | int) -> None:
     """Add the count, and then the sum of each value, of the rows in a mask to totals by cell.
 
     The arguments are a mask or 0, plane_count, key_count, up to 8 planes, up to 4 keys and up to 4
-    values. A key or a value is six arguments, codes, base, low, high, table and size, and stands
-    for table[min(max(codes + base, low), high) - low], which must be less than size. A table of 0
-    is the identity. A cell's lowest bits are the planes, and its next digits the keys.
+    values. A cell's lowest bits are the planes, and its next digits the keys.
+
+    A key or a value is eight arguments: codes, base, low, high, table, center, divisor and size. It
+    is x = table[min(max(codes + base, low), high) - low], where a table of 0 is the identity. If
+    divisor is not 0, it is instead (2 * x - center)**2 // divisor, where the absolute difference
+    is less than 2**31. It must be less than size.
     """
 
 def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:

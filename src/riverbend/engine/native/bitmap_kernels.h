@@ -421,6 +421,7 @@ const Kernels KERNELS = {
 #ifdef AVX2_ONLY
     .translate_steps = translate_steps,
 #endif
+    .square_differences = square_differences,
     .extract_planes = extract_planes,
     .find_chunk_end = find_chunk_end,
     .count_supersets = count_supersets,

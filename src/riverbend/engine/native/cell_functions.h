@@ -3,7 +3,7 @@
 
 #define MAX_KEY_COUNT 4
 #define MAX_VALUE_COUNT 4
-#define INPUT_ARGUMENT_COUNT 6
+#define INPUT_ARGUMENT_COUNT 8
 #define MAX_REPLICATED_CELL_COUNT 1024
 #define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
 
@@ -11,10 +11,10 @@ typedef struct {
     _Alignas(64) u64 words[PLANE_LENGTH + PADDING / 8];
 } Chunk;
 
-/* A key or a value: table[min(max(source + base, low), high) - low], which is less than size. */
+/* A key or a value. See _kernels.pyi. */
 typedef struct {
     Argument source, table;
-    u64 base, low, high, size;
+    u64 base, low, high, center, divisor, size;
     int is_translated, has_steps;
     StepTable steps;
     u8 table_bytes[4][MAX_TRANSLATED_LENGTH];
@@ -140,6 +140,14 @@ static void look_up_codes(Codes *codes, const Input *input, Chunk *spare) {
                                 codes->length);
 }
 
+static void square_codes(Codes *codes, const Input *input) {
+    const void *data = codes->data;
+    kernels->square_differences(advance_codes(codes, 64), data, codes->length, input->center);
+    if (input->divisor == 1) return;
+    data = codes->data;
+    get_typed(64)->divide(advance_codes(codes, 64), data, codes->length, input->divisor);
+}
+
 /* Returns the codes of input for the selected rows in bit_width bits, in one of state->codes. */
 static void *read_input(Accumulator *state, const Input *input, Selection rows, int bit_width) {
     int width = input->source.bit_width;
@@ -156,17 +164,20 @@ static void *read_input(Accumulator *state, const Input *input, Selection rows, 
     /* table_bytes repeats the last entry, so it clamps a byte by itself. */
     int is_clamped = input->is_translated ? codes.bit_width == 8
                                           : input->high == ~0ull >> (64 - codes.bit_width);
-    int is_copied = mask || width != bit_width || input->table.vector;
+    int is_copied = mask || width != bit_width || input->table.vector || input->divisor;
     if (input->low || !is_clamped || !is_copied)
         get_typed(codes.bit_width)
             ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, input->low,
                     input->high, -input->low);
     if (input->table.vector) look_up_codes(&codes, input, state->spare);
-    convert_codes(&codes, bit_width);
+    convert_codes(&codes, input->divisor ? 32 : bit_width);
     source = codes.data;
     if (input->base)
-        get_typed(bit_width)->clamp(advance_codes(&codes, bit_width), source, codes.length, 0,
-                                    ~0ull, input->base);
+        get_typed(codes.bit_width)
+            ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, 0, ~0ull,
+                    input->base);
+    if (input->divisor) square_codes(&codes, input);
+    convert_codes(&codes, bit_width);
     return (void *)codes.data;
 }
 
@@ -441,7 +452,7 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
     objects += 3;
     state->cell_count = 1 << plane_count;
     for (size_t index = 0; index < plane_count + input_count; index++) {
-        const char *format = index < plane_count ? "B" : "Vnnnxn";
+        const char *format = index < plane_count ? "B" : "Vnnnxnnn";
         Py_ssize_t length = parse_arguments(objects, strlen(format), format, arguments);
         if (length < 0) return NULL;
         REQUIRE(index == 0 || (size_t)length == state->length);
@@ -453,9 +464,10 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
         }
         Input *input = &state->inputs[index - plane_count];
         input->source = arguments[0], input->table = arguments[4];
-        input->base = arguments[1].number, input->size = arguments[5].number;
+        input->base = arguments[1].number, input->size = arguments[7].number;
+        input->center = arguments[5].number, input->divisor = arguments[6].number;
         input->low = arguments[2].number, input->high = arguments[3].number;
-        REQUIRE(input->size > 0);
+        REQUIRE(input->size > 0 && input->divisor < 1ull << 62);
         REQUIRE(!input->table.vector || (input->table.length > 0 && input->table.bit_width > 1));
         if (index - plane_count >= key_count) continue;
         REQUIRE(input->size <= MAX_LENGTH / state->cell_count);

@@ -40,6 +40,14 @@ KERNEL void translate_steps(u8 *restrict output, const StepTable *table, const u
 }
 #endif
 
+/* Writes (2 * code - center)**2, where the difference wraps to a signed number of 32 bits. */
+KERNEL void square_differences(u64 *restrict output, const u32 *codes, size_t length, u32 center) {
+    FOR_EACH_ELEMENT(index) {
+        int64_t difference = (int32_t)(2 * codes[index] - center);
+        output[index] = difference * difference;
+    }
+}
+
 /* Writes each of the lowest bit_count bits of PLANE_LENGTH codes as a plane. */
 KERNEL void extract_planes(Plane *planes, const u8 *codes, int bit_count) {
     for (int word = 0; word < PLANE_WORD_COUNT; word += 4, codes += 256)

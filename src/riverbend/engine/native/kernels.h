@@ -184,8 +184,9 @@ typedef struct {
                          size_t length, int truth_table);
     void (*merge_planes)(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
                          size_t length);
-    /* cell_kernels.h documents the next six. translate_steps is NULL if translate is faster. */
+    /* cell_kernels.h documents the next seven. translate_steps is NULL if translate is faster. */
     void (*translate_steps)(u8 *output, const StepTable *table, const u8 *indexes, size_t length);
+    void (*square_differences)(u64 *output, const u32 *codes, size_t length, u32 center);
     void (*extract_planes)(Plane *planes, const u8 *codes, int bit_count);
     size_t (*find_chunk_end)(const u64 *mask, size_t first, size_t length, size_t *row_count);
     void (*count_supersets)(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,

@@ -143,10 +143,15 @@ class Aggregation:
             for total, factor in terms:
                 array = self._passes.get_total(total, self._results)
                 addends.append(array if factor == 1 else array * np.uint64(factor % 2**64))
-            bins = reduce(np.add, addends).view(np.int64).reshape(-1, len(indexes)).T
+            bins = reduce(np.add, addends).view(np.int64)
             # The last row receives the numbers that are not cells.
-            values = np.zeros((table.cell_count + 1, component.bin_count), np.int64)
-            values[indexes, first_bin : first_bin + bins.shape[1]] = bins
+            if component.bin_count == 1:
+                values = np.zeros(table.cell_count + 1, np.int64)
+                values[indexes] = bins
+            else:
+                bins = bins.reshape(-1, len(indexes)).T
+                values = np.zeros((table.cell_count + 1, component.bin_count), np.int64)
+                values[indexes, first_bin : first_bin + bins.shape[1]] = bins
             results.append(values[:-1].ravel())
         return results
 

@@ -13,6 +13,7 @@ from riverbend.engine.scalars.operands import (
     Operand,
     Predicate,
     create_view,
+    get_lookup,
     get_validity,
     list_conjuncts,
 )
@@ -71,7 +72,12 @@ def _bind_component(
         factor, constant = 2, -component.lower - component.upper
     elif component.kind != "sum":
         binder.define_column(_CLAMPED, value)
-        value = _assume_valid(binder.bind_operand(_describe_quotient(component)))
+        clamped, value = value, _assume_valid(binder.bind_operand(_describe_quotient(component)))
+        # The quotient of a small domain is a table. Other squares are computed as they are added.
+        is_square = component.kind == "centered_square" and not clamped.encoding.is_small
+        if is_square and component.upper - component.lower < 2**31 and not value.encoding.base:
+            center = component.lower + component.upper - 2 * clamped.encoding.base
+            value.lookup = get_lookup(clamped)._replace(center=center, divisor=component.divisor)
         constant = -((component.upper - component.lower) ** 2 // component.divisor // 2)
     if component.kind == "histogram":
         value = clamp_operand(value, 0, component.bin_count - 1)

@@ -53,8 +53,12 @@ class Pass:
         self.size = (1 + len(values)) * self.cell_count
         self._planes = [*conditions, *cell.planes]
         self._key_count = len(cell.keys)
-        self._inputs = [(get_lookup(item), item.encoding.size) for item in (*cell.keys, *values)]
-        self.sources = [lookup.source for lookup, _ in self._inputs]
+        self.sources: list[Operand] = []
+        self._arguments: list[tuple[Vector | int, ...]] = []
+        for operand in (*cell.keys, *values):
+            lookup = get_lookup(operand)
+            self.sources.append(lookup.source)
+            self._arguments.append((*lookup[1:], operand.encoding.size))
         self._operands = [*self._planes, *self.sources]
 
     def read_addends(self, rows: Rows) -> Addends:
@@ -74,11 +78,12 @@ class Pass:
         if holder is rows and self.sources and not isinstance(mask, int):
             last_code = 2 ** len(planes) - 1
             merged = kernels.merge_planes(mask, *planes)
-            addends = [0, 0, 1 + self._key_count, merged, 0, 0, last_code, 0, last_code + 1]
+            addends = [0, 0, 1 + self._key_count, merged, 0, 0, last_code, 0, 0, 0, last_code + 1]
         else:
             addends = [mask, len(planes), self._key_count, *planes]
-        for (source, low, high, table), size in self._inputs:
-            addends += *holder.read_differences(source), low, high, table, size
+        for source, arguments in zip(self.sources, self._arguments, strict=True):
+            addends += holder.read_differences(source)
+            addends += arguments
         return addends
 
 

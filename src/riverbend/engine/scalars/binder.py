@@ -106,7 +106,12 @@ class Binder:
         if isinstance(expression, Column):
             return self.columns[expression.name]
         if isinstance(expression, Constant):
-            return self._reuse_term(expression, (), partial(_bind_constant, expression))
+            entry: tuple[object, Term] | None = self._static_cache.get((expression, ()))
+            if entry:
+                return entry[1]
+            return self.reuse_binding(
+                expression, (), partial(_bind_constant, expression), _list_term
+            )
         if isinstance(expression, Parameter):
             value = self.parameters[expression.name]
             items = value if isinstance(value, tuple) else (value,)
@@ -118,14 +123,14 @@ class Binder:
             )
         term = self._terms.get(expression)
         if term is None:
-            arguments = [self.bind_term(argument) for argument in expression.arguments]
-            term = self._terms[expression] = self._reuse_term(
-                expression, arguments, partial(self.apply_function, expression, arguments)
+            arguments = tuple(map(self.bind_term, expression.arguments))
+            term = self._terms[expression] = self.reuse_binding(
+                expression,
+                arguments,
+                partial(self.apply_function, expression, arguments),
+                _list_term,
             )
         return term
-
-    def _reuse_term(self, name: object, inputs: Sequence[Term], bind: Callable[[], Term]) -> Term:
-        return self.reuse_binding(name, inputs, bind, _list_term)
 
     def reuse_binding(
         self,

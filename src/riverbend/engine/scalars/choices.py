@@ -1,7 +1,6 @@
 """Operands that choose among others, as CASE does, and Booleans in three-valued logic."""
 
 from collections.abc import Callable, Sequence
-from functools import cache, partial
 
 import numpy as np
 
@@ -34,20 +33,17 @@ _IS_TRUE, _IS_FALSE = np.array([0, 1, 0]), np.array([1, 0, 0])
 
 def create_boolean(match_value: Callable[[bool], Predicate], nullable: bool) -> Operand:
     """Return the Boolean that has a value where match_value(value) holds, and is otherwise NULL."""
-    match_value = cache(match_value)
     is_true = match_value(True)
     if not nullable:
         return is_true
+    is_false = match_value(False)
 
     def compute(rows: RowSource) -> Vector:
-        others = kernels.blend_values(8, rows.get_vector(match_value(False)), 0, 2)
+        others = kernels.blend_values(8, rows.get_vector(is_false), 0, 2)
         return kernels.blend_values(8, rows.get_vector(is_true), 1, others)
 
-    operand = Operand(_NULLABLE_BOOLEAN, is_true.tokens | match_value(False).tokens, compute)
-    operand.coarse_forms = [
-        (partial(match_value, True), _IS_TRUE),
-        (partial(match_value, False), _IS_FALSE),
-    ]
+    operand = Operand(_NULLABLE_BOOLEAN, is_true.tokens | is_false.tokens, compute)
+    operand.coarse_forms = [(lambda: is_true, _IS_TRUE), (lambda: is_false, _IS_FALSE)]
     return operand
 
 

@@ -49,6 +49,9 @@ class Lookup(NamedTuple):
     low: int
     high: int
     table: Vector | int = 0
+    # If the divisor is not 0, such a code x then becomes (2 * x - center)**2 // divisor.
+    center: int = 0
+    divisor: int = 0
 
 
 class Operand:
@@ -166,7 +169,7 @@ def get_lookup(operand: Operand) -> Lookup:
 def compose_lookup(source: Operand, low: int, high: int, table: Vector | int = 0) -> Lookup:
     """Return Lookup(source, low, high, table), on the source's own source if that is as cheap."""
     inner = source.lookup
-    if inner is None or not isinstance(inner.table, int) or inner.low + low > inner.high:
+    if inner is None or inner[3:] != (0, 0, 0) or inner.low + low > inner.high:
         return Lookup(source, low, high, table)
     return Lookup(inner.source, inner.low + low, min(inner.low + high, inner.high), table)
 

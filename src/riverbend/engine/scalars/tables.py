@@ -118,9 +118,11 @@ def _coarsen_table(
             continue
         coarse_entries = np.zeros(coarse_codes.max() + 1, entries.dtype)
         coarse_entries[coarse_codes] = entries
-        if (coarse_entries[coarse_codes] == entries).all():
+        if coarse_entries[coarse_codes].tobytes() == entries.tobytes():
             operand = create_operand()
-            return operand, np.resize(coarse_entries, operand.encoding.size)
+            if len(coarse_entries) != operand.encoding.size:
+                coarse_entries = np.resize(coarse_entries, operand.encoding.size)
+            return operand, coarse_entries
     return None
 
 
