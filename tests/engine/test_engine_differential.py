@@ -1,6 +1,7 @@
 """The engine equals DuckDB bit for bit. --engine-seeds N runs a longer campaign."""
 
 import collections
+import gc
 import subprocess
 import sys
 
@@ -17,7 +18,7 @@ from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from tests.engine.cases import REQUEST_PATHS, ROOT, load_case, write_synthetic_rows
-from tests.query.generator import generate_case, generate_rows, write_rows
+from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_refusals import list_valid_queries
 
@@ -54,6 +55,15 @@ def assert_same_values(plan, snapshot, parameters, context=""):
     return expected
 
 
+def assert_same_batch_values(plan, snapshot, parameters, seed):
+    """Compare a batch, with other parameters between two equal runs, with separate executions."""
+    drawn = QueryGenerator(f"batch {seed}", False).generate_parameters()
+    batch = [parameters, {name: drawn[name] for name in parameters}, parameters]
+    prepared = executor.prepare_statistic(plan, snapshot)
+    expected = [prepared.execute_natively(item) for item in batch]
+    np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"seed {seed}")
+
+
 def test_generated_statistics(first_seed, tmp_path, monkeypatch):
     shape = first_seed // SEEDS_PER_DATASET % 4
     rows = generate_rows(first_seed, patient_count=500 if shape == 3 else 30)
@@ -76,6 +86,7 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
             values = assert_same_values(
                 plan, snapshot, parameters, f"seed {seed}:\n{statistic.sql}"
             )
+            assert_same_batch_values(plan, snapshot, parameters, seed)
             outcomes["nonzero" if values.any() else "zero"] += 1
         except UnsupportedError:
             outcomes["fallback"] += 1
@@ -115,6 +126,60 @@ def test_each_run_of_a_batch_has_the_values_that_it_has_alone(synthetic_snapshot
         expected = [prepared.execute(parameters) for parameters in batch]
         parts = [prepared.execute_batch(batch, index, 2) for index in range(2)]
         np.testing.assert_array_equal(np.sum(parts, 0), expected, path.stem)
+
+
+def test_a_batch_tests_a_predicate_without_parameters_once_per_block(
+    synthetic_snapshot, monkeypatch
+):
+    plan = compile_sql(
+        "SELECT count(*) FROM visits WHERE sex <> 'M' AND age >= $min_age",
+        parameters={"min_age": {"type": "int", "min": 0, "max": 110}},
+    )
+    prepared, calls = executor.prepare_statistic(plan, synthetic_snapshot), []
+    match_planes = kernels.match_planes
+    monkeypatch.setattr(
+        kernels, "match_planes", lambda *items: calls.append(1) or match_planes(*items)
+    )
+    # Nothing outlives a block, so a second batch makes the same calls.
+    for batch_count in (1, 2):
+        values = prepared.execute_batch([{"min_age": age} for age in (20, 40, 60)])
+        assert values[0] > values[1] > values[2] > 0
+        assert len(calls) == batch_count * len(synthetic_snapshot.segments)
+
+
+def test_a_batch_leaves_no_block_to_the_garbage_collector(synthetic_snapshot):
+    gc.collect()
+    gc.disable()
+    try:
+        for name in ("monthly_respiratory_trend", "blood_pressure_by_age", "count_code_list"):
+            (path,) = (item for item in REQUEST_PATHS if item.stem == name)
+            prepared = executor.prepare_statistic(load_case(path)[0], synthetic_snapshot)
+            prepared.execute_batch([load_case(path, seed)[1] for seed in range(3)])
+        assert not any(isinstance(item, blocks.Block) for item in gc.get_objects())
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        # More keys, values and conditions than one call of accumulate_cells takes.
+        """SELECT year(admit_date), age // 40 AS band, length_of_stay % 3 AS stay,
+          systolic_bp % 3 AS pressure, total_cost::BIGINT % 3 AS remainder,
+          sex, count(*) FROM visits GROUP BY ALL""",
+        """SELECT sex, sum(age), sum(age + 1), sum(length_of_stay), sum(age // 3), sum(age % 7),
+          var_pop(total_cost), var_pop(systolic_bp), median(age) FROM visits GROUP BY 1""",
+        """SELECT sex, visit_type, discharge_status, count(hba1c), count(systolic_bp),
+          count_if(age > 50), count_if(age > 50 AND total_cost > 99), count(procedure_code),
+          count_if(age > length_of_stay) FROM visits WHERE age > 9 GROUP BY ALL""",
+        "SELECT sex, count(DISTINCT patient_id) FROM visits WHERE age > 9 GROUP BY 1",
+        "SELECT discharge_status, count(DISTINCT patient_id) FROM visits WHERE age > 9 GROUP BY 1",
+    ],
+)
+def test_totals_that_share_passes(sql, synthetic_snapshot):
+    names = [name for name in ("band", "stay", "pressure", "remainder") if f" AS {name}" in sql]
+    keys = {name: {"min": 0, "max": 2, "step": 1} for name in names}
+    assert assert_same_values(compile_sql(sql, 3, keys=keys), synthetic_snapshot, {}).any()
 
 
 def test_every_documented_construct(tmp_path):

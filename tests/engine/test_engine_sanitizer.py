@@ -58,5 +58,6 @@ def test_kernels_under_sanitizers(tmp_path):
     arguments = ["-qxs", "-p", "no:cacheprovider", f"--basetemp={tmp_path / 'tests'}"]
     arguments += ["tests/engine/test_kernels.py", "tests/engine/test_engine_damage.py"]
     arguments += ["tests/engine/test_storage_structures.py"]
+    arguments += ["tests/engine/test_cell_kernels.py"]
     result = run_python(f"import pytest; sys.exit(pytest.main({arguments}))")
     assert result.returncode == 0, result.stdout[-3000:] + result.stderr[:3000]

@@ -15,7 +15,7 @@ from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block, BlockTooLargeError
 from riverbend.engine.operators.cells import create_key_indexes
 from riverbend.engine.operators.planner import bind_relation
-from riverbend.engine.operators.rows import SharedRows
+from riverbend.engine.operators.sharing import SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
 from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
 from riverbend.engine.scalars.operands import draw_serial_number

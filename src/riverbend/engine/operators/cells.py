@@ -30,7 +30,7 @@ from riverbend.engine.vectors import UNSIGNED_TYPES
 from riverbend.protocol.expressions import Expression
 from riverbend.protocol.release import CellTable, Key
 
-_MAX_PLANE_COUNT = 6
+_MAX_CELL_PLANE_COUNT = 6
 # accumulate_cells takes one more, for the merged planes.
 _MAX_KEY_COUNT = 3
 # Any sum of indexes that includes this one is negative.
@@ -146,7 +146,7 @@ def _combine_parts(parts: Sequence[_Part]) -> tuple[CellNumber, Values]:
     for part in reversed(parts):
         source, numbers, shares = part
         bit_count = part.bit_count
-        if (source.planes or bit_count == 1) and len(planes) + bit_count <= _MAX_PLANE_COUNT:
+        if (source.planes or bit_count == 1) and len(planes) + bit_count <= _MAX_CELL_PLANE_COUNT:
             planes += [match_table(source, numbers & (1 << bit) != 0) for bit in range(bit_count)]
             plane_shares.append(np.full(1 << bit_count, _NO_CELL))
             plane_shares[-1][: len(shares)] = shares

@@ -6,7 +6,7 @@ aggregate, the runs and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
-from functools import partial
+from typing import TYPE_CHECKING
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -23,6 +23,9 @@ from riverbend.engine.vectors import (
     find_ends,
     is_full,
 )
+
+if TYPE_CHECKING:
+    from riverbend.engine.operators.sharing import SharedRows
 
 # The first element of a row's order key, as a row number in the segment.
 ROW = create_column(get_integer_encoding(0, 2**31, False))
@@ -381,59 +384,6 @@ class Repeated(Rows):
         return broadcast_vector(self._source.get_vector(operand), self._repeats)
 
 
-class SharedRows:
-    """The rows of one block that no parameter affects, which the runs of a batch compute once."""
-
-    def __init__(self, block: Rows, min_serial_number: int) -> None:
-        # Older operands are static. The others belong to one of the runs.
-        self.min_serial_number = min_serial_number
-        self._rows_by_key: dict[object, Rows] = {}
-        self._masks: dict[Rows, Vector] = {}
-        self._members = [block]
-        block.sharing = self
-
-    def reuse_rows(self, key: object, create: Callable[[], Rows]) -> Rows:
-        """Return create(), which depends only on key and the block."""
-        rows = self._rows_by_key.get(key)
-        if rows is None:
-            member = rows = self._rows_by_key[key] = create()
-            while member.sharing is None:
-                member.sharing = self
-                self._members.append(member)
-                member = member.parent if isinstance(member, Subset) else member
-        return rows
-
-    def filter_rows(self, rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
-        """Implement filter_rows for a member. Its static predicates are tested first, and once."""
-        limit = self.min_serial_number
-        shared = [item for item in predicates if item.serial_number < limit]
-        if mask is not None or len(shared) < len(predicates):
-            # A computed predicate could cost more on all rows than on each run's few.
-            shared = [item for item in shared if rows.is_stored(item.source)]
-        if not shared:
-            return _apply_predicates(rows, predicates, mask)
-        subset = self.reuse_rows((rows, *shared), partial(_apply_predicates, rows, shared, None))
-        if mask is None and len(shared) == len(predicates):
-            return subset
-        if subset is not rows:
-            if subset not in self._masks:
-                self._masks[subset] = find_mask(subset, rows)
-            shared_mask = self._masks[subset]
-            mask = shared_mask if mask is None else kernels.combine_bits(AND, mask, shared_mask)
-        return _apply_predicates(rows, [item for item in predicates if item not in shared], mask)
-
-    def end_run(self) -> None:
-        """Free the vectors that only the last run could use."""
-        for rows in self._members:
-            rows.forget_operands(self.min_serial_number)
-
-    def close(self) -> None:
-        """Break the reference cycles, so that the block's vectors are freed at once."""
-        self._members.clear()
-        self._rows_by_key.clear()
-        self._masks.clear()
-
-
 def select_rows(rows: Rows, mask: Vector) -> Rows:
     """Return the rows in mask."""
     return rows if is_full(mask) else Subset(rows, mask)
@@ -453,10 +403,11 @@ def filter_rows(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None
     """Return the rows for which all predicates hold, among those in mask if there is one."""
     if rows.sharing and predicates:
         return rows.sharing.filter_rows(rows, predicates, mask)
-    return _apply_predicates(rows, predicates, mask)
+    return apply_predicates(rows, predicates, mask)
 
 
-def _apply_predicates(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
+def apply_predicates(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
+    """Implement filter_rows for one run."""
     for predicate in predicates:
         if mask is not None and not rows.is_stored(predicate.source) and is_sparse(mask):
             rows, mask = Subset(rows, mask), None

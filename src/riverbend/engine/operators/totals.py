@@ -19,7 +19,7 @@ Addends = list[Vector | int] | int
 
 # The limits of accumulate_cells.
 _MAX_VALUE_COUNT = 4
-_MAX_PLANE_COUNT = 8
+_MAX_PASS_PLANE_COUNT = 8
 # Each condition that becomes a plane doubles the cells of a pass.
 _MAX_CONDITION_COUNT = 3
 _MAX_CONDITIONAL_CELL_COUNT = 1 << 13
@@ -88,7 +88,7 @@ class Pass:
 
 
 def add_addends(totals: Values, addends: Addends) -> None:
-    """Add to the totals of a pass. It cannot fail, because all vectors exist."""
+    """Add to the totals of a pass. It cannot raise BlockTooLargeError, as all vectors exist."""
     if isinstance(addends, int):
         totals.data[0] += addends
     else:
@@ -152,7 +152,7 @@ class Passes:
         """Add passes in which the conjuncts that only some counts have are further planes."""
         capacity = min(
             _MAX_CONDITION_COUNT,
-            _MAX_PLANE_COUNT - len(cell.planes),
+            _MAX_PASS_PLANE_COUNT - len(cell.planes),
             (_MAX_CONDITIONAL_CELL_COUNT // cell.size).bit_length() - 1,
         )
         if cell.size == 1:
