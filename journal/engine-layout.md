@@ -66,7 +66,7 @@ with the same parameters and equal results. Differences under 3% are noise.
 | CPU ms for a batch of four, AVX-512 and AVX2 | 24.4, 43.4 | 20.8, 33.2 |
 | Bytes per row, this snapshot | 34.1 | 33.1 |
 
-Generating Burst's data took 89 s on 32 cores that others also used.
+These precede the change that tests packed arrays in place. Generating Burst's data took 89 s on 32 cores that others also used.
 
 | Change | Bytes per row | Own gain |
 |---|--:|---|
@@ -76,6 +76,7 @@ Generating Burst's data took 89 s on 32 cores that others also used.
 | Arrays at half their width | -1.2 | 5 to 7% on six statistics, four of which read pressures |
 | Length of stay and pressure in the diagnosis index | +1.5 | 7% on 11 statistics about cohorts |
 | Adjacent patients are copied as one range | 0 | 3 to 5% on the same 11 |
+| Packed arrays are tested and selected before they are unpacked | 0 | 5 to 8% on ten examples, of which unpacking had slowed six by up to 35% |
 | `rank_bits` prefetches | 0 | that kernel: 40% |
 | The runs of a batch share the entries of merged partitions | 0 | 8% on seven statistics, in batches of four |
 

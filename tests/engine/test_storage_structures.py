@@ -78,6 +78,11 @@ def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
         for mask in (generator.random(high - low) < 0.3, codes[low:high] != np.median(codes)):
             selected = segment.packed_arrays[name].read_range(low, high - low, from_numpy(mask))
             assert list(to_numpy(selected)) == list(codes[low:high][mask])
+        limits = generator.choice([0, 1, np.iinfo(codes.dtype).max, *generator.choice(codes, 3)], 2)
+        plain, mask = from_numpy(codes[low:high]), from_numpy(generator.random(high - low) < 0.7)
+        expected = kernels.match_range(plain.bit_width, plain, 0, *limits, mask)
+        bits = segment.packed_arrays[name].match_range(low, high - low, *limits.tolist(), mask)
+        np.testing.assert_array_equal(to_numpy(bits), to_numpy(expected))
     copied = segment.copy_ranges(name, from_numpy(lows), from_numpy(highs))
     np.testing.assert_array_equal(to_numpy(copied), codes)
     indexes = generator.permutation(6000).astype(np.uint32)

@@ -124,7 +124,8 @@ FUNCTION(match_tree) {
     int root_class = classify_subtree(&search, root), shift = first_row % 64;
     size_t word_count = WORD_COUNT(shift + length);
     const TreeNode *node = search.nodes;
-    REQUIRE(root_class >= 0 || first_row / 64 + word_count <= node[1].first_word - node->first_word);
+    REQUIRE(root_class >= 0 ||
+            first_row / 64 + word_count <= node[1].first_word - node->first_word);
     enum tree_status status = TREE_OK;
     COMPUTE(length, 1, {
         u64 *bits = result->data;

@@ -40,6 +40,7 @@ KERNEL void deposit_child(u64 *output, const u64 *input, size_t position, const 
 }
 
 KERNEL void finish_match(u64 *restrict bits, const u64 *mask, size_t length, int shift) {
-    if (shift) FOR_EACH_WORD(word) bits[word] = bits[word] >> shift | bits[word + 1] << (64 - shift);
+    if (shift)
+        FOR_EACH_WORD(word) bits[word] = bits[word] >> shift | bits[word + 1] << (64 - shift);
     if (mask) FOR_EACH_WORD(word) bits[word] &= mask[word];
 }

@@ -7,7 +7,7 @@ from functools import partial, reduce
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.packed_arrays import NarrowArray
+from riverbend.engine.operators.packed_arrays import NarrowArray, PackedArray
 from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
@@ -78,7 +78,10 @@ class Block(Rows):
             not isinstance(mask, int)
             and kernels.estimate_bits(mask) < _MIN_TREE_SEARCH_SHARE * self.length
         ):
-            return None
+            array = self.segment.packed_arrays.get(column.stored_name)
+            if not array or column in self.vectors:
+                return None
+            return array.match_range(self.first_row, self.length, low, high, mask)
         self.stored_byte_count += self.length // 4
         return kernels.match_tree(*tree, self.first_row, self.length, low, high, mask)
 
@@ -254,6 +257,18 @@ class ProjectionRows(Rows):
     def _read_array(self, name: str) -> Vector:
         return self._block.read_range(self._prefix + name, self._first, self.length)
 
+    def _find_packed_array(self, column: Operand) -> PackedArray | None:
+        """Return the packed array of which column is one range, unless that is unpacked already."""
+        if column in self.vectors:
+            return None
+        return self._block.segment.packed_arrays.get(self._prefix + column.stored_name)
+
+    def match_stored(
+        self, column: Operand, low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        array = self._find_packed_array(column)
+        return array.match_range(self._first, self.length, low, high, mask) if array else None
+
     def _find_groups_of(self, entries: Vector) -> Vector:
         patients = self._block.find_patients(kernels.compress_vector(self._row_numbers, entries))
         return kernels.set_bits(patients, self._block.first_patient, self._block.patient_count)
@@ -269,6 +284,8 @@ class ProjectionRows(Rows):
         return self._block.gather_column(column, self._row_numbers)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        if array := self._find_packed_array(column):
+            return array.read_range(self._first, self.length, mask)
         if self.is_stored(column) or column in self.vectors:
             return super().load_selected(column, mask)
         return self._block.gather_column(column, kernels.compress_vector(self._row_numbers, mask))
@@ -325,6 +342,9 @@ class PartitionEntries(ProjectionRows):
 
     def _read_array(self, name: str) -> Vector:
         return self._block.segment.copy_ranges(self._prefix + name, self._lows, self._highs)
+
+    def _find_packed_array(self, column: Operand) -> None:
+        return None
 
 
 class MergedPartitions(Subset):

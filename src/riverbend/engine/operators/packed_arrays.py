@@ -3,7 +3,9 @@
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.snapshot_format import NARROW_SUFFIXES, SPARSE_SUFFIXES
-from riverbend.engine.vectors import add_vectors, create_indexes, match_equal, to_numpy
+from riverbend.engine.vectors import AND, add_vectors, create_indexes, match_equal, to_numpy
+
+_OR_NOT = 0b1011
 
 
 class SparseArray:
@@ -15,18 +17,25 @@ class SparseArray:
 
     def read_range(self, first: int, length: int, mask: Vector | None) -> Vector:
         """Return `length` elements from index `first` on, or those of them that are in mask."""
-        present = kernels.slice_vector(self._present, first, length, 0)
-        start = 0
-        if first:
-            last = kernels.rank_bits(self._present, self._ranks, create_indexes([first - 1]))
-            start = (kernels.sum_values(last) + 1) % 2**32
-        values = kernels.slice_vector(self._values, start, kernels.count_bits(present), 0)
+        present, values = self._slice_vectors(first, length)
         if mask is not None:
             values = kernels.compress_vector(values, kernels.compress_vector(mask, present))
             if values.length == kernels.count_bits(mask):
                 return values
             present = kernels.compress_vector(present, mask)
         return kernels.expand_vector(values, present, self._default)
+
+    def match_range(
+        self, first: int, length: int, low: int, high: int, mask: Vector | int
+    ) -> Vector:
+        """Return the kernel match_range of `length` elements from index `first` on."""
+        present, values = self._slice_vectors(first, length)
+        matches = kernels.match_range(values.bit_width, values, 0, low, high, 0)
+        bits = kernels.expand_vector(matches, present, 0)
+        modulus = 1 << values.bit_width
+        if (self._default - low) % modulus <= (high - low) % modulus:
+            bits = kernels.combine_bits(_OR_NOT, bits, present)
+        return bits if isinstance(mask, int) else kernels.combine_bits(AND, bits, mask)
 
     def gather_values(self, indexes: Vector) -> Vector:
         """Return the element at each of indexes."""
@@ -40,6 +49,15 @@ class SparseArray:
         values = kernels.copy_ranges(self._values, *map(self._count_values, (lows, highs)))
         present = kernels.copy_ranges(self._present, lows, highs)
         return kernels.expand_vector(values, present, self._default)
+
+    def _slice_vectors(self, first: int, length: int) -> tuple[Vector, Vector]:
+        """Return which elements of a range are stored, and their values."""
+        present = kernels.slice_vector(self._present, first, length, 0)
+        start = 0
+        if first:
+            last = kernels.rank_bits(self._present, self._ranks, create_indexes([first - 1]))
+            start = (kernels.sum_values(last) + 1) % 2**32
+        return present, kernels.slice_vector(self._values, start, kernels.count_bits(present), 0)
 
     def _count_values(self, indexes: Vector) -> Vector:
         """Return how many stored values precede each of indexes."""
@@ -60,6 +78,18 @@ class NarrowArray:
             differences = kernels.compress_vector(differences, mask)
         return self._add_base(differences)
 
+    def match_range(
+        self, first: int, length: int, low: int, high: int, mask: Vector | int
+    ) -> Vector:
+        differences = kernels.slice_vector(self.differences, first, length, 0)
+        low, high = ((code - self.base) % 2**self._bit_width for code in (low, high))
+        maximum = 2**differences.bit_width - 1
+        if maximum < low <= high:
+            return kernels.fill_vector(length, 1, 0)
+        # Of a cyclic range that starts above every difference, only the part from 0 on is left.
+        low, high = low if low <= maximum else 0, min(high, maximum)
+        return kernels.match_range(differences.bit_width, differences, 0, low, high, mask)
+
     def gather_values(self, indexes: Vector) -> Vector:
         return self._add_base(kernels.gather_values(self.differences, indexes))
 
@@ -70,9 +100,12 @@ class NarrowArray:
         return kernels.combine_values(self._bit_width, differences, 1, 0, 0, self.base, 0)
 
 
-def open_packed_arrays(vectors: dict[str, Vector]) -> dict[str, SparseArray | NarrowArray]:
+PackedArray = SparseArray | NarrowArray
+
+
+def open_packed_arrays(vectors: dict[str, Vector]) -> dict[str, PackedArray]:
     """Return the sparse and the narrow arrays among a segment's vectors, by name."""
-    arrays: dict[str, SparseArray | NarrowArray] = {}
+    arrays: dict[str, PackedArray] = {}
     for vector_name in vectors:
         name = vector_name.partition("#")[0]
         if vector_name.endswith(SPARSE_SUFFIXES[0]):
