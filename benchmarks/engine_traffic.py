@@ -63,6 +63,8 @@ def _list_used_elements(name: str, position: int, arguments: tuple[Any, ...]) ->
         return np.flatnonzero(to_numpy(arguments[-1]))
     if name == "accumulate_cells" and vector.bit_width > 1 and arguments[1]:
         return np.flatnonzero(to_numpy(arguments[1]))
+    if name == "bound_patients" and position == 1:
+        return np.arange(0, vector.length, 1024)
     if name == "copy_ranges" and position == 0:
         lows, highs = (to_numpy(item).astype(np.int64) for item in arguments[1:])
         lengths = np.maximum(highs - lows, 0)

@@ -19,18 +19,20 @@ def keep_cyclic_windows(mask, starts, seeds, limit):
     return mask & (ranks % np.maximum(counts, 1)[runs] < limit), counts
 
 
-@pytest.mark.parametrize("limit", [1, 3, 63, 64, 200])
+@pytest.mark.parametrize("limit", [1, 2, 3, 7, 33, 62, 63, 64, 65, 200])
 def test_the_bound_keeps_a_cyclic_window(limit):
     for generator, length, mask, starts in list_cases(66_000):
-        offsets = np.flatnonzero(starts)
-        limits, seeds = np.append(offsets, length)[1:], draw_values(generator, len(offsets), 16)
-        expected, counts = keep_cyclic_windows(mask, starts, seeds, limit)
+        if length % 2:
+            # Runs of about a word.
+            starts = starts & (generator.random(length) < 0.03) | (np.arange(length) == 0)
+        offsets, bitmap = np.flatnonzero(starts).astype(np.uint32), from_numpy(starts)
+        seeds = draw_values(generator, len(offsets), 16)
+        expected, counts = keep_cyclic_windows(mask | True, starts, seeds, limit)
+        remaining = np.repeat(offsets + counts, counts) - np.arange(length)
+        assert_equal(kernels.mark_last_rows(bitmap, limit), remaining <= limit)
         for selected in (counts > limit, counts >= 0):
-            ends = (from_numpy(item[selected].astype(np.uint32) + 5) for item in (offsets, limits))
-            assert_equal(
-                kernels.bound_runs(from_numpy(mask), *ends, 5, from_numpy(seeds[selected]), limit),
-                expected,
-            )
+            vectors = from_numpy(offsets[selected]), from_numpy(seeds[selected])
+            assert_equal(kernels.bound_runs(bitmap, *vectors, limit), expected)
 
 
 @pytest.mark.parametrize("limit", [1, 2, 5, 24, 25, 55, 56, 64, 111])

@@ -385,7 +385,7 @@ def test_invalid_arguments_are_refused():
 SIGNATURES = {
     "accumulate_cells": "tbzzvnnnvzzn",
     "blend_values": "wbvv",
-    "bound_runs": "b44n2n",
+    "bound_runs": "b42n",
     "broadcast_runs": "vb",
     "clamp_values": "wvnnn",
     "combine_bits": "nbb",
@@ -403,6 +403,7 @@ SIGNATURES = {
     "is_full": "b",
     "mark_changes": "vb",
     "mark_distinct": "vbn",
+    "mark_last_rows": "bn",
     "mark_merge": "44",
     "match_planes": "nbbbb",
     "match_range": "wvvnnb",

@@ -189,16 +189,19 @@ def mark_merge(a: Vector, b: Vector, /) -> Vector:
 def mark_changes(values: Vector, starts: Vector, /) -> Vector:
     """Return starts, and each element that differs from the one before, or from 0 if first."""
 
+def mark_last_rows(starts: Vector, count: int, /) -> Vector:
+    """Return the last `count` elements of each run, or all of a shorter run."""
+
+def bound_runs(starts: Vector, offsets: Vector, seeds: Vector, limit: int, /) -> Vector:
+    """Return a cyclic window of limit elements of each run at one of offsets, and all other runs.
+
+    In a run of n elements, the window starts at the one numbered seed * n >> 16.
+    """
+
 def bound_patients(
     mask: Vector, offsets: Vector, origin: int, seeds: Vector, limit: int, /
 ) -> Vector:
-    """Like bound_runs, for runs whose lengths never decrease and that end at the next offset."""
+    """Return mask with only a cyclic window of limit set bits, as in bound_runs, left in each run.
 
-def bound_runs(
-    mask: Vector, offsets: Vector, limits: Vector, origin: int, seeds: Vector, limit: int, /
-) -> Vector:
-    """Return mask with only a cyclic window of limit set bits left in each run.
-
-    A run is the bits from offset - origin up to its limit - origin. If it has n set bits, the
-    window starts at the one numbered seed * n >> 16.
+    A run is the bits from offset - origin up to the next offset - origin. Lengths never decrease.
     """

@@ -384,7 +384,7 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
 #include "cell_kernels.h"
 #include "plane_kernels.h"
 #include "range_kernels.h"
-#include "patient_bound_kernels.h"
+#include "bound_kernels.h"
 #include "tree_kernels.h"
 
 const Kernels KERNELS = {
@@ -414,6 +414,7 @@ const Kernels KERNELS = {
     .sum_range_lengths = sum_range_lengths,
     .copy_byte_ranges = copy_byte_ranges,
     .copy_bit_ranges = copy_bit_ranges,
+    .mark_last_rows = mark_last_rows,
     .bound_runs = bound_runs,
     .bound_patients = bound_patients,
     .match_planes = match_planes,

@@ -173,10 +173,10 @@ typedef struct {
                              const u32 *lows, const u32 *highs, size_t range_count);
     void (*copy_bit_ranges)(u8 *output, const u8 *input, u32 length, const u32 *lows,
                             const u32 *highs, size_t range_count);
+    void (*mark_last_rows)(u64 *output, const u64 *starts, size_t length, u32 count);
+    void (*bound_runs)(u64 *output, const u64 *starts, u32 bit_count, const u32 *offsets,
+                       const u16 *seeds, size_t run_count, u32 limit);
     /* output is a copy of mask. */
-    void (*bound_runs)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
-                       const u32 *limits, u32 origin, const u16 *seeds, size_t run_count,
-                       u32 limit);
     void (*bound_patients)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
                            u32 origin, const u16 *seeds, size_t patient_count, u32 limit);
     /* In both, a mask of NULL selects all rows. */

@@ -153,6 +153,7 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 
 #include "storage_functions.h"
 #include "value_functions.h"
+#include "bound_functions.h"
 #include "cell_functions.h"
 #include "run_functions.h"
 #include "tree_functions.h"
@@ -246,6 +247,7 @@ static PyMethodDef methods[] = {
     METHOD(reduce_runs),
     METHOD(mark_merge),
     METHOD(mark_changes),
+    METHOD(mark_last_rows),
     METHOD(bound_runs),
     METHOD(bound_patients),
     METHOD(copy_ranges),

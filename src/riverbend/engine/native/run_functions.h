@@ -158,33 +158,6 @@ FUNCTION(mark_merge) {
     return (PyObject *)result;
 }
 
-FUNCTION(bound_patients) {
-    PARSE("binVn");
-    Argument mask = arguments[0], offsets = arguments[1], seeds = arguments[3];
-    REQUIRE(seeds.bit_width == 16 && offsets.length == length + 1);
-    REQUIRE(arguments[4].number > 0 && arguments[4].number <= MAX_LENGTH);
-    COMPUTE(mask.length, 1, {
-        memcpy(result->data, mask.data, get_byte_count(mask.length, 1));
-        kernels->bound_patients(result->data, mask.data, mask.length, offsets.data,
-                                arguments[2].number, seeds.data, length, arguments[4].number);
-    });
-    return (PyObject *)result;
-}
-
-FUNCTION(bound_runs) {
-    PARSE("bIInVn");
-    Argument mask = arguments[0];
-    u64 limit = arguments[5].number;
-    REQUIRE(arguments[4].bit_width == 16 && limit > 0 && limit <= MAX_LENGTH);
-    COMPUTE(mask.length, 1, {
-        memcpy(result->data, mask.data, get_byte_count(mask.length, 1));
-        kernels->bound_runs(result->data, mask.data, mask.length, arguments[1].data,
-                            arguments[2].data, arguments[3].number, arguments[4].data, length,
-                            limit);
-    });
-    return (PyObject *)result;
-}
-
 FUNCTION(mark_changes) {
     PARSE("VB");
     Argument input = arguments[0];

@@ -6,21 +6,23 @@ from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import mark_key_changes, sort_rows
 from riverbend.engine.operators.rows import Rows, Subset, find_mask, find_origin, restrict_rows
 from riverbend.engine.scalars.operands import Operand
-from riverbend.engine.vectors import create_ones, invert_bits, scatter_vector
+from riverbend.engine.vectors import AND_NOT, find_bits, invert_bits, scatter_vector
 
 
 def find_kept_rows(block: Block, rows: Rows, limit: int) -> Vector | None:
     """Return at most `limit` rows of each patient as a bitmap, or None if that is all rows."""
     if rows.length - rows.count_runs() < limit:
         return None
-    long_runs = kernels.match_range(32, rows.limits, rows.offsets, limit + 1, 2**32 - 1, 0)
+    starts = rows.starts
+    long_runs = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
     if not kernels.count_bits(long_runs):
         return None
-    offsets = kernels.compress_vector(rows.offsets, long_runs)
-    limits = kernels.compress_vector(rows.limits, long_runs)
-    patients = rows.select_groups(long_runs)
+    if rows.finds_groups_directly:
+        patients = rows.find_groups(long_runs)
+    else:
+        patients = rows.select_groups(kernels.compress_vector(long_runs, starts))
     seeds = kernels.compress_vector(block.read_patient_array("seeds"), patients)
-    return kernels.bound_runs(create_ones(rows.length), offsets, limits, 0, seeds, limit)
+    return kernels.bound_runs(starts, find_bits(long_runs), seeds, limit)
 
 
 def bound_rows(block: Block, rows: Rows, limit: int) -> Rows:
@@ -42,7 +44,7 @@ def count_bounded_rows(rows: Rows, limit: int) -> int:
     """Return the length of bound_rows(...), which does not depend on which rows are kept."""
     if limit == 1:
         return rows.count_runs()
-    return kernels.sum_values(kernels.clamp_values(32, rows.run_lengths, 0, limit, 0))
+    return kernels.count_bits(kernels.mark_last_rows(rows.starts, limit))
 
 
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:
