@@ -66,6 +66,7 @@ RARE_PATHS = (
     "snapshot install",
     "strict debit voided",
     "strict hold",
+    "subscription",
     "unsynced write lost",
     "verdict after the new year",
     "worker crash",

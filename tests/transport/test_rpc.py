@@ -5,6 +5,7 @@ import struct
 import threading
 import time
 import weakref
+from unittest import mock
 
 import msgspec
 import pytest
@@ -14,7 +15,7 @@ from riverbend import InvalidRequestError, PermissionDeniedError, UnavailableErr
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.calls import Vouch
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import Signed, encode
 from riverbend.transport import rpc, sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
@@ -158,6 +159,18 @@ def test_a_dial_cancelled_as_its_handshake_completes_raises_nothing_later(issue,
         assert uvloop.run(cancel_dial()) == (True, [])
     finally:
         server_loop.call_soon_threadsafe(server_loop.stop)
+
+
+def test_a_key_of_small_order_verifies_no_signature(issue):
+    """With the neutral point as key and as R, and S = 0, the equation holds for any message."""
+    user = issue("rika", "researcher", "consortium")
+    neutral_point = b"\x01" + bytes(31)
+    signer = msgspec.structs.replace(user.identity, public_key=neutral_point)
+    with (
+        mock.patch.object(user.verifier, "identify", return_value=signer),
+        pytest.raises(PermissionDeniedError, match="signature"),
+    ):
+        user.verifier.verify("run", Signed(b"payload", b"", neutral_point + bytes(32)))
 
 
 def test_a_signature_binds_payload_kind_and_role(issue):

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from riverbend.hub import commands
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import Answer, Report
 
 if TYPE_CHECKING:
@@ -56,7 +56,7 @@ class ReportBatcher:
             result = await queued.result
         finally:
             self._reporting_owners.discard(owner)
-        if isinstance(result, RiverbendError):
+        if isinstance(result, BaseException):
             raise result
         return result
 
@@ -79,12 +79,12 @@ class ReportBatcher:
         results: list[object]
         try:
             await self._close_overdue_runs(batch)
-        except UnavailableError as error:
+        except RiverbendError as error:
             results = [error] * len(batch)
         else:
             proposals = [self._node.replica.propose(queued.command) for queued in batch]
             results = await asyncio.gather(*proposals, return_exceptions=True)
-            if not isinstance(results[0], RiverbendError):
+            if not all(isinstance(result, BaseException) for result in results):
                 self._node.announce_progress()
         for queued, result in zip(batch, results, strict=True):
             if not queued.result.done():

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from riverbend.consensus.timing import HEARTBEAT_SECONDS
 from riverbend.hub import commands
 from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.runs import Run
@@ -212,6 +213,8 @@ class UserApi:
         self, _caller: Identity, call: hub_calls.PublishRevocations
     ) -> None:
         await self._node.commit_revocations(call.revocation_list)
+        # A follower without a subscriber applies the list with the next heartbeat.
+        await asyncio.sleep(2 * HEARTBEAT_SECONDS)
 
     async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
         await self._read_barrier()
