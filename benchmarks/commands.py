@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
 
 from benchmarks import options
@@ -17,6 +18,8 @@ from benchmarks.machine import describe_hardware
 from benchmarks.workload import EXAMPLES_DIRECTORY, PlannedRun, Traffic, plan_burst
 from riverbend.deploy.cluster import LocalCluster
 
+# A budget of 10 then lasts for 250 rounds of the 40 examples.
+_EPSILON = Decimal("0.001")
 _COMMAND = str(Path(sys.executable).with_name("riverbend"))
 _API_SCRIPT = """
 import json, sys, riverbend
@@ -36,7 +39,7 @@ def _build_submission(cluster: LocalCluster, run: PlannedRun) -> list[str]:
 
 def plan_runs(cluster: LocalCluster, patterns: Sequence[str]) -> list[PlannedRun]:
     """Integrate the matching examples, and return one run of each."""
-    traffic = Traffic(run_count=1)
+    traffic = Traffic(run_count=1, min_epsilon=_EPSILON, max_epsilon=_EPSILON)
     return [
         plan_burst(traffic, [statistic], get_row_counts(cluster), 0)[0]
         for statistic in asyncio.run(approve_examples(cluster, patterns))

@@ -9,7 +9,7 @@ from riverbend.protocol.epsilon import format_epsilon
 from riverbend.protocol.scalars import format_scalar
 from riverbend.protocol.statistic import KeyDomain, ParameterDomain
 
-# difflib's time is at least quadratic in the lines that match. This many steps take about 1 s.
+# difflib's time is at least quadratic in the lines that match. This many steps take up to 2 s.
 _MAX_DIFF_STEPS = 20_000_000
 
 
