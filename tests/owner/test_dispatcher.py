@@ -110,16 +110,43 @@ def test_contended_replicas_are_used_in_proportion_to_the_backlog(
 ):
     harness.set_delays(delays)
     harness.add_runs(run_count)
+    harness.advance_clock(0.25)
     assert harness.count_tasks() == expected_counts
 
 
-def test_a_stuck_job_delays_other_runs_only_until_the_contention_expires(harness):
+def test_only_several_runs_on_contended_replicas_wait_to_form_batches(harness):
     harness.set_delays([0.1, 0.1, 0.1])
-    harness.add_runs(6)
+    harness.add_runs(1)
+    assert harness.count_tasks() == [1, 0, 0]
+    harness.replicas[0].answer_task(0.1)
+    harness.advance_clock(0)
+    harness.add_runs(2)
+    harness.advance_clock(0.2)
+    assert harness.count_tasks() == [0, 0, 0]
+    harness.advance_clock(0.05)
+    assert harness.count_tasks() == [1, 0, 0]
+
+
+def test_no_run_waits_to_form_a_batch_while_any_replica_is_uncontended(harness):
+    harness.set_delays([0.1, 0.1, 0.0])
+    harness.add_runs(2)
+    assert harness.count_tasks() == [1, 0, 1]
+
+
+def test_a_stuck_job_delays_the_other_runs_only_once(harness):
+    harness.set_delays([0.1, 0.1, 0.1])
+    harness.add_runs(1)
+    harness.add_runs(14)
     harness.advance_clock(0.4)
     assert harness.count_tasks() == [1, 0, 0]
     harness.advance_clock(0.11)
-    assert harness.count_tasks() == [1, 1, 1]
+    for _ in range(14):
+        next(replica for replica in harness.replicas[1:] if replica.calls).answer_task(0.1)
+        harness.advance_clock(0.02)
+    assert harness.count_tasks() == [1, 0, 0]
+    harness.replicas[0].answer_task(0.1)
+    harness.advance_clock(0)
+    assert harness.dispatcher.is_idle()
 
 
 def test_a_job_that_a_peer_loses_is_computed_elsewhere_under_contention(harness):

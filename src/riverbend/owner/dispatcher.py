@@ -28,10 +28,13 @@ _LOCAL_WAIT_SECONDS = 0.005
 _MIN_CONTENDED_DELAY_RATIO = 0.5
 # The time constant with which earlier replies lose weight in that ratio.
 _DELAY_DECAY_SECONDS = 0.1
-# Contention ends this long after a replica's last reply, so a stuck job delays others no longer.
-_CONTENTION_EXPIRY_SECONDS = 0.5
+# Contention ends this long after a replica's last reply. A job that has run for this long no longer
+# counts against the limit below, since it may be stuck.
+_EXPIRY_SECONDS = 0.5
 # Under contention, a hospital runs one further job for each such amount of outstanding work.
 _CONTENDED_SECONDS_PER_JOB = 0.4
+# With less work, and every replica contended, queued runs wait up to this long to form batches.
+_MAX_GATHERING_SECONDS = 0.25
 
 
 @dataclass(slots=True)
@@ -50,7 +53,7 @@ class _Load:
         self.replied_at = now
 
     def is_contended(self, now: float) -> bool:
-        return self.excess_delay_seconds > 0 and now < self.replied_at + _CONTENTION_EXPIRY_SECONDS
+        return self.excess_delay_seconds > 0 and now < self.replied_at + _EXPIRY_SECONDS
 
     def has_room(self, worker_count: int) -> bool:
         return self.task_count < worker_count or self.seconds < worker_count * _PREFETCH_SECONDS
@@ -66,7 +69,10 @@ class Dispatcher:
         self._loop = asyncio.get_running_loop()
         self._queue = JobQueue(snapshots.get_row_count)
         self._is_dispatch_scheduled = False
-        self._expiry_timer: asyncio.TimerHandle | None = None
+        self._retry_timer: asyncio.TimerHandle | None = None
+        self._retry_time = math.inf
+        # By the sequence of each running job, oldest first.
+        self._start_times: dict[int, float] = {}
         # The CPU time of all finished jobs.
         self.computed_seconds = 0.0
         # The key None is this replica.
@@ -118,7 +124,7 @@ class Dispatcher:
             running_seconds = sum(self._loads[peer].seconds for peer in replicas)
             backlogs = {
                 peer: _estimate_backlog(self._loads[peer], count, peer is None)
-                for peer, count in self._limit_replicas(replicas, running_seconds).items()
+                for peer, count in self._limit_replicas(replicas, job, running_seconds).items()
                 if self._loads[peer].has_room(count)
             }
             if not backlogs:
@@ -127,32 +133,49 @@ class Dispatcher:
             self._start_job(min(backlogs, key=backlogs.__getitem__), job)
 
     def _limit_replicas(
-        self, replicas: dict[Peer | None, int], running_seconds: float
+        self, replicas: dict[Peer | None, int], job: Job, running_seconds: float
     ) -> dict[Peer | None, int]:
-        """Set the queue's worker_count, and omit the contended replicas if enough jobs run."""
-        now, loads = self._loop.time(), self._loads
+        """Set the queue's worker_count, and omit the contended replicas if job should wait."""
+        now = self._loop.time()
         uncontended = {
-            peer: count for peer, count in replicas.items() if not loads[peer].is_contended(now)
+            peer: count
+            for peer, count in replicas.items()
+            if not self._loads[peer].is_contended(now)
         }
-        outstanding_seconds = self._queue.queued_seconds + running_seconds
-        max_task_count = 1 + int(outstanding_seconds / _CONTENDED_SECONDS_PER_JOB)
+        backlog = (self._queue.queued_seconds + running_seconds) / _CONTENDED_SECONDS_PER_JOB
+        max_job_count = 1 + int(backlog)
         worker_count = sum(replicas.values())
-        self._queue.worker_count = max(sum(uncontended.values()), min(max_task_count, worker_count))
-        task_count = sum(loads[peer].task_count for peer in replicas)
-        if task_count < max_task_count or len(uncontended) == len(replicas):
+        self._queue.worker_count = max(sum(uncontended.values()), min(max_job_count, worker_count))
+        if len(uncontended) == len(replicas):
             return replicas
-        if not self._expiry_timer:
-            replied_at = min(loads[peer].replied_at for peer in replicas.keys() - uncontended)
-            expiry_time = replied_at + _CONTENTION_EXPIRY_SECONDS
-            self._expiry_timer = self._loop.call_at(expiry_time, self._handle_expiry)
+        # The job may start when fewer than max_job_count have started recently and not finished.
+        start_time = -math.inf
+        if len(self._start_times) >= max_job_count:
+            start_time = list(self._start_times.values())[-max_job_count] + _EXPIRY_SECONDS
+        if not uncontended and job.parts is None and len(self._queue) > 1:
+            gathered_time = job.runs[0].queued_at + _MAX_GATHERING_SECONDS * (1 - backlog)
+            start_time = max(start_time, gathered_time)
+        if start_time <= now:
+            return replicas
+        self._schedule_retry(start_time)
         return uncontended
 
-    def _handle_expiry(self) -> None:
-        self._expiry_timer = None
+    def _schedule_retry(self, time: float) -> None:
+        if time < self._retry_time:
+            if self._retry_timer:
+                self._retry_timer.cancel()
+            self._retry_timer, self._retry_time = (
+                self._loop.call_at(time, self._retry_dispatch),
+                time,
+            )
+
+    def _retry_dispatch(self) -> None:
+        self._retry_timer, self._retry_time = None, math.inf
         self.dispatch_tasks()
 
     def _start_job(self, peer: Peer | None, job: Job) -> None:
         load, task = self._loads[peer], job.task
+        self._start_times[job.sequence] = self._loop.time()
         load.task_count += 1
         load.seconds += task.estimated_seconds
         reply = peer.endpoint.send_call(encode(task)) if peer else self._workers.submit_task(task)
@@ -160,6 +183,7 @@ class Dispatcher:
 
     def _finish_job(self, peer: Peer | None, job: Job, reply: "asyncio.Future[bytes]") -> None:
         load = self._loads[peer]
+        del self._start_times[job.sequence]
         load.task_count -= 1
         load.seconds = load.seconds - job.task.estimated_seconds if load.task_count else 0.0
         try:

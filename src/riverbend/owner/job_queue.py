@@ -6,7 +6,7 @@ can compute.
 
 Size: a job should take one worker's share of the outstanding work. So the next run is batched with
 queued runs of its statistic if it is shorter than that, and split by patient range if it is longer.
-No run waits for a batch to fill. See journal/workers.md.
+The queue never waits for a batch to fill. See journal/workers.md.
 """
 
 import asyncio
@@ -32,7 +32,7 @@ _MAX_PART_COUNT = 64
 # Up to this many long runs share a scan even though their batch then has to be split.
 _MAX_SPLIT_BATCH_COUNT = 4
 # A batch takes only runs whose start_tag is at most this far after that of its first.
-_MAX_OVERTAKE_SECONDS = 0.5
+_MAX_OVERTAKE_SECONDS = 0.4
 _DEFAULT_SECONDS_PER_ROW = 0.4e-9
 _DEFAULT_OTHER_SECONDS = 0.0005
 _MAX_ESTIMATE_COUNT = 4096
