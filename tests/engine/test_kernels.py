@@ -254,9 +254,10 @@ def test_functions_of_runs(width):
 
 
 @each_width
-def test_runs_of_every_length_are_sorted_and_deduplicated(width):
+@pytest.mark.parametrize("single_count", [0, 50_000])
+def test_runs_of_every_length_are_sorted_and_deduplicated(width, single_count):
     generator = np.random.default_rng(width)
-    lengths = generator.permutation([*range(1, 270), *[1, 2, 3] * 300, 127, 128, 129, 5000])
+    lengths = generator.permutation([*range(1, 270), *[1] * single_count, 127, 128, 129, 5000])
     numbers = np.repeat(np.arange(len(lengths)), lengths)
     starts = from_numpy(np.diff(numbers, prepend=-1) > 0)
     for limit in (2, 200):

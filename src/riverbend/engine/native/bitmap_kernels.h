@@ -24,21 +24,56 @@
         }                                                                                          \
     }
 
+#ifdef AVX2_ONLY
+/* Adds a and b to sum bit by bit, and returns the carries. */
+KERNEL __m256i add_carry_save(__m256i *sum, __m256i a, __m256i b) {
+    __m256i partial = a ^ b, carries = (a & b) | (partial & *sum);
+    *sum ^= partial;
+    return carries;
+}
+
+KERNEL size_t count_register_bits(__m256i bits) {
+    return POPCOUNT(bits[0]) + POPCOUNT(bits[1]) + POPCOUNT(bits[2]) + POPCOUNT(bits[3]);
+}
+#endif
+
 KERNEL size_t count_bits(const u64 *input, size_t length) {
-    size_t count = 0;
+    size_t count = 0, first = 0;
+#ifdef AVX2_ONLY
+    /* A carry-save adder reduces eight registers to one whose bits each stand for eight. */
+    if (length >= 4096) {
+        __m256i ones = {0}, twos = {0}, fours = {0};
+        for (; first + 32 <= length / 64; first += 32) {
+            const __m256i_u *bits = (const void *)(input + first);
+            __m256i pairs[4], quads[2];
+            for (int pair = 0; pair < 4; pair++)
+                pairs[pair] = add_carry_save(&ones, bits[2 * pair], bits[2 * pair + 1]);
+            for (int quad = 0; quad < 2; quad++)
+                quads[quad] = add_carry_save(&twos, pairs[2 * quad], pairs[2 * quad + 1]);
+            count += 8 * count_register_bits(add_carry_save(&fours, quads[0], quads[1]));
+        }
+        count += 4 * count_register_bits(fours) + 2 * count_register_bits(twos) +
+                 count_register_bits(ones);
+    }
+#endif
 #pragma GCC unroll 4
-    FOR_EACH_WORD(word) count += POPCOUNT(input[word]);
+    for (size_t word = first; word < WORD_COUNT(length); word++) count += POPCOUNT(input[word]);
     return count;
 }
 
 KERNEL void combine_bits(u64 *restrict output, const u64 *a, const u64 *b, size_t length,
                          int truth_table) {
-    u64 neither = -(u64)(truth_table & 1), only_a = -(u64)(truth_table >> 1 & 1);
-    u64 only_b = -(u64)(truth_table >> 2 & 1), both = -(u64)(truth_table >> 3 & 1);
-    FOR_EACH_WORD(word) {
-        u64 without_b = (a[word] & only_a) | (~a[word] & neither);
-        u64 with_b = (a[word] & both) | (~a[word] & only_b);
-        output[word] = (b[word] & with_b) | (~b[word] & without_b);
+    /* The function's algebraic normal form. */
+    u32 differences = truth_table ^ (truth_table & 5) << 1;
+    u32 terms = differences ^ differences << 2;
+    u64 constant = -(u64)(terms & 1), with_a = -(u64)(terms >> 1 & 1);
+    u64 with_b = -(u64)(terms >> 2 & 1), with_both = -(u64)(terms >> 3 & 1);
+    if (truth_table == 0x8) {
+        FOR_EACH_WORD(word) output[word] = a[word] & b[word];
+    } else {
+        FOR_EACH_WORD(word)
+            output[word] =
+                constant ^ (a[word] & with_a) ^ (b[word] & (with_b ^ (a[word] & with_both)));
     }
 }
 

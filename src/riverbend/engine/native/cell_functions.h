@@ -48,19 +48,6 @@ static int get_bit_count(u64 number) { return number ? 64 - __builtin_clzll(numb
 
 static int get_code_width(const Input *input) { return get_number_width(input->size - 1); }
 
-static void find_steps(StepTable *table, const u8 *entries) {
-    memset(table, 0, sizeof(StepTable));
-    for (int page = 0; page < 16; page++, entries += 16) {
-        int step = 0;
-        table->bases[page] = entries[0];
-        for (int index = 0; index < 15; index++) {
-            if (entries[index + 1] == entries[index]) continue;
-            table->thresholds[step][page] = index;
-            table->deltas[step++][page] = entries[index + 1] - entries[index];
-        }
-        table->step_count = MAX(table->step_count, step);
-    }
-}
 
 /* Moves the clamp to the source's own codes, so that only a base that exceeds low is added after
  * it. Limits the clamp to the source's width and the table's length, and splits the table by byte.
@@ -86,11 +73,8 @@ static void prepare_input(Input *input, size_t row_count) {
         for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
             input->table_bytes[byte][index] =
                 ((u8 *)table.data)[MIN(index, entry_count - 1) * byte_count + byte];
-    if (!kernels->translate_steps || !input->is_translated || byte_count > 1 || entry_count > 256)
-        return;
-    find_steps(&input->steps, input->table_bytes[0]);
-    /* A step takes five operations and a page three. */
-    input->has_steps = 5 * (size_t)input->steps.step_count + 4 < 3 * ((entry_count + 15) / 16);
+    input->has_steps = input->is_translated && byte_count == 1 &&
+                       find_steps(&input->steps, input->table_bytes[0], entry_count);
 }
 
 /* Codes that move between two chunks, one step of their computation at a time. */

@@ -17,7 +17,7 @@ typedef double Doubles __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 #define ROUND_LANES(values, function, mode) _mm256_round_pd(values, mode | _MM_FROUND_NO_EXC)
 #define ROOT_LANES(values) _mm256_sqrt_pd(values)
 #else
-#define ROUND_LANES(values, function, mode) ((Doubles){function((values)[0]), function((values)[1])})
+#define ROUND_LANES(lanes, function, mode) ((Doubles){function((lanes)[0]), function((lanes)[1])})
 #define ROOT_LANES(values) ROUND_LANES(values, sqrt, 0)
 #endif
 
@@ -34,8 +34,10 @@ KERNEL void decode_integers(double *restrict output, const u64 *codes, size_t le
         ((Words *)output)[index] = (Words)((Doubles)biased - INTEGER_BIAS) | is_null;
     }
     if (has_set_bit(excess >> 52))
-        FOR_EACH_DOUBLE(index)
-            output[index] = codes[index] == null_code ? NAN : (double)(int64_t)(codes[index] + base);
+        FOR_EACH_DOUBLE(index) {
+            double value = (int64_t)(codes[index] + base);
+            output[index] = codes[index] == null_code ? NAN : value;
+        }
 }
 
 /* Rounds halves to even. Returns 0 if one of the values is -2**63, which has no code. */

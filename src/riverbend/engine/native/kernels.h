@@ -102,11 +102,11 @@ typedef struct {
     void (*compress)(void *output, const void *input, const u64 *mask, size_t length);
     void (*expand)(void *output, const void *input, const u64 *mask, size_t length, u64 fill);
     void (*broadcast)(void *output, const void *input, const u64 *starts, size_t length);
-    void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operator,
+    void (*scan)(void *output, const void *input, const u64 *starts, size_t length, int operation,
                  u64 total);
-    /* Continues from total over at most TILE_LENGTH elements, and returns the output's length. */
+    /* Continues from total over 1 to TILE_LENGTH elements, and returns the output's length. */
     size_t (*reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
-                     size_t length, int operator, u64 * total);
+                     size_t length, int operation, u64 *total);
     void (*gather)(void *output, const void *table, u32 last, const u32 *indexes, size_t length);
     /* bytes[b] holds byte b of each entry of a table, padded to whole pages of 256 entries. */
     void (*translate)(void *output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH], size_t entry_count,
@@ -117,13 +117,13 @@ typedef struct {
     int (*is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed);
     /* stamps has last + 1 elements, all zero, then one more and room for a copy of starts. */
     void (*mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
-                          u32 *stamps, u32 last);
+                          size_t run_count, u32 *stamps, u32 last);
     /* stamps has last + 1 elements, all zero. */
     void (*number_groups)(u32 *output, u64 *first_rows, const void *keys, const u64 *starts,
                           size_t length, u32 *stamps, u32 last);
     /* length is at most TILE_LENGTH. */
     void (*reduce_by_index)(void *output, u32 last, const void *input, const u32 *indexes,
-                            size_t length, int operator);
+                            size_t length, int operation);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
     /* No lane's sum over length / (512 / width) values may exceed the width. */

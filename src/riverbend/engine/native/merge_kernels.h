@@ -42,7 +42,8 @@ KERNEL u64 merge_word(Merge *merge) {
 KERNEL void merge_words(u64 *output, size_t stride, Merge *parts) {
     const u32 *a[MERGE_PART_COUNT], *b[MERGE_PART_COUNT];
     u8 flags[MERGE_PART_COUNT][64];
-    for (int part = 0; part < MERGE_PART_COUNT; part++) a[part] = parts[part].a, b[part] = parts[part].b;
+    for (int part = 0; part < MERGE_PART_COUNT; part++)
+        a[part] = parts[part].a, b[part] = parts[part].b;
     for (int index = 0; index < 64; index++)
 #pragma GCC unroll 4
         for (int part = 0; part < MERGE_PART_COUNT; part++) {

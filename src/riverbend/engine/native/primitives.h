@@ -124,9 +124,9 @@ KERNEL __m256i load_lookup_table(const u8 *bytes) {
 
 /* Combines lanes of 16 bits or, if is_wide, of 32. Zero is the identity, so SCAN_MIN expects the
  * complements of its values. */
-KERNEL __m128i apply_operator(__m128i a, __m128i b, int operator, int is_wide) {
-    if (operator== SCAN_SUM) return is_wide ? _mm_add_epi32(a, b) : _mm_add_epi16(a, b);
-    if (operator== SCAN_OR) return a | b;
+KERNEL __m128i apply_operator(__m128i a, __m128i b, int operation, int is_wide) {
+    if (operation == SCAN_SUM) return is_wide ? _mm_add_epi32(a, b) : _mm_add_epi16(a, b);
+    if (operation == SCAN_OR) return a | b;
     return is_wide ? _mm_max_epu32(a, b) : _mm_max_epu16(a, b);
 }
 
@@ -244,6 +244,7 @@ KERNEL int find_long_run(const u64 *starts, size_t length, size_t *first, size_t
     _Pragma("GCC unroll 1") for (size_t index = 0; index < SEARCH_BATCH_LENGTH; index++)
 /* Differences of indexes within a short run fit a signed byte. */
 #define MAX_SHORT_RUN_LENGTH 128
+#define MAX_COMPARED_BYTES (MIN(REGISTER_BYTES, 32) / 2)
 #define WINDOW_TILE_LENGTH 2048
 #define WINDOW_LENGTH (WINDOW_TILE_LENGTH + 2 * MAX_SHORT_RUN_LENGTH)
 enum neighbor_comparison { EARLIER_AND_EQUAL, EARLIER_AND_GREATER, LATER_AND_LESS };

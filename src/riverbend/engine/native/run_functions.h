@@ -23,8 +23,8 @@ FUNCTION(reduce_runs) {
     Argument starts = arguments[3], ends = arguments[4];
     int width = arguments[1].number;
     REQUIRE(arguments[0].number <= SCAN_OR && has_first_start(starts));
-    int operator= arguments[0].number;
-    int may_be_narrow = operator== SCAN_SUM && width == 64 && arguments[2].bit_width <= 32;
+    int operation = arguments[0].number;
+    int may_be_narrow = operation == SCAN_SUM && width == 64 && arguments[2].bit_width <= 32;
     Tile tile, sums;
     u64 total = 0;
     COMPUTE(count_set_bits(ends.vector), width, {
@@ -38,7 +38,7 @@ FUNCTION(reduce_runs) {
             size_t end_count = get_typed(lane_width)->reduce(
                 get_tile_output(result, run_count, lane_width, &sums), input,
                 get_address(starts.data, first, 1), get_address(ends.data, first, 1), size,
-                operator, & total);
+                operation, &total);
             write_tile(result, run_count, end_count, lane_width, &sums);
             run_count += end_count;
         }
@@ -109,11 +109,12 @@ FUNCTION(mark_distinct) {
     u64 key_count = arguments[2].number;
     REQUIRE(keys.bit_width > 1 && key_count > 0 && key_count <= MAX_LENGTH &&
             has_first_start(arguments[1]));
+    size_t run_count = count_set_bits(arguments[1].vector);
     COMPUTE_WITH_SCRATCH(length, 1, key_count + 1 + 2 * WORD_COUNT(length), 32, {
         memset(scratch->data, 0, key_count * sizeof(u32));
         get_typed(keys.bit_width)
-            ->mark_distinct(result->data, keys.data, arguments[1].data, length, scratch->data,
-                            key_count - 1);
+            ->mark_distinct(result->data, keys.data, arguments[1].data, length, run_count,
+                            scratch->data, key_count - 1);
     });
     return (PyObject *)result;
 }
@@ -136,16 +137,16 @@ FUNCTION(number_groups) {
 
 FUNCTION(reduce_by_index) {
     PARSE("nwXIn");
-    int operator= arguments[0].number, width = arguments[1].number;
+    int operation = arguments[0].number, width = arguments[1].number;
     size_t group_count = arguments[4].number;
     REQUIRE(arguments[0].number <= SCAN_MAX && (group_count > 0 || length == 0));
     Tile tile;
     COMPUTE(group_count, width, {
-        fill_elements(result->data, group_count, width, operator== SCAN_MIN ? ~0ull : 0);
+        fill_elements(result->data, group_count, width, operation == SCAN_MIN ? ~0ull : 0);
         FOR_EACH_TILE()
             get_typed(width)->reduce_by_index(
                 result->data, group_count - 1, read_tile(arguments[2], first, size, width, &tile),
-                get_address(arguments[3].data, first, 32), size, operator);
+                get_address(arguments[3].data, first, 32), size, operation);
     });
     return (PyObject *)result;
 }

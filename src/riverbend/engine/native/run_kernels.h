@@ -30,10 +30,10 @@ KERNEL void TYPED(broadcast)(void *output, const void *input, const u64 *starts,
 }
 
 #ifdef AVX512
-KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operator) {
-    if (operator== SCAN_SUM) return SIMD(mask_add)(a, mask, a, b);
-    if (operator== SCAN_MIN) return SIMD_UNSIGNED(mask_min)(a, mask, a, b);
-    if (operator== SCAN_MAX) return SIMD_UNSIGNED(mask_max)(a, mask, a, b);
+KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operation) {
+    if (operation == SCAN_SUM) return SIMD(mask_add)(a, mask, a, b);
+    if (operation == SCAN_MIN) return SIMD_UNSIGNED(mask_min)(a, mask, a, b);
+    if (operation == SCAN_MAX) return SIMD_UNSIGNED(mask_max)(a, mask, a, b);
     return _mm512_or_si512(a, SIMD(maskz_mov)(mask, b));
 }
 #endif
@@ -41,7 +41,7 @@ KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operator) {
 /* total is the result so far of a run that starts before input. */
 KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *input,
                                                             const u64 *starts, size_t length,
-                                                            int operator, T total) {
+                                                            int operation, T total) {
 #ifdef AVX512
     const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
     const u64 first_lanes = ~0ull / ALL_LANES;
@@ -57,10 +57,10 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
             for (int step = 0; 1 << step < LANE_COUNT; step++) {
                 __m512i earlier =
                     SIMD(permutexvar)(SIMD(sub)(lanes, SIMD(set1)(1 << step)), values);
-                values = TYPED(apply)(values, masks[step] >> lane, earlier, operator);
+                values = TYPED(apply)(values, masks[step] >> lane, earlier, operation);
             }
             u64 rest = continues >> lane;
-            values = TYPED(apply)(values, rest & ~(rest + 1), carry, operator);
+            values = TYPED(apply)(values, rest & ~(rest + 1), carry, operation);
             carry = SIMD(permutexvar)(SIMD(set1)(LANE_COUNT - 1), values);
             STORE(output + first + lane, values);
         }
@@ -68,7 +68,7 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
 #elif defined(AVX2) && BITS <= 32
     /* Bytes are widened to 16 bits. */
     const int is_wide = BITS == 32, lane_count = is_wide ? 4 : 8;
-    const T complement = operator== SCAN_MIN ? (T)-1 : 0;
+    const T complement = operation == SCAN_MIN ? (T)-1 : 0;
     const __m128i flipped = is_wide ? _mm_set1_epi32(complement) : _mm_set1_epi16(complement);
     __m128i carry = (is_wide ? _mm_set1_epi32(total) : _mm_set1_epi16(total)) ^ flipped;
     for (size_t first = 0; first < length; first += 64) {
@@ -81,9 +81,10 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
             __m128i values = flipped ^ (BITS == 8 ? _mm_cvtepu8_epi16(_mm_loadl_epi64(source))
                                                   : _mm_loadu_si128(source));
             for (int step = 0; 1 << step < lane_count; step++)
-                values = apply_operator(values, _mm_shuffle_epi8(values, shuffles[step]), operator,
+                values = apply_operator(values, _mm_shuffle_epi8(values, shuffles[step]), operation,
                                         is_wide);
-            carry = apply_operator(values, _mm_shuffle_epi8(carry, shuffles[3]), operator, is_wide);
+            carry = _mm_shuffle_epi8(carry, shuffles[3]);
+            carry = apply_operator(values, carry, operation, is_wide);
             values = carry ^ flipped;
             if (BITS == 8)
                 _mm_storel_epi64((void *)(output + first + index),
@@ -97,11 +98,11 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
         u64 bits = starts[first / 64];
         for (size_t index = first; index < first + 64; index++, bits >>= 1) {
             T value = input[index], reset = -(T)(bits & 1);
-            total = operator== SCAN_MIN ? total | reset : total & ~reset;
-            if (operator== SCAN_SUM) total += value;
-            if (operator== SCAN_MIN) total = MIN(total, value);
-            if (operator== SCAN_MAX) total = MAX(total, value);
-            if (operator== SCAN_OR) total |= value;
+            total = operation == SCAN_MIN ? total | reset : total & ~reset;
+            if (operation == SCAN_SUM) total += value;
+            if (operation == SCAN_MIN) total = MIN(total, value);
+            if (operation == SCAN_MAX) total = MAX(total, value);
+            if (operation == SCAN_OR) total |= value;
             output[index] = total;
         }
     }
@@ -109,11 +110,11 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
 }
 
 KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size_t length,
-                        int operator, u64 total) {
-    if (operator== SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM, total);
-    if (operator== SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN, total);
-    if (operator== SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX, total);
-    if (operator== SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR, total);
+                        int operation, u64 total) {
+    if (operation == SCAN_SUM) TYPED(scan_with)(output, input, starts, length, SCAN_SUM, total);
+    if (operation == SCAN_MIN) TYPED(scan_with)(output, input, starts, length, SCAN_MIN, total);
+    if (operation == SCAN_MAX) TYPED(scan_with)(output, input, starts, length, SCAN_MAX, total);
+    if (operation == SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR, total);
 }
 
 /* Writes the running sum of all elements, whatever their runs. */
@@ -161,11 +162,11 @@ KERNEL size_t TYPED(copy_ends)(T *output, const T *values, const u64 *ends, size
 }
 
 KERNEL size_t TYPED(reduce)(void *output, const void *input, const u64 *starts, const u64 *ends,
-                            size_t length, int operator, u64 * total) {
+                            size_t length, int operation, u64 *total) {
     _Alignas(64) T running[TILE_LENGTH + 1], sums[1 + TILE_LENGTH + 64];
-    if (!length) return 0;
-    if (operator!= SCAN_SUM) {
-        TYPED(scan)(running, input, starts, length, operator, * total);
+    if (!WORD_COUNT(length)) __builtin_unreachable();
+    if (operation != SCAN_SUM) {
+        TYPED(scan)(running, input, starts, length, operation, *total);
         *total = running[length - 1];
         return TYPED(copy_ends)(output, running, ends, length);
     }

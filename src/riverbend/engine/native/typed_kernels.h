@@ -9,14 +9,12 @@
 #define SIMD_COMPARE(name) PASTE(PASTE(_mm512_##name##_epu, BITS), _mask)
 #define SIMD_256(name) PASTE(_mm256_##name##_epi, BITS)
 #define SIGNED_T PASTE(PASTE(int, BITS), _t)
+#define REGISTER_LENGTH (REGISTER_BYTES / sizeof(T))
 #ifdef AVX2
-#define PROBE_LENGTH (REGISTER_BYTES / sizeof(T))
+#define PROBE_LENGTH REGISTER_LENGTH
 #else
 #define PROBE_LENGTH 1
 #endif
-/* The elements that are compared with their neighbors in one loop. */
-#define GROUP_LENGTH MIN(1 * REGISTER_BYTES / (int)sizeof(T), 64)
-#define GROUP_REGISTER_COUNT (GROUP_LENGTH * (int)sizeof(T) / REGISTER_BYTES)
 #define ALL_LANES (~0ull >> (64 - LANE_COUNT))
 #define FOR_EACH_ELEMENT(index) for (size_t index = 0; index < WORD_COUNT(length) * 64; index++)
 #define FOR_EACH_REGISTER(lane) for (int lane = 0; lane < 64; lane += LANE_COUNT)
@@ -103,8 +101,10 @@ KERNEL void TYPED(divide)(void *restrict output, const void *input, size_t lengt
     }
     const u64 reciprocal = (((Product)1 << (64 + shift)) - 1) / divisor + 1;
 #pragma GCC unroll 8
-    FOR_EACH_ELEMENT(index)
-        ((T *)output)[index] = (u64)((Product)((const T *)input)[index] * reciprocal >> 64) >> shift;
+    FOR_EACH_ELEMENT(index) {
+        u64 high_word = (Product)((const T *)input)[index] * reciprocal >> 64;
+        ((T *)output)[index] = high_word >> shift;
+    }
 #else
 #if BITS == 32
     typedef u64 Product;
@@ -280,6 +280,8 @@ KERNEL u64 TYPED(sum)(const void *input, size_t length) {
 
 #include "run_kernels.h"
 #include "search_kernels.h"
+#include "sort_kernels.h"
+#include "group_kernels.h"
 
 static const TypedKernels TYPED(kernels) = {
     .convert = {TYPED(from_bits), TYPED(from_u8), TYPED(from_u16), TYPED(from_u32),

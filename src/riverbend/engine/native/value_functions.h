@@ -187,6 +187,25 @@ FUNCTION(expand_vector) {
     return (PyObject *)result;
 }
 
+/* Fills table from 256 entries, of which entry_count can be looked up. Returns whether
+ * translate_steps is then faster than translate. */
+static int find_steps(StepTable *table, const u8 *entries, size_t entry_count) {
+    if (!kernels->translate_steps || entry_count > 256) return 0;
+    memset(table, 0, sizeof(StepTable));
+    for (int page = 0; page < 16; page++, entries += 16) {
+        int step = 0;
+        table->bases[page] = entries[0];
+        for (int index = 0; index < 15; index++) {
+            if (entries[index + 1] == entries[index]) continue;
+            table->thresholds[step][page] = index;
+            table->deltas[step++][page] = entries[index + 1] - entries[index];
+        }
+        table->step_count = MAX(table->step_count, step);
+    }
+    /* A step takes five operations and a page three. */
+    return 5 * (size_t)table->step_count + 4 < 3 * ((entry_count + 15) / 16);
+}
+
 /* Looks up the first entry_count entries of table, one byte of them at a time. */
 static void translate_indexes(Vector *result, Argument table, size_t entry_count,
                               Argument indexes) {
@@ -196,6 +215,11 @@ static void translate_indexes(Vector *result, Argument table, size_t entry_count
         for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
             bytes[byte][index] =
                 ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
+    StepTable steps;
+    if (indexes.bit_width == 8 && byte_count == 1 && find_steps(&steps, bytes[0], entry_count)) {
+        kernels->translate_steps(result->data, &steps, indexes.data, length);
+        return;
+    }
     if (indexes.bit_width == 8) {
         get_typed(table.bit_width)
             ->translate(result->data, bytes, entry_count, indexes.data, NULL, length);

@@ -22,7 +22,7 @@ from riverbend.engine.operators.ordering import (
     sort_rows,
 )
 from riverbend.engine.operators.reductions import (
-    NUMBERED_FUNCTIONS,
+    RUNNING_FUNCTIONS,
     Reducer,
     Reduction,
     ReductionBinder,
@@ -39,6 +39,7 @@ from riverbend.engine.operators.rows import (
     find_mask,
     is_sparse,
     restrict_rows,
+    select_rows,
 )
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, merge_tokens
@@ -129,17 +130,32 @@ def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand
     )
 
 
+class GroupKeys:
+    """The sorted keys cut a patient's rows into shorter runs, within which the others are found."""
+
+    def __init__(self, keys: Sequence[Operand], source: Operator) -> None:
+        self._sorted = [key for key in keys if source.is_sorted(key)]
+        self.unsorted = pack_keys([key for key in keys if key not in self._sorted])
+
+    def split_runs(self, rows: Rows) -> Rows:
+        """Return rows with a run for each value of the sorted keys."""
+        if not self._sorted:
+            return Regrouped(rows)
+        return Regrouped(rows, mark_key_changes(rows, self._sorted, rows.starts))
+
+
 class Distinct(Operator):
     """The first row with each value of keys."""
 
     def __init__(self, source: Operator, keys: Sequence[Operand]) -> None:
         self.inherit_facts(source)
         self._source = source
-        self._is_sorted = all(map(source.is_sorted, keys))
-        self._keys = keys if self._is_sorted else pack_keys(keys)
+        self._keys = GroupKeys(keys, source)
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        return select_distinct(self._source.execute(block, candidates), self._keys, self._is_sorted)
+        rows = self._source.execute(block, candidates)
+        runs = self._keys.split_runs(rows)
+        return select_rows(rows, find_mask(select_distinct(runs, self._keys.unsorted, False), runs))
 
 
 class GroupRows(Rows):
@@ -221,9 +237,11 @@ class UnsortedGroupRows(Rows):
 class NumberedGroupRows(UnsortedGroupRows):
     """Each row has the number of its group, and is added to that group's result."""
 
-    def __init__(self, source: Rows, key: Operand, reductions: dict[Operand, Reduction]) -> None:
+    def __init__(
+        self, source: Rows, runs: Rows, key: Operand, reductions: dict[Operand, Reduction]
+    ) -> None:
         codes = widen_vector(source.get_vector(key))
-        self._numbers, first_rows = kernels.number_groups(codes, source.starts, key.encoding.size)
+        self._numbers, first_rows = kernels.number_groups(codes, runs.starts, key.encoding.size)
         super().__init__(source, first_rows, reductions)
 
     def _compute_result(self, reduction: Reduction) -> Vector:
@@ -233,15 +251,19 @@ class NumberedGroupRows(UnsortedGroupRows):
 
 
 class CodeGroupRows(UnsortedGroupRows):
-    """The rows of each code are grouped by patient, and the results interleaved in row order."""
+    """The rows of each code are grouped by run, and the results interleaved in row order."""
 
     def __init__(
-        self, source: Rows, tests: Sequence[Predicate], reductions: dict[Operand, Reduction]
+        self,
+        source: Rows,
+        runs: Rows,
+        tests: Sequence[Predicate],
+        reductions: dict[Operand, Reduction],
     ) -> None:
         masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
         masks = masks or [source.get_vector(tests[0])]
-        self._code_rows = [kernels.scan_bits(mask, source.starts, True) for mask in masks]
-        self._reducers = [Reducer(Regrouped(Subset(source, mask))) for mask in masks]
+        self._code_rows = [kernels.scan_bits(mask, runs.starts, True) for mask in masks]
+        self._reducers = [Reducer(Regrouped(Subset(runs, mask))) for mask in masks]
         first_rows = reduce(partial(kernels.combine_bits, OR), self._code_rows)
         super().__init__(source, first_rows, reductions)
 
@@ -273,35 +295,35 @@ class KeyGroup(Operator):
     ) -> None:
         self.max_row_count = source.max_row_count
         self._source = source
-        self._is_sorted = all(map(source.is_sorted, keys))
-        self._keys = keys if self._is_sorted else pack_keys(keys)
+        self._keys = GroupKeys(keys, source)
         self._reductions = reductions
-        key, *other_keys = self._keys
-        size = math.inf if other_keys else key.encoding.size
+        unsorted = self._keys.unsorted
+        size = unsorted[0].encoding.size if len(unsorted) == 1 else math.inf
         self._code_tests: list[Predicate] = []
-        if not self._is_sorted and size <= _MAX_SPLIT_CODE_COUNT:
+        if size <= _MAX_SPLIT_CODE_COUNT:
             codes = np.arange(size)
-            self._code_tests = [match_table(key, codes == code) for code in range(len(codes))]
+            self._code_tests = [match_table(unsorted[0], codes == code) for code in codes]
         self._is_numbered = size <= MAX_STAMP_COUNT and all(
-            item.is_first_row or item.function in NUMBERED_FUNCTIONS for item in reductions.values()
+            item.is_first_row or item.function in RUNNING_FUNCTIONS for item in reductions.values()
         )
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
-        starts = mark_key_changes(rows, self._keys, rows.starts)
+        runs, keys = self._keys.split_runs(rows), self._keys.unsorted
+        starts = mark_key_changes(rows, keys, runs.starts)
         # A key such as sex is often constant within each patient, though no schema promises it.
-        if self._is_sorted or kernels.count_bits(starts) == rows.count_runs():
-            return GroupRows(rows, Regrouped(rows, starts), self._reductions)
+        if kernels.count_bits(starts) == runs.count_runs():
+            return GroupRows(rows, runs, self._reductions)
         if self._code_tests:
-            return CodeGroupRows(rows, self._code_tests, self._reductions)
+            return CodeGroupRows(rows, runs, self._code_tests, self._reductions)
         if self._is_numbered:
-            key = self._keys[0]
-            if not kernels.is_sorted(widen_vector(rows.get_vector(key)), rows.starts, False):
-                return NumberedGroupRows(rows, key, self._reductions)
-        ordered = None if self._is_numbered else sort_rows(rows, self._keys)
+            codes = widen_vector(rows.get_vector(keys[0]))
+            if not kernels.is_sorted(codes, runs.starts, False):
+                return NumberedGroupRows(rows, runs, keys[0], self._reductions)
+        ordered = None if self._is_numbered else sort_rows(runs, keys)
         if ordered is None:
             return GroupRows(rows, Regrouped(rows, starts), self._reductions)
-        starts = mark_key_changes(ordered, self._keys, rows.starts)
+        starts = mark_key_changes(ordered, keys, runs.starts)
         groups = GroupRows(rows, Regrouped(ordered, starts), self._reductions)
         # Each group's number, counted from 1, goes to the position of its first row.
         numbers = kernels.expand_vector(create_sequence(1, groups.length), starts, 0)

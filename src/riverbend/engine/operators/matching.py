@@ -113,6 +113,36 @@ class SingleLeftMatches(Matches):
         return Regrouped(self.by_patient, None, self.matched)
 
 
+class PatientPairs(Rows):
+    """The pairs of the matched rows `left`. Finding which patients have any does not list them."""
+
+    def __init__(self, matches: Matches, left: Rows) -> None:
+        super().__init__()
+        self._matches = matches
+        self._left = left
+
+    @cached_property
+    def length(self) -> int:
+        return self._matches.by_left_row.length
+
+    @cached_property
+    def starts(self) -> Vector:
+        return kernels.expand_vector(self._left.starts, self._matches.by_left_row.starts, 0)
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self._left.groups
+
+    def count_runs(self) -> int:
+        return self._left.count_runs()
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return self._matches.by_left_row.get_vector(operand)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        return self._matches.by_left_row.load_selected(column, mask)
+
+
 class RangeMatches(Matches):
     """The pairs of `ranges` that satisfy conjuncts. `candidates` marks its rows among `left`."""
 
@@ -133,11 +163,10 @@ class RangeMatches(Matches):
         matched = self._pairs.groups if self._conjuncts else self._ranges.nonempty
         return kernels.expand_vector(matched, self._candidates, 0)
 
-    @cached_property
+    @property
     def by_patient(self) -> Rows:
-        left = select_rows(self._left, self.matched)
-        starts = kernels.expand_vector(left.starts, self._pairs.starts, 0)
-        return Regrouped(self._pairs, starts, left.groups)
+        # Caching it would make a reference cycle, which keeps the vectors of a block alive.
+        return PatientPairs(self, select_rows(self._left, self.matched))
 
     @cached_property
     def by_left_row(self) -> Rows:

@@ -155,10 +155,15 @@ def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
             first_ties = _mark_last_ties(rows, [key.reversed_operand])
             rows = select_rows(rows, kernels.scan_bits(first_ties, rows.starts, False))
             continue
-        codes = widen_vector(rows.get_vector(key))
-        least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
-        rows = select_rows(rows, match_equal(codes, least))
+        rows = select_least_ties(rows, key)
     return select_rows(rows, rows.starts)
+
+
+def select_least_ties(rows: Rows, key: Operand) -> Rows:
+    """Return all rows that have their run's least key."""
+    codes = widen_vector(rows.get_vector(key))
+    least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
+    return select_rows(rows, match_equal(codes, least))
 
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:

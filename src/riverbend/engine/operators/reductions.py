@@ -51,9 +51,9 @@ from riverbend.engine.vectors import (
 from riverbend.protocol.expressions import Operation
 from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
 
-_OPERATORS = {"count": SCAN_SUM, "sum": SCAN_SUM, "min": SCAN_MIN, "max": SCAN_MAX}
-# The functions of reduce_by_number.
-NUMBERED_FUNCTIONS = frozenset({"exists", *_OPERATORS})
+SCAN_OPERATORS = {"count": SCAN_SUM, "sum": SCAN_SUM, "min": SCAN_MIN, "max": SCAN_MAX}
+# The functions whose result so far and next value give their next result.
+RUNNING_FUNCTIONS = frozenset({"exists", *SCAN_OPERATORS})
 
 
 @dataclass(eq=False)
@@ -280,7 +280,7 @@ def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
         totals = reduce_runs(SCAN_SUM, addends, rows, reduction.encoding.bit_width)
         return add_constant(totals, -reduction.encoding.base, totals.bit_width)
     if function in ("min", "max"):
-        return reduce_runs(_OPERATORS[function], rows.get_vector(argument), rows)
+        return reduce_runs(SCAN_OPERATORS[function], rows.get_vector(argument), rows)
     assert reduction.quantile is not None
     return reduction.quantile.compute_result(rows)
 
@@ -295,7 +295,7 @@ def reduce_by_number(reduction: Reduction, rows: Rows, numbers: Vector, group_co
         is_sum = function == "sum"
         values = read_addends(reduction, rows) if is_sum else rows.get_vector(reduction.argument)
     width = encoding.bit_width
-    result = kernels.reduce_by_index(_OPERATORS[function], width, values, numbers, group_count)
+    result = kernels.reduce_by_index(SCAN_OPERATORS[function], width, values, numbers, group_count)
     if function == "sum":
         result = add_constant(result, -encoding.base, width)
     if not (encoding.nullable and reduction.conjuncts):

@@ -1,7 +1,7 @@
 """Window functions. Rows are sorted only if the stored order does not suffice."""
 
 from collections.abc import Callable
-from functools import partial
+from functools import partial, reduce
 
 import numpy as np
 
@@ -19,10 +19,13 @@ from riverbend.engine.operators.ordering import (
     pack_keys,
     select_distinct,
     select_least,
+    select_least_ties,
     sort_rows,
 )
 from riverbend.engine.operators.ranges import Ranges
 from riverbend.engine.operators.reductions import (
+    RUNNING_FUNCTIONS,
+    SCAN_OPERATORS,
     Reducer,
     Reduction,
     ReductionBinder,
@@ -53,7 +56,9 @@ from riverbend.engine.scalars.operands import (
 from riverbend.engine.scalars.tables import Term
 from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import (
+    AND,
     AND_NOT,
+    SCAN_MIN,
     SCAN_SUM,
     UnsupportedError,
     add_vectors,
@@ -61,6 +66,8 @@ from riverbend.engine.vectors import (
     convert_vector,
     create_ones,
     invert_bits,
+    is_full,
+    match_equal,
     match_less,
     scatter_vector,
 )
@@ -69,6 +76,7 @@ from riverbend.protocol import relations
 _MAX_INDEX = 2**31 - 1
 # Up to this offset, shifts of a bitmap find the rows that have a LAG or LEAD faster than counting.
 _MAX_BIT_SHIFT_COUNT = 12
+_SUBTRACTED_FUNCTIONS = ("exists", "count", "sum")
 # A frame's unit, and the offsets of its ends.
 Frame = tuple[str, int | None, int | None]
 
@@ -137,6 +145,13 @@ class Partitions:
             return find_mask(select_distinct(source, ordering.packed_partition_keys, False), source)
         return self.restore_order(self.rows.starts)
 
+    def mark_first_peers(self) -> Vector:
+        """Return each partition's first row and its peers, in the order of the input."""
+        if self._ordering.partition_keys or not self._ordering.order_keys:
+            return self.restore_order(match_equal(self.compute_dense_ranks(32), 0))
+        keys = map(create_sort_key, self._ordering.terms)
+        return find_mask(reduce(select_least_ties, keys, self._source), self._source)
+
     def count_preceding(self, bit_width: int = 32) -> Vector:
         """Return the number of rows before each row in its partition."""
         if bit_width < 32:
@@ -164,7 +179,7 @@ class Partitions:
 
     def mark_shifted(self, offset: int) -> Vector:
         """Return the rows whose partition has a row `offset` rows later."""
-        if 0 < abs(offset) <= _MAX_BIT_SHIFT_COUNT:
+        if abs(offset) <= _MAX_BIT_SHIFT_COUNT:
             # No row up to that one may start a partition.
             starts, mask = self.rows.starts, create_ones(self.rows.length)
             for shift in range(min(offset, 0) + 1, max(offset, 0) + 1):
@@ -178,23 +193,27 @@ class Partitions:
     def shift_values(self, argument: Operand, offset: int) -> Vector:
         """Return the argument `offset` rows later, or NULL."""
         codes, encoding = self.rows.get_vector(argument), argument.encoding
-        shifted = kernels.slice_vector(codes, offset, codes.length, 0)
-        return kernels.blend_values(
-            encoding.bit_width, self.mark_shifted(offset), shifted, encoding.count
-        )
+        return self._shift_vector(codes, offset, encoding.bit_width, encoding.count)
+
+    def _shift_vector(self, vector: Vector, offset: int, bit_width: int, fill: int) -> Vector:
+        if not offset:
+            return convert_vector(vector, bit_width)
+        shifted = kernels.slice_vector(vector, offset, vector.length, 0)
+        return kernels.blend_values(bit_width, self.mark_shifted(offset), shifted, fill)
 
     def compute_aggregate(self, reduction: Reduction, frame: Frame) -> Vector:
         """Return reduction over each row's frame."""
         unit, start, end = frame
-        if start is None and end is None:
+        if start is None and (end is None or (end >= 0 and reduction.is_first_row)):
             return broadcast_vector(self._reducer.compute_result(reduction), self.rows.starts)
-        if start is None and end == 0 and reduction.function in ("count", "sum"):
-            totals = self._compute_running_totals(reduction)
-            if unit == "rows":
-                return totals
-            return kernels.broadcast_runs(
-                kernels.compress_vector(totals, self._peers.ends), self._peers.starts
-            )
+        # A running result serves a frame from the partition's start, and a difference any other.
+        if reduction.function in (RUNNING_FUNCTIONS if start is None else _SUBTRACTED_FUNCTIONS):
+            if unit == "rows" and end is not None and end <= 0 and (start is None or start <= end):
+                return self._reduce_trailing(reduction, start, end)
+            if start is None and end == 0:
+                totals = self._reduce_trailing(reduction, None, 0)
+                peers = self._peers
+                return broadcast_vector(kernels.compress_vector(totals, peers.ends), peers.starts)
         if frame not in self._frames:
             lows = self._firsts if start is None else self._find_frame_end(unit, start, False)
             highs = self._limits if end is None else self._find_frame_end(unit, end, True)
@@ -203,18 +222,44 @@ class Partitions:
             self._frames[frame] = Ranges(self.rows, self.rows, self._tokens, lows, highs)
         return self._frames[frame].compute_result(reduction, is_cumulative=start is None)
 
-    def _compute_running_totals(self, reduction: Reduction) -> Vector:
-        rows, encoding = self.rows, reduction.encoding
-        mask, width = rows.get_vector(match_all(reduction.conjuncts)), encoding.bit_width
+    def _reduce_trailing(self, reduction: Reduction, start: int | None, end: int) -> Vector:
+        """Return reduction over frames of rows that end at the current row or before it."""
+        function, encoding = reduction.function, reduction.encoding
+        width, mask = encoding.bit_width, self.rows.get_vector(match_all(reduction.conjuncts))
+        if function == "exists":
+            return self._mark_nonempty(mask, start, end)
         if reduction.argument is None:
-            return self._accumulate_values(mask, width)
-        addends = kernels.expand_vector(read_addends(reduction, select_rows(rows, mask)), mask, 0)
-        totals = add_constant(self._accumulate_values(addends, width), -encoding.base, width)
-        if not reduction.conjuncts:
-            return totals
-        return kernels.blend_values(
-            width, kernels.scan_bits(mask, rows.starts, False), totals, encoding.count
-        )
+            return self._scan_trailing(SCAN_SUM, convert_vector(mask, width), start, end)
+        rows, operator = select_rows(self.rows, mask), SCAN_OPERATORS[function]
+        is_sum = function == "sum"
+        values = read_addends(reduction, rows) if is_sum else rows.get_vector(reduction.argument)
+        identity = 2**width - 1 if operator == SCAN_MIN else 0
+        values = kernels.expand_vector(convert_vector(values, width), mask, identity)
+        result = self._scan_trailing(operator, values, start, end)
+        if is_sum:
+            result = add_constant(result, -encoding.base, width)
+        if not (reduction.conjuncts or end):
+            return result
+        has_row = self._mark_nonempty(mask, start, end)
+        return kernels.blend_values(width, has_row, result, reduction.empty_code)
+
+    def _scan_trailing(self, operator: int, values: Vector, start: int | None, end: int) -> Vector:
+        totals, width = kernels.scan_runs(operator, values, self.rows.starts), values.bit_width
+        result = self._shift_vector(totals, max(end, -_MAX_INDEX), width, 0)
+        if start is None:
+            return result
+        before = self._shift_vector(totals, max(start - 1, -_MAX_INDEX), width, 0)
+        return kernels.combine_values(width, result, 1, before, -1, 0, 0)
+
+    def _mark_nonempty(self, mask: Vector, start: int | None, end: int) -> Vector:
+        """Return the rows whose trailing frame has a row in mask."""
+        if start is not None and not is_full(mask):
+            counts = self._scan_trailing(SCAN_SUM, convert_vector(mask, 32), start, end)
+            return invert_bits(match_equal(counts, 0))
+        offset = max(end, -_MAX_INDEX)
+        has_row = kernels.scan_bits(mask, self.rows.starts, False)
+        shifted = kernels.slice_vector(has_row, offset, mask.length, 0)
+        return kernels.combine_bits(AND, shifted, self.mark_shifted(offset))
 
     def _find_frame_end(self, unit: str, offset: int, is_upper: bool) -> Vector:
         """Return the index of each frame's first row or, if is_upper, the index past its last."""
@@ -313,13 +358,15 @@ class Window(Operator):
             create_column(encoding),
             lambda partitions: _RANKINGS[name](partitions, encoding.bit_width),
         )
-        if name == "row_number" and encoding.is_small:
-            is_first = create_column(BIT, is_bitmap=True)
-            self._loaders[is_first] = Partitions.mark_first_rows
+        if encoding.is_small:
+            is_first, is_row_number = create_column(BIT, is_bitmap=True), name == "row_number"
+            self._loaders[is_first] = (
+                Partitions.mark_first_rows if is_row_number else Partitions.mark_first_peers
+            )
             column.coarse_forms = [
                 (lambda: is_first, (np.arange(encoding.count) == 0).astype(np.intp))
             ]
-            if not self._ordering.partition_keys:
+            if is_row_number and not self._ordering.partition_keys:
                 self._first_row_markers.append(is_first)
         return column
 
