@@ -94,3 +94,11 @@ def test_the_same_run_form_twice_is_one_run(cluster, start_console):
     assert locations[0] == locations[1] != locations[2]
     with cluster.connect("rika") as rika:
         assert rika.get_request(request.id).run_count == 2
+
+
+def test_deadline_out_of_range_is_named_as_in_the_form(cluster, start_console):
+    request = approve_study(cluster, submit_study(cluster))
+    url = start_console(cluster.get_profile_path("rika"))
+    response = send_request(url, f"requests/{request.id}", {"repeat": "on", "deadline": "0"})
+    assert response.status == 400
+    assert "The deadline in seconds must be from 0.001" in response.text
