@@ -172,6 +172,11 @@ def test_a_batch_leaves_no_block_to_the_garbage_collector(synthetic_snapshot):
         """SELECT sex, visit_type, discharge_status, count(hba1c), count(systolic_bp),
           count_if(age > 50), count_if(age > 50 AND total_cost > 99), count(procedure_code),
           count_if(age > length_of_stay) FROM visits WHERE age > 9 GROUP BY ALL""",
+        # Several partitions, whose entries have or lack the columns that are added up.
+        """SELECT year(admit_date), sex, count(*), count(hba1c), avg(age) FROM visits
+          WHERE diagnosis_code LIKE 'J%' AND age > 9 GROUP BY ALL""",
+        """SELECT year(admit_date), count(*), count(procedure_code) FROM visits
+          WHERE diagnosis_code LIKE 'J%' GROUP BY ALL""",
         "SELECT sex, count(DISTINCT patient_id) FROM visits WHERE age > 9 GROUP BY 1",
         "SELECT discharge_status, count(DISTINCT patient_id) FROM visits WHERE age > 9 GROUP BY 1",
     ],

@@ -7,7 +7,7 @@ import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.bounds import (
     bound_rows,
     count_bounded_rows,
@@ -84,10 +84,13 @@ class Aggregation:
 
     def _sum_rows(self, block: Block, rows: Rows) -> list[Addition]:
         limit, passes = self._aggregation.max_rows, self._passes
+        source_rows = rows
         if self.source.max_row_count > limit:
             if passes.only_counts_rows:
                 return [(passes.row_passes[0][0], count_bounded_rows(rows, limit))]
             rows = bound_rows(block, rows, limit)
+        if isinstance(source_rows, MergedPartitions) and passes.columns:
+            rows = source_rows.read_unordered(rows, passes.columns)
         additions = []
         for index, item in passes.row_passes:
             subset = rows

@@ -8,7 +8,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.packed_arrays import NarrowArray, PackedArray
-from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows
+from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows, find_mask
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.engine.vectors import (
@@ -368,6 +368,18 @@ class MergedPartitions(Subset):
         if sharing := self._block.sharing:
             return sharing.reuse_rows((self._prefix, tuple(partitions)), create)
         return create()
+
+    def read_unordered(self, subset: Rows, columns: Sequence[Operand | None]) -> Rows:
+        """Return subset, which is these rows or a Subset of the block within them, in any order.
+
+        If the projection stores all columns, its entries are far fewer bytes than the block's.
+        """
+        if not all(self._block.is_projected(self._prefix, column) for column in columns):
+            return subset
+        if subset is self:
+            return self._entries
+        indexes = add_vectors(self._entries.get_vector(ROW), -self._block.first_row)
+        return Subset(self._entries, kernels.gather_values(find_mask(subset, self._block), indexes))
 
     @cached_property
     def mask(self) -> Vector:

@@ -61,6 +61,16 @@ class Pass:
             self._arguments.append((*lookup[1:], operand.encoding.size))
         self._operands = [*self._planes, *self.sources]
 
+    def list_columns(self) -> list[Operand | None]:
+        """Return the sources, and the source of each conjunct, which is None if it has several."""
+        columns: list[Operand | None] = [*self.sources]
+        for item in (*self._planes, *self.conjuncts):
+            if isinstance(item, Predicate):
+                columns += (conjunct.source for conjunct in item.conjuncts or (item,))
+            else:
+                columns.append(item)
+        return columns
+
     def read_addends(self, rows: Rows) -> Addends:
         """Return what add_addends needs for rows, which satisfy the conjuncts."""
         if not self._operands:
@@ -138,6 +148,10 @@ class Passes:
         )
         for _, item in self.row_passes:
             item.shares_sources = any(reader_counts[source] > 1 for source in item.sources)
+        # If a row pass has a key or a value: the operands that they all read, None if unknown.
+        self.columns: list[Operand | None] = []
+        if reader_counts:
+            self.columns = [column for _, item in self.row_passes for column in item.list_columns()]
         self.only_counts_rows = [(item.conjuncts, item.size) for _, item in self.row_passes] == [
             ((), 1)
         ]
