@@ -65,6 +65,10 @@ Median wall times in ms, on two cores, with the versions alternating:
 This is a trade-off. A plain count pays 0.14 CPU s for nothing, and without a free core it is slower than before. We kept the
 child because the limit applies to the slowest statistics, and all of those but the largest tables need NumPy.
 
+The target was **missed** on those two saturated cores: `python -m benchmarks.commands` gave a median of 0.54 and 0.55 s over the
+40 examples, and 1.2 and 1.0 s for the 5,184 cells. There the hospitals' workers share the command's cores, and that run's
+noise alone is about 1.2 CPU s, at 20 µs per value.
+
 ## A crash at exit
 
 The first run of the benchmark failed: `dataset budget` printed its answer and died of a segmentation fault. It did not recur
