@@ -8,25 +8,6 @@
 #define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
 
 typedef struct {
-    _Alignas(64) u64 words[PLANE_LENGTH + PADDING / 8];
-} Chunk;
-
-/* A key or a value. See _kernels.pyi. */
-typedef struct {
-    Argument source, table;
-    u64 base, low, high, center, divisor, size;
-    int is_translated, has_steps;
-    StepTable steps;
-    u8 table_bytes[4][MAX_TRANSLATED_LENGTH];
-} Input;
-
-/* The rows from first up to end, of which row_count are in mask. A mask of NULL selects all. */
-typedef struct {
-    size_t first, end, row_count;
-    const u64 *mask;
-} Selection;
-
-typedef struct {
     u64 *totals;
     const u64 *mask, *planes[MAX_PLANE_COUNT];
     /* row_count is an estimate of the rows in mask. */
@@ -45,125 +26,6 @@ typedef struct {
 } Accumulator;
 
 static int get_bit_count(u64 number) { return number ? 64 - __builtin_clzll(number) : 0; }
-
-static int get_code_width(const Input *input) { return get_number_width(input->size - 1); }
-
-
-/* Moves the clamp to the source's own codes, so that only a base that exceeds low is added after
- * it. Limits the clamp to the source's width and the table's length, and splits the table by byte.
- */
-static void prepare_input(Input *input, size_t row_count) {
-    u64 base = input->base;
-    input->base = MAX(MIN(base, input->high), input->low) - input->low;
-    input->low -= MIN(input->low, base), input->high -= MIN(input->high, base);
-    input->high = MIN(input->high, ~0ull >> (64 - MAX(input->source.bit_width, 8)));
-    input->low = MIN(input->low, input->high);
-    input->is_translated = input->has_steps = 0;
-    if (!input->table.vector) return;
-    size_t first_entry = MIN(input->base, input->table.length - 1);
-    input->table.data = get_address(input->table.data, first_entry, input->table.bit_width);
-    input->table.length -= first_entry, input->base = 0;
-    Argument table = input->table;
-    input->high = input->low + MIN(input->high - input->low, table.length - 1);
-    size_t entry_count = input->high - input->low + 1, byte_count = table.bit_width / 8;
-    input->is_translated = byte_count <= 4 && row_count >= 2048 + 8 * entry_count &&
-                           entry_count <= MAX_TRANSLATED_LENGTH &&
-                           entry_count * byte_count <= kernels->max_translated_bytes;
-    for (size_t byte = 0; input->is_translated && byte < byte_count; byte++)
-        for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
-            input->table_bytes[byte][index] =
-                ((u8 *)table.data)[MIN(index, entry_count - 1) * byte_count + byte];
-    input->has_steps = input->is_translated && byte_count == 1 &&
-                       find_steps(&input->steps, input->table_bytes[0], entry_count);
-}
-
-/* Codes that move between two chunks, one step of their computation at a time. */
-typedef struct {
-    const void *data;
-    int bit_width;
-    size_t length;
-    Chunk *const *chunks;
-} Codes;
-
-/* Returns the chunk to which a step writes codes of bit_width bits. */
-static void *advance_codes(Codes *codes, int bit_width) {
-    Chunk *output = codes->chunks[codes->data == codes->chunks[0]];
-    codes->data = output;
-    codes->bit_width = bit_width;
-    return output;
-}
-
-static void convert_codes(Codes *codes, int bit_width) {
-    Codes input = *codes;
-    if (input.bit_width != bit_width)
-        get_typed(bit_width)->convert[get_width_index(input.bit_width)](
-            advance_codes(codes, bit_width), input.data, input.length);
-}
-
-static void look_up_codes(Codes *codes, const Input *input, Chunk *spare) {
-    size_t entry_count = input->high - input->low + 1;
-    int width = input->table.bit_width;
-    convert_codes(codes, !input->is_translated ? 32 : entry_count <= 256 ? 8 : 16);
-    const void *indexes = codes->data;
-    void *output = advance_codes(codes, width);
-    if (!input->is_translated) {
-        get_typed(width)->gather(output, input->table.data, entry_count - 1, indexes,
-                                 codes->length);
-        return;
-    }
-    if (input->has_steps) {
-        kernels->translate_steps(output, &input->steps, indexes, codes->length);
-        return;
-    }
-    u8 *high_bytes = (u8 *)spare + PLANE_LENGTH;
-    if (entry_count > 256) {
-        kernels->split_bytes((u8 *)spare, high_bytes, indexes, codes->length);
-        indexes = spare;
-    }
-    get_typed(width)->translate(output, input->table_bytes, entry_count, indexes, high_bytes,
-                                codes->length);
-}
-
-static void square_codes(Codes *codes, const Input *input) {
-    const void *data = codes->data;
-    kernels->square_differences(advance_codes(codes, 64), data, codes->length, input->center);
-    if (input->divisor == 1) return;
-    data = codes->data;
-    get_typed(64)->divide(advance_codes(codes, 64), data, codes->length, input->divisor);
-}
-
-/* Returns the codes of input for the selected rows in bit_width bits, in one of state->codes. */
-static void *read_input(Accumulator *state, const Input *input, Selection rows, int bit_width) {
-    int width = input->source.bit_width;
-    const void *source = get_address(input->source.data, rows.first, width);
-    const u64 *mask = rows.mask ? rows.mask + rows.first / 64 : NULL;
-    Codes codes = {source, width, rows.row_count, state->codes};
-    if (width == 1)
-        kernels->merge_planes(advance_codes(&codes, 8), (const u64 *const *)&source, 1, mask,
-                              rows.end - rows.first);
-    else if (mask)
-        get_typed(width)->compress(advance_codes(&codes, width), source, mask,
-                                   rows.end - rows.first);
-    source = codes.data;
-    /* table_bytes repeats the last entry, so it clamps a byte by itself. */
-    int is_clamped = input->is_translated ? codes.bit_width == 8
-                                          : input->high == ~0ull >> (64 - codes.bit_width);
-    int is_copied = mask || width != bit_width || input->table.vector || input->divisor;
-    if (input->low || !is_clamped || !is_copied)
-        get_typed(codes.bit_width)
-            ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, input->low,
-                    input->high, -input->low);
-    if (input->table.vector) look_up_codes(&codes, input, state->spare);
-    convert_codes(&codes, input->divisor ? 32 : bit_width);
-    source = codes.data;
-    if (input->base)
-        get_typed(codes.bit_width)
-            ->clamp(advance_codes(&codes, codes.bit_width), source, codes.length, 0, ~0ull,
-                    input->base);
-    if (input->divisor) square_codes(&codes, input);
-    convert_codes(&codes, bit_width);
-    return (void *)codes.data;
-}
 
 static void add_prefetch(Prefetches *prefetches, const void *data, int bit_width, size_t first,
                          size_t length) {
@@ -212,7 +74,7 @@ static void compute_cells(Accumulator *state, Selection rows, int has_planes, in
         factor <<= state->plane_count;
     }
     for (int key = 0; key < state->key_count; factor *= state->inputs[key++].size) {
-        Chunk *codes = read_input(state, &state->inputs[key], rows, bit_width);
+        Chunk *codes = read_input(state->codes, &state->inputs[key], rows, bit_width);
         if (factor == 1) {
             swap_chunks(&state->cells, &state->codes[codes == state->codes[1]]);
             continue;
@@ -291,7 +153,7 @@ static int get_lane_width(const Input *value) {
 
 static void sum_by_lanes(Accumulator *state, u64 *sums, const Input *value, Selection rows) {
     int width = state->cell_count == 1 ? get_code_width(value) : get_lane_width(value);
-    u8 *values = read_input(state, value, rows, width);
+    u8 *values = read_input(state->codes, value, rows, width);
     if (state->cell_count == 1) {
         *sums += get_typed(width)->sum(values, rows.row_count);
         return;
@@ -378,8 +240,8 @@ static void accumulate_by_rows(Accumulator *state) {
             u64 *totals = stride ? state->replicas[index] : state->totals + index * cell_count;
             int is_narrow =
                 cell_width == 16 && (!index || get_code_width(&values[index - 1]) <= 32);
-            void *codes =
-                index ? read_input(state, &values[index - 1], rows, is_narrow ? 32 : 64) : NULL;
+            int width = is_narrow ? 32 : 64;
+            void *codes = index ? read_input(state->codes, &values[index - 1], rows, width) : NULL;
             if (is_narrow)
                 kernels->accumulate_narrow(totals, stride, (u16 *)state->cells, codes,
                                            index == first_index ? 1ull << count_shift : 0,

@@ -153,7 +153,9 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 
 #include "storage_functions.h"
 #include "value_functions.h"
+#include "lookup_functions.h"
 #include "bound_functions.h"
+#include "cell_inputs.h"
 #include "cell_functions.h"
 #include "run_functions.h"
 #include "tree_functions.h"

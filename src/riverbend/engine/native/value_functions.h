@@ -124,20 +124,16 @@ FUNCTION(match_planes) {
     return (PyObject *)result;
 }
 
-/* Parses a mask or an integer, and 1 to MAX_PLANE_COUNT bitmaps, whose data `planes` lists. */
-#define PARSE_PLANES()                                                                             \
-    REQUIRE(count >= 2 && count <= MAX_PLANE_COUNT + 1);                                           \
-    char format[MAX_PLANE_COUNT + 2] = "X";                                                        \
-    int plane_count = count - 1;                                                                   \
-    memset(format + 1, 'B', plane_count);                                                          \
-    PARSE(format);                                                                                 \
-    Argument mask = arguments[0];                                                                  \
-    REQUIRE(!mask.vector || mask.bit_width == 1);                                                  \
-    const u64 *planes[MAX_PLANE_COUNT];                                                            \
-    for (int bit = 0; bit < plane_count; bit++) planes[bit] = arguments[bit + 1].data
-
 FUNCTION(merge_planes) {
-    PARSE_PLANES();
+    REQUIRE(count >= 2 && count <= MAX_PLANE_COUNT + 1);
+    char format[MAX_PLANE_COUNT + 2] = "X";
+    int plane_count = count - 1;
+    memset(format + 1, 'B', plane_count);
+    PARSE(format);
+    Argument mask = arguments[0];
+    REQUIRE(!mask.vector || mask.bit_width == 1);
+    const u64 *planes[MAX_PLANE_COUNT];
+    for (int bit = 0; bit < plane_count; bit++) planes[bit] = arguments[bit + 1].data;
     COMPUTE(mask.vector ? count_set_bits(mask.vector) : length, 8,
             kernels->merge_planes(result->data, planes, plane_count, mask.data, length));
     return (PyObject *)result;
@@ -183,84 +179,6 @@ FUNCTION(expand_vector) {
             kernels->expand_bits(result->data, input.data, mask.data, length);
         else
             get_typed(input.bit_width)->expand(result->data, input.data, mask.data, length, fill);
-    });
-    return (PyObject *)result;
-}
-
-/* Fills table from 256 entries, of which entry_count can be looked up. Returns whether
- * translate_steps is then faster than translate. */
-static int find_steps(StepTable *table, const u8 *entries, size_t entry_count) {
-    if (!kernels->translate_steps || entry_count > 256) return 0;
-    memset(table, 0, sizeof(StepTable));
-    for (int page = 0; page < 16; page++, entries += 16) {
-        int step = 0;
-        table->bases[page] = entries[0];
-        for (int index = 0; index < 15; index++) {
-            if (entries[index + 1] == entries[index]) continue;
-            table->thresholds[step][page] = index;
-            table->deltas[step++][page] = entries[index + 1] - entries[index];
-        }
-        table->step_count = MAX(table->step_count, step);
-    }
-    /* A step takes five operations and a page three. */
-    return 5 * (size_t)table->step_count + 4 < 3 * ((entry_count + 15) / 16);
-}
-
-/* Looks up the first entry_count entries of table, one byte of them at a time. */
-static void translate_indexes(Vector *result, Argument table, size_t entry_count,
-                              Argument indexes) {
-    u8 bytes[8][MAX_TRANSLATED_LENGTH];
-    size_t byte_count = table.bit_width / 8, length = indexes.length;
-    for (size_t byte = 0; byte < byte_count; byte++)
-        for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
-            bytes[byte][index] =
-                ((u8 *)table.data)[MIN(index, table.length - 1) * byte_count + byte];
-    StepTable steps;
-    if (indexes.bit_width == 8 && byte_count == 1 && find_steps(&steps, bytes[0], entry_count)) {
-        kernels->translate_steps(result->data, &steps, indexes.data, length);
-        return;
-    }
-    if (indexes.bit_width == 8) {
-        get_typed(table.bit_width)
-            ->translate(result->data, bytes, entry_count, indexes.data, NULL, length);
-        return;
-    }
-    Tile clamped, low_bytes, high_bytes;
-    FOR_EACH_TILE() {
-        get_typed(16)->clamp(&clamped, get_address(indexes.data, first, 16), size, 0,
-                             table.length - 1, 0);
-        kernels->split_bytes((u8 *)&low_bytes, (u8 *)&high_bytes, (u16 *)&clamped, size);
-        get_typed(table.bit_width)
-            ->translate(get_address(result->data, first, table.bit_width), bytes, entry_count,
-                        (u8 *)&low_bytes, (u8 *)&high_bytes, size);
-    }
-}
-
-FUNCTION(gather_values) {
-    PARSE("vV");
-    Argument table = arguments[0], indexes = arguments[1];
-    REQUIRE(table.length > 0 || length == 0);
-    Tile tile;
-    if (table.bit_width == 1) {
-        COMPUTE(length, 1,
-                FOR_EACH_TILE() kernels->gather_bits(
-                    get_address(result->data, first, 1), table.data, table.length - 1,
-                    read_tile(indexes, first, size, 32, &tile), size));
-        return (PyObject *)result;
-    }
-    size_t entry_count = indexes.bit_width == 8 ? MIN(table.length, 256) : table.length;
-    int is_translated = (indexes.bit_width == 8 || indexes.bit_width == 16) &&
-                        table.bit_width <= 32 && length >= 2048 + 8 * entry_count &&
-                        entry_count <= MAX_TRANSLATED_LENGTH &&
-                        entry_count * table.bit_width / 8 <= kernels->max_translated_bytes;
-    COMPUTE(length, table.bit_width, {
-        if (is_translated)
-            translate_indexes(result, table, entry_count, indexes);
-        else
-            FOR_EACH_TILE()
-                get_typed(table.bit_width)
-                    ->gather(get_address(result->data, first, table.bit_width), table.data,
-                             table.length - 1, read_tile(indexes, first, size, 32, &tile), size);
     });
     return (PyObject *)result;
 }
