@@ -214,6 +214,15 @@ def test_selection_and_lookup(width):
                 )
 
 
+@pytest.mark.parametrize("member_count", [0, 1, 3, 4, 5, 9])
+def test_sets_with_few_members(member_count):
+    generator = np.random.default_rng(member_count)
+    codes, members = generator.permutation(2100).astype(np.uint16), np.zeros(2000, np.bool_)
+    members[1999 - 201 * np.arange(member_count)] = True
+    expected = members.take(codes, mode="clip")
+    assert_equal(kernels.match_set(from_numpy(codes), from_numpy(members)), expected)
+
+
 @each_width
 def test_functions_of_runs(width):
     operators = (np.add, np.minimum, np.maximum, np.bitwise_or)

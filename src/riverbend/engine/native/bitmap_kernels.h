@@ -328,32 +328,51 @@ KERNEL void split_bytes(u8 *restrict low_bytes, u8 *restrict high_bytes, const u
 #ifdef AVX2_ONLY
 #define MAX_CHUNK_COUNT 32
 
-/* Looks up each nonzero chunk of 128 members in turn. Returns 0 if there are too many. */
-KERNEL int match_chunks(u32 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
+/* The chunks of 128 codes that have members: their bits, and their number in every byte. */
+typedef struct {
     __m256i tables[MAX_CHUNK_COUNT], numbers[MAX_CHUNK_COUNT];
-    size_t count = 0;
-    for (size_t chunk = 0; chunk <= last / 128; chunk++) {
-        if (!set[2 * chunk] && (chunk * 128 + 64 > last || !set[2 * chunk + 1])) continue;
-        if (count == MAX_CHUNK_COUNT || chunk >= 255) return 0;
-        tables[count] = load_lookup_table((const u8 *)(set + 2 * chunk));
-        numbers[count++] = _mm256_set1_epi8(chunk);
-    }
+} Chunks;
+
+KERNEL __attribute__((always_inline)) void look_up_chunks(u32 *restrict output, const u16 *codes,
+                                                          const Chunks *chunks, size_t count,
+                                                          u32 last, size_t length) {
     const __m256i largest = _mm256_set1_epi16(MIN(last, 65535)), low_bits = _mm256_set1_epi16(127);
+#pragma GCC unroll 2
     for (size_t piece = 0; piece < 2 * WORD_COUNT(length); piece++) {
         prefetch_16(codes, 32 * (piece + PREFETCH_DISTANCE), 32);
         __m256i first = _mm256_min_epu16(LOAD_256(codes + 32 * piece), largest);
         __m256i second = _mm256_min_epu16(LOAD_256(codes + 32 * piece + 16), largest);
         __m256i low = _mm256_packus_epi16(first & low_bits, second & low_bits), bytes = {0};
-        __m256i chunks =
+        __m256i numbers =
             _mm256_packus_epi16(_mm256_srli_epi16(first, 7), _mm256_srli_epi16(second, 7));
         __m256i indexes = _mm256_srli_epi16(low, 3) & _mm256_set1_epi8(15);
+#pragma GCC unroll 4
         for (size_t index = 0; index < count; index++)
-            bytes |= _mm256_shuffle_epi8(tables[index], indexes) &
-                     _mm256_cmpeq_epi8(chunks, numbers[index]);
+            bytes |= _mm256_shuffle_epi8(chunks->tables[index], indexes) &
+                     _mm256_cmpeq_epi8(numbers, chunks->numbers[index]);
         __m256i bit = _mm256_shuffle_epi8(_mm256_set1_epi64x(0x8040201008040201), low);
         output[piece] = _mm256_movemask_epi8(
             _mm256_permute4x64_epi64(_mm256_cmpeq_epi8(bytes & bit, bit), 0xd8));
     }
+}
+
+/* Looks up each chunk that has members in turn. Returns 0 if there are too many. */
+KERNEL int match_chunks(u32 *output, const u16 *codes, const u64 *set, u32 last, size_t length) {
+    Chunks chunks = {0};
+    size_t count = 0;
+    for (size_t chunk = 0; chunk <= last / 128; chunk++) {
+        if (!set[2 * chunk] && (chunk * 128 + 64 > last || !set[2 * chunk + 1])) continue;
+        if (count == MAX_CHUNK_COUNT || chunk >= 255) return 0;
+        chunks.tables[count] = load_lookup_table((const u8 *)(set + 2 * chunk));
+        chunks.numbers[count++] = _mm256_set1_epi8(chunk);
+    }
+    /* A constant count keeps the chunks in registers. The added ones have no members. */
+    if (count <= 2)
+        look_up_chunks(output, codes, &chunks, 2, last, length);
+    else if (count <= 4)
+        look_up_chunks(output, codes, &chunks, 4, last, length);
+    else
+        look_up_chunks(output, codes, &chunks, (count + 3) / 4 * 4, last, length);
     return 1;
 }
 #endif
