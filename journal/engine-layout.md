@@ -66,7 +66,10 @@ with the same parameters and equal results. Differences under 3% are noise.
 | CPU ms for a batch of four, AVX-512 and AVX2 | 24.4, 43.4 | 20.8, 33.2 |
 | Bytes per row, this snapshot | 34.1 | 33.1 |
 
-These precede the change that tests packed arrays in place. Generating Burst's data took 89 s on 32 cores that others also used.
+A later run, with packed arrays tested in place and with faster operators on both sides, gave 6.7 and
+5.6 ms (AVX-512) and 9.0 and 7.6 ms (AVX2); for `engine_requests`, 36.1 and 30.9, and 44.7 and 39.1.
+Generating Burst's data took 89 s on 32 cores that were also used otherwise. `verify` rebuilds the trees,
+and takes 15 CPU s for this snapshot instead of 11; a node's start only hashes the files.
 
 | Change | Bytes per row | Own gain |
 |---|--:|---|
@@ -105,11 +108,12 @@ of a shared scan, as long as bandwidth is not the limit.
 
 - **Trees with four children per node** would deposit a third fewer words and read a third more bits:
   about 3% of the mean.
-- **Merging partitions into row order.** At 27% of the rows, their entries take 2.4 bytes per row of the
-  segment and the masked columns 2.8. It would pay only below about 5%, on two examples.
+- **Merging partitions into row order.** The multimorbidity example's partitions hold 15% of the rows, so
+  it would read about 45 MB instead of 86. A scatter for each column would probably cost the CPU time
+  that this saves, except where bandwidth is the limit.
 - **One byte for the identifiers of patients with under 256 rows** would save 1 of the 2 bytes that
-  unordered identifiers add. With those, Burst's data would take 35.7 bytes per row, and its largest
-  per-hospital figure 36.5.
+  unordered identifiers add. With those, Burst's data would take 35.7 bytes per row, and single
+  hospitals up to 36.5.
 
 What remains is mostly keys and values that are read under a mask of 10 to 50% of the rows, which touches
 nearly every cache line.
