@@ -101,8 +101,8 @@ of a shared scan, as long as bandwidth is not the limit.
   trees, where long runs make its branch unpredictable.
 - **Prefetching eight lines of each copied range** gained 10 to 19% on 32-bit columns and lost as much as
   12% on dates. The loop is probably bound by mispredicted branches.
-- **Merging partitions of up to 35% of the rows** changed nothing for single runs, and lost 20% on the
-  one affected example in batches.
+- **Merging partitions of up to 35% of the rows** affects one example. It read 64 MB instead of 86, but took
+  13% more CPU time alone and 20% more in batches.
 
 ### Estimated and not built
 
