@@ -107,6 +107,15 @@ def check_data_limit():
         [b"%0470d" % number for number in range(100_000)]
 
 
+def check_address_space_limit():
+    size_bytes = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (size_bytes + 2**26, resource.RLIM_INFINITY))
+    install_allocator()
+    values = [str(number) for number in range(100_000)]
+    release_empty_slabs()
+    assert list(map(int, values)) == list(range(100_000))
+
+
 CHECKS = [name for name in dir() if name.startswith("check_")]
 
 

@@ -20,3 +20,17 @@ def test_the_verification_at_the_start_accepts_only_intact_snapshots(tmp_path):
     assert not store.list_snapshot_ids()
     asyncio.run(store.verify_installed_snapshots())
     assert store.list_snapshot_ids() == {intact_path.name}
+
+
+def test_a_verification_in_progress_does_not_bring_back_a_removed_snapshot(tmp_path):
+    create_synthetic_snapshots(ClusterSettings().schema, [(1000, 0, tmp_path)])
+    [path] = tmp_path.iterdir()
+    store = SnapshotStore(SimpleNamespace(snapshot_directory=tmp_path))
+
+    async def verify_and_remove():
+        await asyncio.gather(store.verify_installed_snapshots(), store.remove_snapshot(path.name))
+
+    manifest = store._install_files(path.name)
+    store._install_files = lambda _: manifest
+    asyncio.run(verify_and_remove())
+    assert not store.has_snapshot(path.name) and not path.exists()

@@ -164,7 +164,8 @@ static PyObject *install_allocator(PyObject *module, PyObject *unused) {
     if (range) Py_RETURN_NONE;
     size_t byte_count = (size_t)MAX_SLAB_COUNT * SLAB_BYTES;
     void *address = mmap(NULL, byte_count, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
+    /* Under a tight RLIMIT_AS, the process merely keeps its peak. */
+    if (address == MAP_FAILED) Py_RETURN_NONE;
 #ifdef MADV_NOHUGEPAGE
     madvise(address, byte_count, MADV_NOHUGEPAGE);
 #endif

@@ -1,5 +1,5 @@
 def install_allocator() -> None:
-    """Allocate this process's later small objects in slabs. A second call has no effect."""
+    """Allocate later small objects in slabs, if 256 MiB of address space can be reserved."""
 
 def release_empty_slabs() -> None:
     """Return the pages that hold no object to the operating system."""

@@ -163,9 +163,11 @@ class SnapshotStore:
 
     async def remove_snapshot(self, snapshot_id: str) -> None:
         """Delete a snapshot. A worker that still maps it keeps its pages."""
-        self._manifests.pop(snapshot_id, None)
-        self._row_counts.pop(snapshot_id, None)
-        await asyncio.to_thread(shutil.rmtree, self._directory / snapshot_id, ignore_errors=True)
+        path = self._directory / snapshot_id
+        async with self._installation_lock:
+            self._manifests.pop(snapshot_id, None)
+            self._row_counts.pop(snapshot_id, None)
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     def get_age_seconds(self, snapshot_id: str) -> float | None:
         """Return the time since the snapshot was installed or touched, or None if it is absent."""
