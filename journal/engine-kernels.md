@@ -74,6 +74,7 @@ Together with the sums, scans, searches and sorts above:
 | `UNION ALL` | The faster merge | 0.80 |
 | Years from months took 12 pages of shuffles | Lookups use the cell totals' table of steps | 0.63 to 0.87 |
 | Distinct 16-bit keys | Stamps for a block of long runs, neighbors otherwise | 0.79 to 0.88 of neighbors alone |
+| A date window around a patient's one row repeated and added each term, once for each end | The terms are added for each patient, and both ends are one test | 0.80 to 0.83 |
 | Counting the patients of a join listed its pairs | They are listed when read | 0.60, 0.67 |
 
 The second pass had tried stamps for groups and lost, because it then built a permutation from them.

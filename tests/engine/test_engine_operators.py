@@ -107,3 +107,20 @@ def test_a_join_repeats_a_unique_column(key, right, snapshot):
         ON a.patient_id = b.patient_id AND a.admit_date BETWEEN b.admit_date AND b.admit_date + 300
         GROUP BY a.patient_id, {key}"""
     assert_same_columns(snapshot, ["count(*)"], clauses)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "v.admit_date BETWEEN s.admit_date + s.age + 1 AND s.admit_date + s.age + 90",
+        "v.admit_date - s.admit_date BETWEEN -30 AND 400 AND v.admit_date >= s.admit_date",
+        "v.systolic_bp BETWEEN s.systolic_bp - 10 AND s.systolic_bp + 10",
+        "v.systolic_bp + v.age > s.systolic_bp + s.age",
+        "v.age > s.age + 1 AND v.age < s.age",
+    ],
+)
+@pytest.mark.parametrize("sides", ["{} s LEFT JOIN visits v", "visits v LEFT JOIN {} s"])
+def test_ranges_around_a_patients_single_row(condition, sides, snapshot):
+    tables = sides.format(f"(FROM visits QUALIFY row_number() OVER ({ORDER}) = 1)")
+    clauses = f"FROM {tables} ON v.patient_id = s.patient_id AND {condition}"
+    assert_same_columns(snapshot, ["v.age", "s.age"], clauses)

@@ -12,6 +12,7 @@ from riverbend.engine.operators.matching import (
     RangeSearch,
     SingleLeftMatches,
     SingleRightMatches,
+    merge_ranges,
 )
 from riverbend.engine.operators.ranges import mark_run_starts
 from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder
@@ -56,6 +57,12 @@ class Join(Operator):
     def _search(self) -> RangeSearch:
         return RangeSearch(self.right, self.conjuncts)
 
+    @cached_property
+    def _merged_conjuncts(self) -> list[Predicate]:
+        """The conjuncts, for a join in which one side has one row per patient."""
+        single = self.right if self.right.max_row_count == 1 else self.left
+        return merge_ranges(self.conjuncts, single.tokens)
+
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         join = self.clone()
         join.left = self.left.add_filter(
@@ -81,9 +88,9 @@ class Join(Operator):
     def find_matches(self, left: Rows, right: Rows) -> Matches:
         """Return the pairs that satisfy the condition."""
         if self.right.max_row_count == 1:
-            return SingleRightMatches(left, right, self.right.tokens, self.conjuncts)
+            return SingleRightMatches(left, right, self.right.tokens, self._merged_conjuncts)
         if self.left.max_row_count == 1:
-            return SingleLeftMatches(left, right, self.left.tokens, self.conjuncts)
+            return SingleLeftMatches(left, right, self.left.tokens, self._merged_conjuncts)
         return self._search.find_matches(left, right)
 
     def mark_matches(self, left: Rows, right: Rows) -> Vector:

@@ -29,8 +29,16 @@ from riverbend.engine.scalars.arithmetic import (
     clamp_operand,
     combine_terms,
     get_linear_form,
+    match_values,
 )
-from riverbend.engine.scalars.operands import Operand, Predicate, Tokens
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    Tokens,
+    create_view,
+    get_validity,
+    list_conjuncts,
+)
 from riverbend.engine.vectors import broadcast_vector, convert_vector, create_ones
 
 
@@ -72,6 +80,40 @@ def attach_rows(rows: Rows, single_rows: Rows, tokens: Tokens) -> Rows:
         lambda operand: broadcast_vector(aligned.get_vector(operand), rows.starts),
         True,
     )
+
+
+def merge_ranges(conjuncts: Sequence[Predicate], single_tokens: Tokens) -> list[Predicate]:
+    """Return conjuncts with one test for all ranges of a sum over both sides.
+
+    Its terms in single_tokens, whose side has one row per patient, are added up on that side.
+    """
+    merged: list[Predicate] = []
+    ranges: dict[frozenset[tuple[Operand, int]], list[tuple[Predicate, int, int]]] = {}
+    for item in conjuncts:
+        if item.value_range is None or item.tokens <= single_tokens:
+            merged.append(item)
+            continue
+        operand, minimum, maximum = item.value_range
+        factors, constant = get_linear_form(operand)
+        entry = item, minimum - constant, maximum - constant
+        ranges.setdefault(frozenset(factors.items()), []).append(entry)
+    for terms, entries in ranges.items():
+        originals, minimums, maximums = zip(*entries, strict=True)
+        single_terms = [item for item in terms if item[0].tokens <= single_tokens]
+        total = None
+        if single_terms and (len(single_terms) > 1 or len(entries) > 1):
+            negated = combine_terms([(term, -factor) for term, factor in single_terms])
+            other_terms = terms.difference(single_terms)
+            total = negated and combine_terms([*other_terms, (_hide_terms(negated), -1)])
+        merged += [match_values(total, max(minimums), min(maximums))] if total else originals
+    return list_conjuncts(merged)
+
+
+def _hide_terms(operand: Operand) -> Operand:
+    """Return operand as one term, which combine_terms does not expand."""
+    view = create_view(operand, operand.encoding)
+    view.validity = get_validity(operand)
+    return view
 
 
 class SingleRightMatches(Matches):
