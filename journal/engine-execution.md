@@ -206,6 +206,7 @@ mean under Burst's category shares, because the examples are in those proportion
 | AVX2 merges only half of a sparse word's planes | the kernel in `cost_by_setting`, separate runs | | 3.2 to 1.5 ms |
 | Patients are counted on the stored planes if no patient has two cells | `period_prevalence`, its kernels, separate runs | 6.8 to 3.1 ms | |
 | Rows of several partitions are added up from the projection's entries, in any order, under the bound's mask | `monthly_respiratory_trend`; `telehealth_share` | 8.7 to 7.8; 6.7 to 6.0 ms | 11.6 to 10.3; 7.6 to 6.2 ms |
+| Several conditions are counted one at a time, instead of in all their combinations | `data_completeness` | 7.7 to 7.0 ms | 9.6 to 8.1 ms |
 | The square of a variance is computed in the kernel | `cost_bands` | 78 to 59 ms | 103 to 69 ms |
 | Fewer calls in binding and collecting | mean on 20,000 rows | 0.81 to 0.78 ms | |
 

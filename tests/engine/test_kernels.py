@@ -122,7 +122,7 @@ def test_functions_of_planes(plane_count):
         for argument, selected in ((from_numpy(mask), mask), (0, mask | True)):
             assert_equal(kernels.merge_planes(argument, *planes), codes[selected])
             totals = np.ones(2**plane_count, np.uint64)
-            kernels.accumulate_cells(totals, argument, plane_count, 0, *planes)
+            kernels.accumulate_cells(totals, argument, plane_count, 0, 0, *planes)
             expected = np.bincount(codes[selected], minlength=len(totals)) + 1
             np.testing.assert_array_equal(totals, expected)
             if plane_count == 3:
@@ -344,6 +344,7 @@ def test_a_merge_is_stable():
 
 def test_invalid_arguments_are_refused():
     bits, values = kernels.fill_vector(70, 1, 0), kernels.fill_vector(70, 32, 0)
+    totals = np.zeros(4, np.uint64)
     calls = [
         (kernels.compress_vector, values, kernels.fill_vector(71, 1, 0)),
         (kernels.compress_vector, values, values),
@@ -361,29 +362,15 @@ def test_invalid_arguments_are_refused():
         (kernels.compute_doubles, 71, 64, create_program([("load", (0,))]), values),
         (kernels.compute_doubles, 70, 64, create_program([("abs", (0,))]), values),
         (kernels.select_instruction_set, "unknown"),
-        (kernels.accumulate_cells, np.zeros(1, np.uint64), 0, 1, 0, bits),
-        (kernels.accumulate_cells, np.zeros(1, np.uint64), 0, 0, 0),
-        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 1, 1, bits),
-        (kernels.accumulate_cells, np.zeros(2, np.uint64), values, 1, 0, bits),
-        (
-            kernels.accumulate_cells,
-            np.zeros(2, np.uint64),
-            kernels.fill_vector(9, 1, 0),
-            1,
-            0,
-            bits,
-        ),
-        (
-            kernels.accumulate_cells,
-            np.zeros(4, np.uint64),
-            0,
-            2,
-            0,
-            bits,
-            from_numpy(np.ones(9, bool)),
-        ),
-        (kernels.accumulate_cells, np.zeros(2, np.uint64), 0, 0, 1, values, 0, 0, 1, bits, 0, 0, 2),
-        (kernels.accumulate_cells, np.zeros(0, np.uint64), 0, 0, 1, values, 0, 0, 1, 0, 0, 0, 0),
+        (kernels.accumulate_cells, totals[:1], 0, 1, 0, 0, bits),
+        (kernels.accumulate_cells, totals[:1], 0, 0, 0, 0),
+        (kernels.accumulate_cells, totals[:2], 0, 1, 0, 1, bits),
+        (kernels.accumulate_cells, totals[:2], 0, 1, 2, 0, bits),
+        (kernels.accumulate_cells, totals[:2], values, 1, 0, 0, bits),
+        (kernels.accumulate_cells, totals[:2], kernels.fill_vector(9, 1, 0), 1, 0, 0, bits),
+        (kernels.accumulate_cells, totals, 0, 2, 0, 0, bits, kernels.fill_vector(9, 1, 0)),
+        (kernels.accumulate_cells, totals[:2], 0, 0, 0, 1, values, 0, 0, 1, bits, 0, 0, 2),
+        (kernels.accumulate_cells, totals[:0], 0, 0, 0, 1, values, 0, 0, 1, 0, 0, 0, 0),
     ]
     for function, *arguments in calls:
         with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
@@ -393,7 +380,7 @@ def test_invalid_arguments_are_refused():
 # v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
 # n: any integer, t: totals, z: 0 or 1.
 SIGNATURES = {
-    "accumulate_cells": "tbzzvnnnvzzn",
+    "accumulate_cells": "tbzzzvnnnvzzn",
     "blend_values": "wbvv",
     "bound_runs": "b42n",
     "broadcast_runs": "vb",

@@ -3,6 +3,7 @@
 
 #define MAX_KEY_COUNT 4
 #define MAX_VALUE_COUNT 4
+#define MAX_CONDITION_COUNT 3
 #define INPUT_ARGUMENT_COUNT 8
 #define MAX_REPLICATED_CELL_COUNT 1024
 #define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
@@ -13,9 +14,11 @@ typedef struct {
     /* row_count is an estimate of the rows in mask. */
     size_t length, row_count, cell_count;
     int plane_count, key_count, value_count;
+    /* So many of the lowest planes are conditions that count_by_planes counts one at a time. */
+    int condition_count;
     /* The keys, and then the values. */
     Input inputs[MAX_KEY_COUNT + MAX_VALUE_COUNT];
-    /* The counts of count_supersets. */
+    /* The counts of count_supersets: of all rows, and then of each condition's. */
     _Alignas(64) u64 superset_counts[MAX_PLANE_CELL_COUNT][8];
     /* Four replicas of the counts, and of the sums of each value. */
     u64 replicas[1 + MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
@@ -90,6 +93,11 @@ static void compute_cells(Accumulator *state, Selection rows, int has_planes, in
     swap_chunks(&state->cells, &state->spare);
 }
 
+/* Returns the entries of superset_counts for all rows, or for one condition. */
+static size_t get_superset_stride(const Accumulator *state) {
+    return ((state->cell_count >> state->condition_count) + 7) / 8 * 8;
+}
+
 /* Counts the first row_count rows of mask, or of all if it is NULL, by their cell. Its lowest bits
  * are the plane_count planes at word `first_word`, and its others the bytes of state->cells. */
 static void count_by_planes(Accumulator *state, int plane_count, size_t first_word, const u64 *mask,
@@ -110,21 +118,34 @@ static void count_by_planes(Accumulator *state, int plane_count, size_t first_wo
         if (row_count % 64) rows[row_count / 64] &= ~(~0ull << row_count % 64);
         mask = rows;
     }
-    kernels->count_supersets(state->superset_counts, state->cell_count, planes, mask,
+    int condition_count = state->condition_count;
+    size_t cell_count = state->cell_count >> condition_count, stride = get_superset_stride(state);
+    kernels->count_supersets(state->superset_counts, cell_count, planes + condition_count, mask,
                              &state->prefetches);
+    for (int index = 0; index < condition_count; index++) {
+        static const Prefetches nothing;
+        _Alignas(64) Plane matches;
+        kernels->combine_bits(matches, mask, planes[index], PLANE_LENGTH, 0b1000);
+        kernels->count_supersets(state->superset_counts + (1 + index) * stride, cell_count,
+                                 planes + condition_count, matches, &nothing);
+    }
 }
 
 static void clear_superset_counts(Accumulator *state) {
-    memset(state->superset_counts, 0, (state->cell_count + 7) / 8 * 8 * sizeof(u64[8]));
+    memset(state->superset_counts, 0,
+           (1 + state->condition_count) * get_superset_stride(state) * sizeof(u64[8]));
 }
 
-/* Derives each cell's own count by inclusion and exclusion, and adds it to the totals. */
+/* Derives each cell's own count by inclusion and exclusion, as if no row met two conditions, and
+ * adds it to the totals. */
 static void add_superset_counts(Accumulator *state) {
-    u64 counts[MAX_PLANE_CELL_COUNT];
-    for (size_t cell = 0; cell < state->cell_count; cell++) {
-        counts[cell] = 0;
-        for (int lane = 0; lane < 8; lane++) counts[cell] += state->superset_counts[cell][lane];
-    }
+    u64 counts[MAX_PLANE_CELL_COUNT] = {0};
+    int condition_count = state->condition_count;
+    for (int index = 0; index <= condition_count; index++)
+        for (size_t cell = 0; cell < state->cell_count >> condition_count; cell++)
+            for (int lane = 0; lane < 8; lane++)
+                counts[cell << condition_count | 1 << index >> 1] +=
+                    state->superset_counts[index * get_superset_stride(state) + cell][lane];
     for (size_t bit = 1; bit < state->cell_count; bit *= 2)
         for (size_t cell = bit; cell < state->cell_count; cell = (cell + 1) | bit)
             counts[cell ^ bit] -= counts[cell];
@@ -257,7 +278,8 @@ static void accumulate_by_rows(Accumulator *state) {
 /* Chooses the cheapest method. Costs are in passes of count_supersets over one cell. */
 static void accumulate_rows(Accumulator *state) {
     size_t cell_count = state->cell_count, scalar_cost = kernels->max_pass_count;
-    size_t pass_cost = cell_count, key_cost = 0, step_cost = scalar_cost / 4;
+    size_t pass_cost = (1 + state->condition_count) * (cell_count >> state->condition_count);
+    size_t key_cost = 0, step_cost = scalar_cost / 4;
     state->cells = &state->chunks[0], state->spare = &state->chunks[1];
     state->codes[0] = &state->chunks[2], state->codes[1] = &state->chunks[3];
     for (int index = 0; index < state->key_count + state->value_count; index++) {
@@ -273,7 +295,8 @@ static void accumulate_rows(Accumulator *state) {
     /* Selecting a key or the planes takes a step for each row, whether or not it is selected. */
     size_t selection_cost = state->length * (state->key_count + !!state->plane_count) * step_cost +
                             state->row_count * (pass_cost + key_cost + step_cost);
-    int is_countable = cell_count > 1 && cell_count <= scalar_cost && !state->value_count;
+    int is_countable = cell_count > 1 && cell_count <= MAX_PLANE_CELL_COUNT &&
+                       pass_cost <= scalar_cost && !state->value_count;
     is_countable &= !state->key_count || state->row_count >= state->length / 8;
     if (is_countable && state->length * (pass_cost + key_cost * 3 / 2) <= selection_cost)
         count_in_place(state);
@@ -287,15 +310,17 @@ static void accumulate_rows(Accumulator *state) {
 /* Reads the arguments that follow the totals into state. Returns None, or NULL after an error. */
 static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects, Py_ssize_t count) {
     Argument arguments[MAX_ARGUMENT_COUNT], mask;
-    if (parse_arguments(objects, MIN(count, 3), "xnn", arguments) < 0) return NULL;
+    if (parse_arguments(objects, MIN(count, 4), "xnnn", arguments) < 0) return NULL;
     mask = arguments[0];
-    u64 plane_count = arguments[1].number, key_count = arguments[2].number;
+    u64 plane_count = arguments[1].number, key_count = arguments[3].number;
+    u64 condition_count = arguments[2].number;
+    REQUIRE(condition_count <= MIN(plane_count, MAX_CONDITION_COUNT));
     REQUIRE(plane_count <= MAX_PLANE_COUNT && key_count <= MAX_KEY_COUNT);
-    Py_ssize_t input_count = (count - 3 - (Py_ssize_t)plane_count) / INPUT_ARGUMENT_COUNT;
-    REQUIRE(count == 3 + (Py_ssize_t)plane_count + input_count * INPUT_ARGUMENT_COUNT);
+    Py_ssize_t input_count = (count - 4 - (Py_ssize_t)plane_count) / INPUT_ARGUMENT_COUNT;
+    REQUIRE(count == 4 + (Py_ssize_t)plane_count + input_count * INPUT_ARGUMENT_COUNT);
     REQUIRE(input_count >= (Py_ssize_t)key_count && input_count - key_count <= MAX_VALUE_COUNT);
     REQUIRE(plane_count + input_count > 0);
-    objects += 3;
+    objects += 4;
     state->cell_count = 1 << plane_count;
     for (size_t index = 0; index < plane_count + input_count; index++) {
         const char *format = index < plane_count ? "B" : "Vnnnxnnn";
@@ -322,6 +347,8 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
     REQUIRE(!mask.vector || (mask.bit_width == 1 && mask.length == state->length));
     state->plane_count = plane_count, state->key_count = key_count;
     state->value_count = input_count - key_count;
+    /* One condition costs no less by itself, and sums need each row's own cell. */
+    state->condition_count = condition_count > 1 && !state->value_count ? condition_count : 0;
     state->row_count = mask.vector ? estimate_set_bits(mask.vector) : state->length;
     state->mask = mask.data;
     Py_RETURN_NONE;
