@@ -226,6 +226,19 @@ It counts the rows that have *at least* a cell's bits, which takes one AND for e
 and subtracts at the end. On AVX2 a table of few steps, such as month to year, takes a round for each step within 16
 entries instead of a round for each 16 entries: 14.7 to 2.4 ms.
 
+Together with the changes to the [layout](engine-layout.md) and the [kernels](engine-kernels.md), each version on its
+own snapshot of the same rows, one time-sliced run for each line gave these times in ms. Time-slicing empties the
+caches, so they are higher than a lone process's, and the lines ran on different cores. All results were equal.
+
+| Kernels | Runs in a batch | Mean before | Mean after | Maximum before | Maximum after |
+|---|--:|--:|--:|--:|--:|
+| AVX-512 | 1 | 12.2 | 8.9 | 46.8 | 32.2 |
+| AVX-512 | 4 | 9.8 | 7.6 | 43.9 | 32.2 |
+| AVX2 | 1 | 13.6 | 9.3 | 56.2 | 33.8 |
+| AVX2 | 4 | 11.0 | 7.6 | 44.8 | 31.2 |
+
+The maxima are `blood_pressure_by_age` and `multimorbidity`.
+
 ### What failed in the third pass
 
 - **Fusion was expected to halve the dearest statistics.** With AVX-512 it gained 7%. The intermediates had been in
