@@ -8,7 +8,7 @@ import pytest
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.storage import get_storage
 from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_format import SnapshotError
+from riverbend.engine.snapshot_format import NARROW_SUFFIXES, SnapshotError
 from riverbend.engine.snapshot_trees import build_tree
 from riverbend.engine.snapshot_validation import validate_arrays
 from riverbend.engine.vectors import from_numpy, to_numpy
@@ -117,3 +117,16 @@ def test_inconsistent_array_is_found_without_its_hash(name, tmp_path):
     segment.path.write_bytes(content)
     with pytest.raises(SnapshotError):
         validate_arrays(original.manifest, open_snapshot(original.directory).segments[0])
+
+
+def test_a_narrow_array_whose_sums_wrap_into_its_range_is_refused(tmp_path):
+    original = write_synthetic_rows(tmp_path, 6000, 10**6)
+    (segment,) = original.segments
+    content, arrays = bytearray(segment.path.read_bytes()), segment.description.arrays
+    base, differences = (arrays["systolic_bp" + suffix] for suffix in NARROW_SUFFIXES)
+    content[base.byte_offset : base.byte_offset + 2] = b"\xff\xff"
+    content[differences.byte_offset : differences.byte_offset + 6000] = b"\x03" * 6000
+    segment.path.unlink()
+    segment.path.write_bytes(content)
+    with pytest.raises(SnapshotError, match="overflows its width"):
+        open_snapshot(original.directory).segments[0].read_array("systolic_bp")

@@ -74,6 +74,9 @@ class MappedSegment:
             return codes
         if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
             base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
+            # The kernels may add the base in wider lanes, where the sum would not wrap.
+            if int(base[0]) + int(differences.max(initial=0)) > np.iinfo(base.dtype).max:
+                raise SnapshotError(f"{name} in {self.path} has a code that overflows its width")
             return np.asarray(base + differences)
         if array is None:
             return compute_ordinals(self.read_array("offsets"))
