@@ -35,7 +35,8 @@ We expected the most from preallocation, since it halves a bare fdatasync here. 
   under 1.5 ms, for at most 64 KiB, and for at most half of the time, so one slow sync ends it. That one sync can cause an
   election if it takes more than 0.8 s on the leader alone. When replicas that share a disk stall together, each discounts its
   own stall, and a test with 2 s syncs shows no election.
-- **Deferred appends and notices** (`announces_commits = False`) delay followers' state by up to a heartbeat. The commit also
+- **Deferred appends and notices** delay followers' state by up to a heartbeat. The commit also
   waits for a fixed majority in place of the fastest one, and a stalled follower costs one delay of 30 ms before the spare takes
-  its place. Hospitals use this. The hub does not, because clients of its followers wait for entries that others proposed.
+  its place. At first only hospitals used this, because clients of the hub's followers wait for entries that others proposed.
+  Such a follower now subscribes to commits.
   The spare follower now waits for the next heartbeat instead of 30 ms; see `control-plane.md`.
