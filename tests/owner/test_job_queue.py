@@ -79,6 +79,12 @@ def test_a_statistic_of_unknown_cost_is_not_batched(harness):
     assert list(map(list_names, harness.take_jobs())) == [["1"], ["2"], ["3"]]
 
 
+def test_on_contended_cores_a_statistic_of_unknown_cost_has_small_batches(harness):
+    harness.queue.is_contended = True
+    harness.add_runs("a", "123456")
+    assert list(map(list_names, harness.take_jobs())) == [list("1234"), list("56")]
+
+
 @pytest.mark.parametrize("worker_count", [1, 3, 24])
 @pytest.mark.parametrize("scan_seconds", [1e-5, 0.004, 0.03, 0.2, 3.0])
 def test_every_part_of_every_run_is_in_one_job_of_bounded_size(harness, scan_seconds, worker_count):

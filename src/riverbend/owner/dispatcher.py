@@ -135,7 +135,7 @@ class Dispatcher:
     def _limit_replicas(
         self, replicas: dict[Peer | None, int], job: Job, running_seconds: float
     ) -> dict[Peer | None, int]:
-        """Set the queue's worker_count, and omit the contended replicas if job should wait."""
+        """Set the queue's capacity, and omit the contended replicas if job should wait."""
         now = self._loop.time()
         uncontended = {
             peer: count
@@ -146,6 +146,7 @@ class Dispatcher:
         max_job_count = 1 + int(backlog)
         worker_count = sum(replicas.values())
         self._queue.worker_count = max(sum(uncontended.values()), min(max_job_count, worker_count))
+        self._queue.is_contended = not uncontended
         if len(uncontended) == len(replicas):
             return replicas
         # The job may start when fewer than max_job_count have started recently and not finished.

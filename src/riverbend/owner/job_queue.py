@@ -31,6 +31,9 @@ _MIN_PART_SECONDS = 0.01
 _MAX_PART_COUNT = 64
 # Up to this many long runs share a scan even though their batch then has to be split.
 _MAX_SPLIT_BATCH_COUNT = 4
+# Until a statistic has run once, its cost may be far above the estimate. So it is batched only on
+# contended cores, where separate workers would be no faster, and only up to this many runs.
+_MAX_UNMEASURED_BATCH_COUNT = 4
 # A batch takes only runs whose start_tag is at most this far after that of its first.
 _MAX_OVERTAKE_SECONDS = 0.4
 _DEFAULT_SECONDS_PER_ROW = 0.4e-9
@@ -82,6 +85,8 @@ class JobQueue:
 
     def __init__(self, get_row_count: Callable[[str], int]) -> None:
         self.worker_count = 1
+        # True while the workers of every replica wait for cores.
+        self.is_contended = False
         # The estimated CPU time of the queued jobs.
         self.queued_seconds = 0.0
         self._get_row_count = get_row_count
@@ -228,8 +233,8 @@ class JobQueue:
             heapq.heappop(jobs)
         if not jobs or jobs[0] is not first:
             return first.runs
-        # Until a statistic has run once, its cost may be far above the estimate.
-        max_count = max_count if key in self._estimates else 1
+        if key not in self._estimates:
+            max_count = min(max_count, _MAX_UNMEASURED_BATCH_COUNT if self.is_contended else 1)
         runs, max_tag = heapq.heappop(jobs).runs, first.start_tag + _MAX_OVERTAKE_SECONDS
         while jobs and len(runs) < max_count and jobs[0].start_tag <= max_tag:
             job = heapq.heappop(jobs)
