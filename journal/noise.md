@@ -45,7 +45,7 @@ buffers per worker, or visibly more noise.
 The last step of the Canonne-Kamath-Steinke sampler is an integer division of a geometric variable, and it is
 exact for any divisor. So OpenDP now draws at the single scale 2^54, which costs the same 11 µs, and each
 sample is divided down when it is used. Samples no longer depend on the run, so a worker draws them after a
-second of idleness, up to 32,768.
+second of idleness, up to 32,768 (since raised: see `workers.md`).
 
 | Values in a partial, at a new epsilon | Before | With samples in reserve |
 |---|--:|--:|

@@ -144,6 +144,12 @@ a quarter of its deadline first, and timing starts at 900. Refusals are quick on
 one owner, which Growth never reaches. The price is that a mild overload is refused late. That final rule refused no run
 of Growth [on separate machines](deployment-at-scale.md).
 
+That rule still held every run until the owner had been timed for 1.5 s, so refusals took 2 s at the median. Now the runs
+that arrive while 300 are held are refused at once, and the first 300 wait for the measurement. This also applies to an
+owner that has not answered yet, in its first 3 s, since an overloaded owner starts in the same way as a paused one.
+The gain was not measured: on 8 cores, 3,000 new connections took 3.1 s at the median, whether refused or admitted. A
+connection costs about 4 ms of CPU in the client and 2 ms in a gateway, so 5,000 need about 1 s of 32 cores.
+
 A replica has at most 128 unapplied admissions, since the others cannot see them. Switching that and the timing off
 changed nothing in the hub's benchmark (4.4 CPU s either way). Checking the limit in the state machine would be exact,
 but a command can be applied twice, so a refused run could still be admitted.
