@@ -128,6 +128,25 @@ def test_each_run_of_a_batch_has_the_values_that_it_has_alone(synthetic_snapshot
         np.testing.assert_array_equal(np.sum(parts, 0), expected, path.stem)
 
 
+@pytest.mark.parametrize("static_condition", ["true", "sex = 'F'"])
+@pytest.mark.parametrize("codes", ["'I50', 'J44', 'N18'", "'C18', 'C34'"])
+def test_a_batch_shares_entries_that_are_not_in_row_order(
+    codes, static_condition, synthetic_snapshot
+):
+    """With min_age = 0, a run computes the groups of the entries that the next run filters."""
+    plan = compile_sql(
+        f"""SELECT count(*) FROM visits WHERE patient_id IN (SELECT patient_id FROM visits
+          WHERE left(diagnosis_code, 3) IN ({codes}) AND {static_condition} AND age >= $min_age)""",
+        parameters={"min_age": {"type": "int", "min": 0, "max": 110}},
+    )
+    batch = [{"min_age": age} for age in (0, 70, 0, 50)]
+    oracle = reference.prepare_statistic(plan, synthetic_snapshot)
+    expected = [oracle.execute(parameters) for parameters in batch]
+    assert expected[0] > expected[1] > 0
+    values = executor.prepare_statistic(plan, synthetic_snapshot).execute_batch(batch)
+    np.testing.assert_array_equal(values, expected)
+
+
 def test_a_batch_tests_a_predicate_without_parameters_once_per_block(
     synthetic_snapshot, monkeypatch
 ):

@@ -274,7 +274,7 @@ class ProjectionRows(Rows):
         return kernels.set_bits(patients, self._block.first_patient, self._block.patient_count)
 
     def find_groups(self, mask: Vector) -> Vector:
-        if "groups" in self.__dict__:
+        if not self.uses_direct_group_search():
             return super().find_groups(mask)
         return self._find_groups_of(kernels.scan_bits(mask, self.starts, True))
 
@@ -322,6 +322,8 @@ def _find_partition(block: Block, prefix: str, partition: int) -> ProjectionRows
 
 class PartitionEntries(ProjectionRows):
     """The block's entries of several partitions, one after the other and so not in row order."""
+
+    is_in_row_order = False
 
     def __init__(self, block: Block, prefix: str, partitions: Sequence[int]) -> None:
         vectors, indexes = block.segment.vectors, create_indexes(partitions)

@@ -39,6 +39,8 @@ class Rows:
 
     # Whether find_groups costs less than `groups`, which is so for the rows of a projection.
     finds_groups_directly = False
+    # False if a group can have several runs, in any order. `groups` then does not index the runs.
+    is_in_row_order = True
     # Set if the other runs of a batch read the same object.
     sharing: "SharedRows | None" = None
 
@@ -154,9 +156,14 @@ class Rows:
         has_row = kernels.compress_vector(kernels.scan_bits(mask, self.starts, False), self.ends)
         return kernels.expand_vector(has_row, self.groups, 0)
 
+    def uses_direct_group_search(self) -> bool:
+        """Return whether find_groups looks up row numbers, instead of expanding into `groups`."""
+        is_cheaper = self.finds_groups_directly and "groups" not in self.__dict__
+        return is_cheaper or not self.is_in_row_order
+
     def select_groups(self, runs: Vector) -> Vector:
         """Return the groups of the runs that are set in the bitmap `runs`."""
-        if self.finds_groups_directly and "groups" not in self.__dict__:
+        if self.uses_direct_group_search():
             return self.find_groups(kernels.expand_vector(runs, self.starts, 0))
         return kernels.expand_vector(runs, self.groups, 0)
 
@@ -171,6 +178,7 @@ class Subset(Rows):
         super().__init__()
         self.parent = parent
         self.finds_groups_directly = parent.finds_groups_directly
+        self.is_in_row_order = parent.is_in_row_order
         self._lifted_masks: dict[Vector, Vector] = {}
         if mask is not None:
             self.mask = mask
@@ -229,7 +237,7 @@ class Subset(Rows):
         return self.parent.load_selected(column, self.lift_mask(mask))
 
     def find_groups(self, mask: Vector) -> Vector:
-        if self.finds_groups_directly and "groups" not in self.__dict__:
+        if self.uses_direct_group_search():
             return self.parent.find_groups(self.lift_mask(mask))
         return super().find_groups(mask)
 
