@@ -35,8 +35,8 @@ typedef u64 Plane[PLANE_WORD_COUNT];
 
 /* A result is stored, is stored inverted, or is added to the output modulo 2. */
 enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
-/* A table of up to 256 bytes, in pages of 16. An entry is its page's base, plus the delta of each of
- * the page's steps whose threshold is below the entry's index in the page. */
+/* A table of up to 256 bytes, in pages of 16. An entry is its page's base, plus the delta of each
+ * of the page's steps whose threshold is below the entry's index in the page. */
 typedef struct {
     int step_count;
     u8 bases[16], thresholds[15][16], deltas[15][16];

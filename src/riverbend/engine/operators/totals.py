@@ -88,21 +88,9 @@ class Pass:
             planes = []
         if holder is rows and self.sources and not isinstance(mask, int):
             last_code = 2 ** len(planes) - 1
-            merged = kernels.merge_planes(mask, *planes)
-            addends = [
-                0,
-                0,
-                0,
-                1 + self._key_count,
-                merged,
-                0,
-                0,
-                last_code,
-                0,
-                0,
-                0,
-                last_code + 1,
-            ]
+            # The selected planes become the first key, with no base, table or square.
+            key = kernels.merge_planes(mask, *planes), 0, 0, last_code, 0, 0, 0, last_code + 1
+            addends = [0, 0, 0, 1 + self._key_count, *key]
         else:
             addends = [mask, len(planes), self._condition_count, self._key_count, *planes]
         for source, arguments in zip(self.sources, self._arguments, strict=True):
