@@ -102,3 +102,6 @@ Sorting 32-bit keys (a patient's median cost, or ranks by cost) takes 3.5 to 4 n
 statistic over all rows 100 to 150 ms. A window that is partitioned by an unsorted key sorts, gathers and
 scatters, about 5 ns per row. Numbering groups takes 1.5 ns and finding distinct 16-bit keys 0.8, both in
 scalar loads and stores. In the examples none of these kernels but the passes over bitmaps reaches 3% of the mean.
+
+With this work and that on the layout and the interpreter, AVX2 takes 1.13 times as long as AVX-512 on the
+examples and 1.17 times on `engine_requests`, alternating on one core of a Zen 5 machine.
