@@ -110,6 +110,11 @@ of a shared machine, with a history of 30,000 runs, in MB:
 
 The benchmark's log, which samples just before its table does, twice showed 88 and 89 MB for the largest node. The
 machine was busy, so workers were still drawing noise, which adds 1.4 MB to each.
+On an idle machine every worker finishes that, so expect about 90 MB.
+
+The smaller cluster below also took a longer history, in which both hospitals are in every run. Before it and after 6,000,
+24,000, 42,000 and 60,000 runs, the largest node had 84, 86, 86, 86 and 83 MB with three workers, 76, 79, 80, 81 and 81 MB
+with one, and 68, 73, 74, 74 and 74 MB at the hub.
 
 ### What held the memory
 
