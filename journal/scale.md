@@ -144,11 +144,13 @@ a quarter of its deadline first, and timing starts at 900. Refusals are quick on
 one owner, which Growth never reaches. The price is that a mild overload is refused late. That final rule refused no run
 of Growth [on separate machines](deployment-at-scale.md).
 
-That rule still held every run until the owner had been timed for 1.5 s, so refusals took 2 s at the median. Now the runs
-that arrive while 300 are held are refused at once, and the first 300 wait for the measurement. This also applies to an
-owner that has not answered yet, in its first 3 s, since an overloaded owner starts in the same way as a paused one.
-The gain was not measured: on 8 cores, 3,000 new connections took 3.1 s at the median, whether refused or admitted. A
-connection costs about 4 ms of CPU in the client and 2 ms in a gateway, so 5,000 need about 1 s of 32 cores.
+That rule holds every run until the owner has been timed for 1.5 s, so refusals take 2 s at the median. Commit 3ad5711
+refused at once the runs that arrive while 300 are held, and was reverted. On a shared machine, with 4,640 runs in 1 s over
+open connections, refusals took 0.9 and 1.3 s at the median, against 1.3 s. At ten times Burst's rate on an idle Zen 3
+machine they took 2.7 and 3.2 s, against 2.0 to 2.4 s on an earlier start. It also let a paused owner cause refusals. Two
+other delays remain. A connection costs about 4 ms of CPU in the client and 2 ms in a gateway: on 8 cores, 3,000 new
+connections took 3.1 s at the median, whether refused or admitted. And runs that pass the first check wait for one of
+the 128 slots below before they are held; that wait was not measured.
 
 A replica has at most 128 unapplied admissions, since the others cannot see them. Switching that and the timing off
 changed nothing in the hub's benchmark (4.4 CPU s either way). Checking the limit in the state machine would be exact,

@@ -106,23 +106,6 @@ def test_too_many_held_runs_are_refused_at_once(hub):
     assert isinstance(hub.assess_run(held_seconds=0), Undecided)
 
 
-@pytest.mark.parametrize("answer_count", [0, 10])
-def test_during_the_first_measurement_only_the_excess_runs_are_refused(hub, answer_count):
-    hub.answer_runs(answer_count, 0.5)
-    with contextlib.ExitStack() as stack:
-        for _ in range(MAX_HELD_RUN_COUNT):
-            assert isinstance(hub.assess_run(held_seconds=0), Undecided)
-            stack.enter_context(hub.hold_run())
-        assert "300 more are waiting" in str(hub.assess_run(held_seconds=0))
-        hub.answer_runs(0, 0.25)
-        assert isinstance(hub.assess_run(held_seconds=0.125), OverloadedError)
-        assert isinstance(hub.assess_run(held_seconds=0.5), Undecided)
-        assert hub.assess_run(datasets=["b/visits"], held_seconds=0) is None
-        hub.add_runs(200)
-        hub.answer_runs(200, 0.25)
-        assert hub.assess_run(held_seconds=0.75) is hub.assess_run(held_seconds=0) is None
-
-
 def test_a_silent_owner_causes_no_refusal(hub):
     hub.answer_runs(0, 2)
     assert isinstance(hub.assess_run(), Undecided)

@@ -43,17 +43,8 @@ class _Measurement:
     period_start: tuple[float, int]
     # The newest run in the owner's queue when it was last seen.
     last_sequence: int = 0
-    # When MAX_HELD_RUN_COUNT was first and last reached. An overflow ends a period after the last.
-    overflow_start_time: float = -math.inf
+    # When MAX_HELD_RUN_COUNT was last reached.
     overflow_time: float = -math.inf
-
-    def is_overflowing(self, now: float) -> bool:
-        return now - self.overflow_time <= _PERIOD_SECONDS
-
-    def record_overflow(self, now: float) -> None:
-        if not self.is_overflowing(now):
-            self.overflow_start_time = now
-        self.overflow_time = now
 
 
 class Undecided:
@@ -114,27 +105,19 @@ class AdmissionControl:
         duration_seconds, answer_count = self._measure_answers(owner, inbox, now)
         if len(inbox) < UNTIMED_RUN_COUNT:
             return None
-        if answer_count == 0 and duration_seconds >= _SILENCE_SECONDS:
-            return None
+        if answer_count == 0:
+            return Undecided() if duration_seconds < _SILENCE_SECONDS else None
         # Answers come in batches, so the rate of a shorter measurement could be far too high.
-        timed_seconds = len(inbox) * max(duration_seconds, _MIN_MEASUREMENT_SECONDS)
-        queue_seconds = timed_seconds / answer_count if answer_count else math.inf
+        queue_seconds = len(inbox) * max(duration_seconds, _MIN_MEASUREMENT_SECONDS) / answer_count
         max_queue_seconds = deadline_seconds * _DEADLINE_SHARE
         if queue_seconds <= max_queue_seconds:
             return None
         measurement = self._measurements[owner]
         if self._held_counts[owner] >= MAX_HELD_RUN_COUNT:
-            measurement.record_overflow(now)
-        is_overflowing = measurement.is_overflowing(now)
-        if answer_count == 0 or duration_seconds < _MIN_MEASUREMENT_SECONDS:
-            # The runs that were held first keep waiting for the measurement.
-            if is_overflowing and now - held_seconds >= measurement.overflow_start_time:
-                return _build_refusal(
-                    f"{owner} has {len(inbox)} open runs, and {MAX_HELD_RUN_COUNT} more are waiting"
-                )
-            return Undecided()
-        max_hold_seconds = min(deadline_seconds * _HOLD_SHARE, _MAX_HOLD_SECONDS)
-        if held_seconds < max_hold_seconds and not is_overflowing:
+            measurement.overflow_time = now
+        may_hold = held_seconds < min(deadline_seconds * _HOLD_SHARE, _MAX_HOLD_SECONDS)
+        may_hold &= now - measurement.overflow_time > _PERIOD_SECONDS
+        if may_hold or duration_seconds < _MIN_MEASUREMENT_SECONDS:
             return Undecided()
         # By then the queue is half as long as it may be.
         retry_seconds = min(queue_seconds - max_queue_seconds / 2, _MAX_RETRY_SECONDS)
