@@ -155,6 +155,7 @@ wake-up delays, and the costs were measured again and scaled between rows, so co
 | | Model, selective counts | 1.05 s | 0.89 s |
 | Overtaking by 0.35 s, not 0.5; 0.4 was chosen, since a slow engine prefers more | Model | 1.40 s | 1.36 s |
 | The last two together | Slices of selective counts, mean of 8: owner replicas; jobs | 2.06 s; 480 | 1.64 s; 332 |
+| | Slices of 6 mixes: p99; workers | 2.63; 15.8 s | 2.62; 15.7 s |
 | **All five together** | Slices of 6 mixes, alternating: p99 | 2.43 s (2.10 to 2.65) | 2.08 s (1.46 to 2.54) |
 | | Their workers; owner replicas; clients, whose work is the same | 16.1; 2.70; 1.94 s | 15.2; 2.37; 1.90 s |
 | | Overhead on 8 cores, 6 bursts: p99; one run | 1.08 to 1.21 s; 27 ms | 1.00 to 1.19 s; 27 ms |
@@ -166,7 +167,8 @@ wake-up delays, and the costs were measured again and scaled between rows, so co
 
 Two further mixes of the alternating slices are left out, because other processes took the cores: the old code's p99 was
 7.9 and 13.3 s, and the new code's 2.4 and 2.5 s. The larger reserve costs each worker 0.26 MB, and 0.4 CPU s more after
-a start or a renewal. On a machine that is never idle it stays empty, and runs draw their own noise.
+a start or a renewal. On a machine that is never idle it stays empty, and runs draw their own noise: with gaps of 1 s
+on loaded cores, slices drew for up to 1.6 s whatever the mix.
 
 **Contention** is what the kernel reports in `schedstat`: the time that a worker was runnable without a core. Processor
 sharing gives every worker the same share, so small hospitals used to finish at once, on three replicas, in batches of one
@@ -179,7 +181,7 @@ only once per 0.5 s. A job now counts for 0.5 s at most.
 
 | Not adopted | Result |
 |---|---|
-| Larger batches: jobs of 0.3 or 0.6 s, overtaking by 1 s, up to 16 runs in a split batch | Up to 3% less CPU, but p99 from 2% lower with a slow engine to 10% higher: the oldest runs wait for the newer ones |
+| Larger batches: jobs of 0.3 or 0.6 s, overtaking by 1 s, up to 16 runs in a split batch | Up to 4% less CPU, but p99 from 2% lower with a slow engine to 10% higher: the oldest runs wait for the newer ones |
 | Less overtaking near the end of the queue | No change |
 | Oldest run first across all hospitals | 3 to 11% better than the limit above, in the model, but nodes would have to share a lock, which a paused node could hold |
 | A worker's `nice` value follows the age of its run | From 3% better to 8% worse, and raising a priority needs a privilege |
