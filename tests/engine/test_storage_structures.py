@@ -105,6 +105,9 @@ def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
         "length_of_stay#ranks",
         "diagnosis_code/hba1c#ranks",
         "diagnosis_code/hba1c#values",
+        "diagnosis_code/starts",
+        "visit_type/starts",
+        "visit_type/patients#0",
     ],
 )
 def test_inconsistent_array_is_found_without_its_hash(name, tmp_path):

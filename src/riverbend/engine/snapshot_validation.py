@@ -110,12 +110,24 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             ),
             f"the projection on {projection.column} in {file_name} does not match its rows",
         )
-        for name, partition in _list_patient_bitmaps(projection, segment.description):
-            first, end = segment.read_array(prefix + "offsets")[partition : partition + 2]
-            patients = np.searchsorted(offsets, rows[first:end], side="right") - 1
-            has_entry = np.bincount(patients, minlength=len(offsets) - 1) > 0
-            is_equal = np.array_equal(segment.read_array(name), has_entry)
-            _require(is_equal, f"{name} in {file_name} does not match its partition")
+        _validate_entry_patients(projection, segment, np.searchsorted(offsets, rows, "right") - 1)
+
+
+def _validate_entry_patients(
+    projection: Projection, segment: "MappedSegment", patients: NDArray[Any]
+) -> None:
+    """Raise SnapshotError unless the projection's bitmaps fit `patients`, which is by entry."""
+    description, prefix = segment.description, f"{projection.column}/"
+    offsets = segment.read_array(prefix + "offsets")
+    starts = np.diff(patients, prepend=-1) != 0
+    starts[offsets[offsets < len(patients)]] = True
+    expected = {prefix + "starts": starts}
+    for name, partition in _list_patient_bitmaps(projection, description):
+        members = patients[offsets[partition] : offsets[partition + 1]]
+        expected[name] = np.bincount(members, minlength=description.patient_count) > 0
+    for name, bits in expected.items():
+        is_equal = np.array_equal(segment.read_array(name), bits)
+        _require(is_equal, f"{name} in {description.file_name} does not match the entries")
 
 
 def _validate_months(manifest: Manifest, segment: "MappedSegment") -> None:
