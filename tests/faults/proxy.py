@@ -7,6 +7,7 @@ one direction, as TCP does while packets are lost, and they arrive when the cut 
 
 import asyncio
 import base64
+import contextlib
 import functools
 import http
 import http.server
@@ -63,6 +64,11 @@ class _TunnelEnd(asyncio.Protocol):
 
 
 class _ConnectHandler(http.server.BaseHTTPRequestHandler):
+    def handle(self):
+        # A node that is killed or times out closes its connection before the reply.
+        with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+            super().handle()
+
     def do_CONNECT(self):
         proxy = self.server.proxy
         token = self.headers.get("Proxy-Authorization", "").removeprefix("Basic ")
