@@ -21,12 +21,18 @@ from riverbend.protocol.config import (
     get_node_role,
 )
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.protocol.errors import (
+    InvalidRequestError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.transport.identity import ROLES, Credentials, Identity
 from riverbend.transport.monitoring import Metric, Sample, start_monitoring
 
 _logger = logging.getLogger(__name__)
+_CATCH_UP_RETRY_SECONDS = 0.1
 # A burst allocates many short-lived objects, and few cycles.
 GC_THRESHOLDS = (50_000, 20, 20)
 
@@ -64,6 +70,7 @@ class Node(abc.ABC):
         self.replica = Replica(config, self.credentials, state)
         self.service = Service(self.credentials)
         self._state = state
+        self._has_caught_up = False
         self._tasks: set[asyncio.Task[Any]] = set()
         self._exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self.replica.on_applied = self.handle_applied
@@ -99,7 +106,16 @@ class Node(abc.ABC):
             return [status.detail]
         if status.role not in ("leader", "follower") or status.leader is None:
             return [f"the replica is {status.role} and knows no leader"]
-        return []
+        return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
+
+    async def _wait_until_caught_up(self) -> None:
+        """Until then the state can lack what a health check needs, such as the datasets."""
+        while not self._has_caught_up:
+            try:
+                await self.replica.read_barrier()
+                self._has_caught_up = True
+            except UnavailableError:
+                await asyncio.sleep(_CATCH_UP_RETRY_SECONDS)
 
     def collect_metrics(self) -> list[Metric]:
         """Return this node's metrics. None derives from patient data."""
@@ -168,6 +184,7 @@ class Node(abc.ABC):
         self.credentials.revocations = self._state.store.revocations
         await self.start_serving()
         await start_monitoring(self.config.metrics_address, self.collect_metrics, self.get_problems)
+        self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
