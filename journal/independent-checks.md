@@ -237,3 +237,40 @@ because a worker receives it from the planner. The planner's own pipe is private
 
 The failure: a peer's `exact_parts` of another length raised `ValueError` in the worker. The call was refused and no
 process ended, but it was logged as an internal error. The worker now checks the length.
+
+## The engine, repeated after the third pass
+
+The differential tests use small snapshots and three runs to a batch, and many new paths depend on size or density.
+So a one-off driver varied the data as well: sparse, constant and all-NULL columns, values at the domains' ends,
+domains at each code width's limit, up to 2,100 rows per patient, 1 to 5 segments, and the OMOP and Synthea schemas.
+The reference reads the snapshot too, so each new snapshot was first compared with its input. Each statistic ran in all
+three instruction sets, alone, in batches with other parameters and in parts, twice with random planner thresholds.
+
+| Finding | Action |
+|---|---|
+| **Wrong counts in a batch**, such as 192 for 132, or a `ValueError`. Runs share the entries of several partitions, which are not in row order. Once one run had computed their `groups`, the next expanded its matches into them, and so selected other patients | Fixed in a9e6b8b with `Rows.is_in_row_order`, and tested. It took a run whose filter kept every entry of a block, followed by one whose filter did not |
+| With recomputed hashes, a wrong `P/starts` passed `verify` and gave wrong results | `verify` compares it, since 945d3f7 |
+| With recomputed hashes, a false `is_unique` passes `verify` and gives wrong results | Not fixed. It takes a faulty writer or a forged manifest, since the hashes reveal damage |
+| Likewise, set bits past a bitmap's end pass `verify` | Not fixed. Execution refuses the snapshot with `SnapshotError` |
+| An unverified snapshot with damaged `offsets` exceeded the CPU limit, 30 s under the sanitizers | Not fixed. `verify` checks that array, and the campaign below leaves it undamaged |
+
+Commit 95b44d3, whose `src/` is that of f5845e9, with new seeds:
+
+| Statistics | Rows | Compared with | Cases | Differences |
+|---|---|---|--:|--:|
+| Generated ones and request files | 1 to 700,000, in 229 snapshots | DuckDB | 4,358 | 0 |
+| The same, under the sanitizers | Up to 70,000, in 16 snapshots | DuckDB | 437 | 0 |
+| All 95 request files outside the holdout | 1.5 and 2.5 million, variants 1 and 2 | DuckDB | 479 | 0 |
+| 65 of those files | 31 million | DuckDB | 82 | 0 |
+| Batches of 4 and 8 runs | Up to 200,000, and 31 million | Single runs | 2,456 | 0 |
+
+That is 147,682 compared results. In 928 of the 7,812 cases every value was zero. Another 45 needed the fallback, and
+were not compared.
+
+| Fuzzer | Cases | Failures |
+|---|---|---|
+| `frames`, `releases` | 30,000 streams, 20,000 requests | 0 |
+| `hub_state`, `owner_state` | 42,249 and 47,578 applied commands | 0 |
+| `sql`, `cluster` | 10,000 each | 0 |
+| `snapshot`, `schema`, `import` | 10,000, 2,000 and 2,000 files | 0 |
+| Damaged trees, sparse and narrow arrays and projections, executed under the sanitizers | 3,641 snapshots | No crash; 2 that `verify` accepted, as above |
