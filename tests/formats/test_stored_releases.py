@@ -12,6 +12,14 @@ from riverbend.audit.verify import verify_export
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.backup import restore_backup
 from riverbend.deploy.cluster import LocalCluster
+from riverbend.engine.snapshot import open_snapshot
+from riverbend.engine.snapshot_format import (
+    MANIFEST_NAME,
+    NARROW_SUFFIXES,
+    SPARSE_SUFFIXES,
+    TREE_SUFFIXES,
+    VALIDITY_SUFFIX,
+)
 from riverbend.protocol.version import SOFTWARE_VERSION
 from tests.deploy.waiting import wait_until
 from tests.formats import fixture
@@ -46,6 +54,16 @@ def expected(directory):
 
 def test_the_current_release_has_a_small_archive():
     assert (ARCHIVE_DIRECTORY / f"{SOFTWARE_VERSION}.tar.xz").stat().st_size < 1_000_000
+
+
+def test_the_stored_snapshot_has_every_form_of_array_and_verifies(directory):
+    snapshot = open_snapshot(next(directory.rglob(MANIFEST_NAME)).parent)
+    (segment,) = snapshot.manifest.segments
+    # Bit planes and a projection's bitmaps of patients end with a number.
+    suffixes = ["#0", "/rows", "/patients#0", ".month#leaves", VALIDITY_SUFFIX]
+    for suffix in [*suffixes, *SPARSE_SUFFIXES, *NARROW_SUFFIXES, *TREE_SUFFIXES]:
+        assert any(name.endswith(suffix) for name in segment.arrays), suffix
+    snapshot.verify()
 
 
 def test_stored_exports_verify(directory, expected):
