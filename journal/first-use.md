@@ -52,7 +52,6 @@ every test passed. Only a fresh clone shows that, so it is the last step before 
 
 - A collaborator's name is not checked, since the hub has no list of researchers.
 - `group remove` can shrink a group to two replicas without a warning.
-- A `Result` cannot be pickled. Export it, or open it again by its id.
 - A refusal by a node names the internal call, as in `ListDebits requires data_owner`.
 
 ## Names of collaborators
@@ -75,4 +74,25 @@ git URL. Every documented command that was tried worked. The commands were scrip
 | Click truncated command summaries, as in "all further runs of..." | The group wraps the first sentence |
 | Six option definitions showed `[default: ""]` | An empty default is not shown |
 
-Left as it is: range errors of `--deadline`, `--days` and `dry-run --rows` name the Python parameter, such as `row_count`.
+Range errors still named the Python parameter. [commands.md](commands.md#errors-that-name-the-option) has that fix.
+
+## Repeat on the release candidate
+
+Nodes had gained an allocator and an early fork, commands an exit without teardown, and snapshots new forms of arrays. So a
+model that wrote none of that repeated the trial on a fresh clone, at commit 95b44d3.
+
+| Trial | Observed |
+|---|---|
+| `make demo`; a wheel built from the sdist; a git URL with Python 3.11 and 3.14 | The demo ran each time |
+| A shuffled export of 53,616 rows with semicolons and decimal commas; four statistics at epsilon 1,000,000 | Equal to DuckDB on the source rows: at first, with the hospital's and the hub's leader stopped, and after a restart of all nodes under Python 3.14 |
+| 283 kB of CSV to a file and to a slow pipe; a result with and without the child process | The same bytes |
+| A full device, a closed pipe, and one mistake for each exit code from 2 to 7 | Exit code 1 for the first two, and the documented codes |
+| A study in the console; the exports of the console, the command line and Python; an edited ledger | Each export verified, and the edited one was refused with its line |
+
+The stored release held no sparse or narrow array and no wavelet tree, and its tests still passed, because those forms are
+optional. It was written again, and a test now requires every form.
+
+Left as it is:
+
+- With stderr closed (`2>&-`), a command's notes go to stdout, after the data.
+- Until a restarted replica first hears from a peer, `/health` gives the advice for a lost quorum.

@@ -25,9 +25,11 @@ Together, `run submit` of the diabetes example went from 0.82 to 0.32 s at best,
 remains is mostly other people's imports: NumPy 80 ms (only for derived values), cryptography and pyOpenSSL 50 ms,
 asyncio 35 ms, Click with `inspect` and `typing` 30 ms.
 
+[commands.md](commands.md) has the second round, which added `os._exit` after the exit handlers and moved NumPy's import
+into a child process.
+
 Not done:
 
-- `os._exit` after flushing gained 10 to 25 ms, and would skip every finalizer.
 - The Python API leaves the collector and OpenBLAS's threads alone, since the process is the user's. Its first run
   therefore takes about 0.1 s longer than the command's. Importing NumPy also makes each OpenBLAS thread spin briefly: 3 CPU s
   on 32 cores, once per process. `OPENBLAS_NUM_THREADS=1` avoids that.
