@@ -17,7 +17,8 @@ deployment, or 7 of the earlier Growth deployment.
 | Growth on Burst's machines, which saves a start-up | One core would hold several nodes, and three copies of the data would fill the memory | No |
 | Growth on 43 machines of 8 cores | 32 core-hours | Yes |
 
-Rehearsals took 6 core-hours, and the total was 107. `docs/performance.md` has the resulting tables, for commit 6140a9f.
+Rehearsals took 6 core-hours, and the total was 107. The resulting tables, for commit 6140a9f, are
+[below](#burst-and-growth-at-commit-6140a9f). [A part of Burst](#a-part-of-burst-at-commit-95b44d3) was measured again later.
 
 ## Method
 
@@ -38,6 +39,54 @@ Rehearsals took 6 core-hours, and the total was 107. `docs/performance.md` has t
 | Burst, the first seven bursts | All 39,284 of 39 hospitals, 78 of them also with DuckDB. The busiest hospital's check was interrupted. |
 | Burst, after the histories | Each hospital's last 5,000 debits at most, and the busiest one's last 3,000: 170,130 |
 | Growth | The last 100 debits of each hospital, on each of its machines: 23,600 |
+
+## Burst and Growth at commit 6140a9f
+
+`python -m benchmarks.steps`, with a round trip of 30 ms between the hub, the hospitals and the researchers. The machines
+are virtual, with AMD EPYC cores and 4 GiB per core. Traffic passes through tunnels that use those cores, and the
+processors differ by up to a factor of two. Each figure is one burst, and each table is from one start.
+
+Burst ran on 124 machines with 218 cores: 1 to 6 for a hospital's node, by its row count, 4 for a hub node, and 8 for the
+researchers. An fsync took about 2 ms.
+
+| Burst | p99 | Target |
+|---|---|---|
+| No fault; the first is after start-up | 0.91, 0.83, 0.86, 0.73 s (p50 0.5 to 0.6 s) | 2 s |
+| No fault, after the two histories below | 1.07 s | 2 s |
+| The busiest hospital's leader killed | 1.26 s, all complete | At most 1 s more |
+| The hub's leader killed | 0.80 s, all complete | At most 1 s more |
+| The busiest hospital paused for 3 minutes | 0.94 s for other runs. 421 name it and are not charged; their maximum is 30.3 s. | 31 s |
+| The busiest hospital loses power in a burst of which 417 runs read it | 7.3 s, all complete, one debit each | One debit and one value per run |
+
+**Histories.** `python -m tests.faults load --bursts` recorded 36 bursts on that deployment, 6 s apart, with a tap on 20
+hospitals. The checker found no violation in their 18,000 runs and 209,703 partials. Every hospital's clock was off by up
+to an hour, and the hub's by up to 10 minutes, except on replaced machines. Each other fault began with a burst or during
+one. The waits include the tap's further hop.
+
+| Fault | Worst p99 |
+|---|--:|
+| None but the clocks | 1.0 s |
+| One replica of every group cut off, in both directions or in either one | 5.1 s |
+| The two largest hospitals cut off for 6 s, and then the hub's packets to the hospitals lost for 6 s | 14.5 s |
+| One replica of every group on a slow disk; then another one of 39 hospitals loses power | 2.5 s |
+| Power loss, with unsynced writes dropped, of the busiest hospital, of the whole hub, and of all hospitals at once | 8.0, 4.5, 6.8 s |
+| A hub machine and a hospital's machine destroyed, and replaced by empty ones | 2.0 s |
+
+**Growth** ran on 43 machines of 8 cores, so **not** on one machine per node: the 600 hospital nodes shared 36, each hub
+node had its own, and 4 ran the researchers. The smaller rows read only that many of the 200 hospitals
+(`--active-hospitals`). Each p99 is the worst of the four load machines, and every run was complete. CPU seconds cover the
+4 to 7 s from a burst's start, and include the idle nodes.
+
+| Hospitals | Runs in 2 s | p99 | CPU s: workers | Owner replicas | Busiest hub replica | Gateways | Clients | Bottleneck |
+|--:|--:|---|--:|--:|--:|--:|--:|---|
+| 12 | 300 | 0.51, 0.70 s | 31 | 28 | 1.3 | 2 | 5 | Round trips, and the largest hospital's scans |
+| 40 | 1,000 | 0.78, 0.90 s | 129 | 42 | 2.1 | 6 | 13 | The largest hospitals' workers |
+| 100 | 2,500 | 1.7, 1.8 s | 392 | 73 | 3.0 | 11 | 31 | Those workers; the hub's replicas approach saturation |
+| 200 | 5,000 | 5.1 s after start-up; 3.4, 4.7, 4.1 s (target: 10 s) | 797 | 158 | 7.3 | 23 | 59 | The hub's replicas, and the busiest hospital machine |
+
+**At 1,000 hospitals** and 25,000 runs, each hub replica would need at least 30 CPU s, mostly on one thread. More replicas
+do not help, since each applies every answer. The hub would have to be split into four or more groups by request id. A
+request is limited to 1,000 datasets.
 
 ## The histories
 
@@ -92,9 +141,34 @@ claims, of which 1,113 were repeats.
   second history, and why the pause was measured last, with the clocks and the caps reset.
 - Each deployment was started only once, so the spread between starts is unknown.
 
+## A part of Burst at commit 95b44d3
+
+The engine had changed again, and the dispatcher's limit under contention, the batching of admissions and the hub followers'
+commit subscriptions had never run with real delays. There were 20 core-hours, and 10.5 were used, 0.15 of them in a
+rehearsal. [Performance](../docs/performance.md#one-machine-per-node) has the figures.
+
+| Option | Rows per hospital core in a burst | Chosen |
+|---|---|---|
+| Full Burst, on 218 cores | 1.7 billion | No: 20 core-hours are 5.5 minutes of it, start-up included |
+| 12 hospitals, and 150 runs that read nearly all of them | 0.8 billion | Only for comparison. The largest hospital gets a third of its load, and the p99 was 0.4 s. |
+| 12 hospitals, and Burst's 500 runs without the other 28 | 1.7 billion | Yes. Each hospital gets its own load, and the hub 96% of the admissions. |
+
+- The hospitals were the 1st, 7th, 10th, 13th, 16th, 19th, 22nd, 25th, 28th, 31st, 35th and 40th largest of Burst. A node had
+  one core per 28 million rows, rounded up. Generating the snapshots took at most 41 s.
+- A wrapper replaced `plan_burst`: it planned over all 40 row counts, removed the absent datasets, and dropped the runs that
+  had none left. It also kept the list of integrated requests between calls of `steps load`.
+- No regression showed: the p99 without faults was 0.54 to 0.68 s, against 0.73 to 1.07 s. That does not measure a gain, since
+  the hub and the clients had 29% of the partials. Whether the dispatcher's limit ever applied was not recorded.
+- Admission took 0.17 to 0.24 s at the median, nearly half of the wait. No release was strict, and no node logged a warning.
+- The power loss came between 0.4 and 1.2 s into its burst, of which 411 runs read that hospital. The hospital had a leader at
+  2.9 s and a hub session at 3.2 s. The rest of the 6.1 s was not broken down.
+- The first partition took effect between 0.4 and 1.5 s into its burst, and the second within 0.2 s of its burst's start. All runs
+  ended before the network healed. The p99 of admission alone was 1.2 to 1.3 s.
+- Not repeated: Growth, the history checker, the paused hospital, clock skew, slow disks and lost machines.
+
 ## Earlier figures
 
-These predate the last changes to the engine, the workers and the hub. Burst ran on 124 machines with 393 cores.
+These predate commit 6140a9f and its changes to the engine, the workers and the hub. Burst ran on 124 machines with 393 cores.
 
 | Burst | p99 |
 |---|---|

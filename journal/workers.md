@@ -174,7 +174,8 @@ on loaded cores, slices drew for up to 1.6 s whatever the mix.
 sharing gives every worker the same share, so small hospitals used to finish at once, on three replicas, in batches of one
 and with a commit for nearly every run, while the large ones decided the p99. Each leader now limits itself, and needs no
 knowledge of other hospitals. With one machine per node workers seldom wait, and a replica that does not wait is never
-limited. That case was only modelled.
+limited. That case was modelled, and [a part of Burst](deployment-at-scale.md#a-part-of-burst-at-commit-95b44d3) later showed no
+regression in it.
 
 The first version counted every running job against the limit. A review showed that one stuck job then let the others run
 only once per 0.5 s. A job now counts for 0.5 s at most.
