@@ -184,40 +184,78 @@ control refused 689 of its 5,500 runs, when bursts overlapped behind a fault. On
 
 ### The final soak
 
-Commit 6140a9f, with 40 hospitals and 1.2 billion rows on 32 cores, beside a simulation campaign at idle priority. It ran
-once, and had **no violation, stall or crash**.
+Commit 95b44d3, with 40 hospitals and 1.2 billion rows on 32 cores of a shared machine. The whole test suite ran beside
+seed 201, and the soak with restores beside seed 205. It ran once, and had **no violation, stall or crash**.
 
 ```
-.venv/bin/python -m tests.faults soak --bursts --data-directory DATA --seconds 360 --seed 101 --seed-count 5
+.venv/bin/python -m tests.faults soak --bursts --data-directory DATA --seconds 360 --seed 201 --seed-count 5
 ```
 
-| Seeds 101 to 105 | Total |
+| Seeds 201 to 205 | Total |
 |---|---|
-| Minutes | 30 under faults, 41 in all |
-| Bursts of 500 runs | 168: 163 with a fault while open, and the 5 final ones |
-| Runs in bursts | 84,000: 81,334 with a fault while open, 52 refused |
-| Results, with the steady load | 93,219: 50,052 complete, 42,244 incomplete, 923 failed |
-| Debits | 1,060,735 settled, 9,734 voided; 57,951 were strict |
-| Claims | 1,151,860, of which 25,033 were repeats |
-| Exclusions | 103,757 for the deadline, 15,546 for the budget, 3,244 revoked, 1,232 for a cap |
-| Requests | 841 integrated, 279 rejected, 256 withdrawn |
-| Partials compared with exact values | 29,962, with a mean noise of 0.999 to 1.000 scales per seed |
+| Minutes | 30 under faults, 40 in all |
+| Bursts of 500 runs | 161: 156 with a fault while open, and the 5 final ones |
+| Runs in bursts | 80,500: 77,342 with a fault while open; 290 refused, all in seed 201 |
+| Results, with the steady load | 89,317: 47,328 complete, 40,697 incomplete, 1,292 failed |
+| Debits | 1,010,661 settled, 9,664 voided; 53,290 were strict |
+| Claims | 1,095,583, of which 23,265 were repeats |
+| Exclusions | 103,785 for the deadline, 16,328 for the budget, 3,436 revoked, 1,350 for a cap |
+| Requests | 816 integrated, 269 rejected, 259 withdrawn |
+| Partials compared with exact values | 29,966, with a mean noise of 0.999 to 1.001 scales per seed |
 | Ledger exports verified | 200 |
-| Latest result past a deadline | 0.9 s, of 2,022 escrow runs that excluded a late owner while the hub had no fault. The deadline is counted from when a client first saw the run admitted |
-| A burst's p99 wait | 3.4 to 65.3 s; the median per seed was 13.2 to 24.1 s |
+| Latest result past a deadline | 1.5, 0.3, 0.4, 0.8 and 1.0 s by seed, of 3,156 escrow runs that excluded a late owner while the hub had no fault. The deadline is counted from when a client first saw the run admitted |
+| A burst's p99 wait | 2.5 to 88.0 s; the median was 31.6 s in seed 201, and 7.7 to 12.6 s in the others |
+
+The 1.5 s is past the promised second, but it was measured at a client, at a load average above 100. The rule judges
+the hub: no read that began a second after a deadline found its run open.
 
 The fault counts overlap: an outage is also a pause, cut or power loss, and a disk error or loss includes a kill.
 
 | Faults | Count |
 |---|---|
-| Processes | 399 kills, 76 shutdowns, 106 pauses, 81 kills of a node's workers |
-| Links | 178 cuts in both directions, 150 in one |
-| Power | 154 losses, 10 of them of the whole network |
-| Outages of a whole hospital | 134 |
-| Failing disks | 156 slow, 43 full, 34 with a failed fsync |
-| Lost disks | 38 damaged, 28 erased, 25 restored from a backup |
+| Processes | 374 kills, 81 shutdowns, 110 pauses, 76 kills of a node's workers |
+| Links | 178 cuts in both directions, 144 in one |
+| Power | 137 losses, 10 of them of the whole network |
+| Outages of a whole hospital | 123 |
+| Failing disks | 146 slow, 42 full, 38 with a failed fsync |
+| Lost disks | 18 damaged, 29 erased, 27 restored from a backup |
 
-No whole hospital was restored, since the command has no `--restores`.
+A second soak of that commit restored whole hospitals, on 8 cores. It also ran once, without a violation, stall or crash.
+
+```
+.venv/bin/python -m tests.faults soak --bursts --restores --hospitals 8 --rows 2e5 --seconds 120 --seed 206
+```
+
+It had 13 bursts and 7 restores, with 42,813 debits settled, 442 voided and 1,195 recovered. There were 50 exclusions as
+`lost`, the [documented case](../docs/guarantees.md#after-a-restore-of-a-whole-hospital) that stays charged.
+
+An earlier soak, at 6140a9f with seeds 101 to 105, had no violation, stall or crash either: 168 bursts, 1,060,735
+settled and 9,734 voided debits, and no result more than 0.9 s past its deadline.
+
+### A third reading of the promises
+
+At 95b44d3 the 60 rules, the release rule and the noise are unchanged since 6140a9f, and every rule and test file that the
+manual names exists. No promise was found that the code contradicts. These are new, or rest on new code:
+
+| Promise | Tests in `tests/` |
+|---|---|
+| Reads stay linearizable although a hub follower without a subscriber applies late | The rules on reads; `simulation/test_consensus_scenarios.py` |
+| Such a follower refuses a revoked certificate once its publication returns | `hub/test_skipped_work.py` |
+| A late answer in a batch of reports does not overtake its run's closure | `hub/test_report_batches.py` |
+| A submission is signed with its connection's certificate, and a key of small order verifies nothing | `promises/test_bad_input.py`, `transport/test_rpc.py` |
+| The waits for batches are bounded | `hub/test_admission_batching.py`, `hub/test_report_batches.py`, `owner/test_pull_pause.py`, `owner/test_dispatcher.py`, `owner/test_hold_delay.py` |
+| A restarted replica is healthy only after it has applied the log | `faults/test_restart_health.py` |
+| No child outlives its replica or keeps its locks | `node/test_child_processes.py` |
+| A crashed template is replaced | The soak, whose kills of workers include it |
+| An idle process returns its free pages | `node/test_allocator.py`, `node/test_idle_memory.py` |
+| A run does not depend on the others of its batch | `engine/test_engine_batches.py` |
+| A command's child process changes no result | `aggregator/test_combiner.py` |
+| The exit codes 130 and 143, and 1 after a closed stdout | None |
+
+The form of a stored array and the order of patients now depend on other patients' data. If either changed a patient's
+contribution, the sensitivity would be wrong, and `privacy/test_neighbours.py` has only 5,000 rows in one segment. So
+400,000 rows and its adversarial patient were also split by patient into five snapshots, whose forms differed. For the 65
+statistics of `examples/` and `benchmarks/engine_requests/`, the parts added up to exactly the whole.
 
 ## Fuzzers, repeated after the wire changes
 
