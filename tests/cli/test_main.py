@@ -1,4 +1,6 @@
+import os
 import re
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -76,3 +78,22 @@ def test_unreadable_profile_gives_one_line(cli, tmp_path):
 
 def test_missing_profile_names_the_option_and_its_variable(cli):
     assert "--profile" in cli.run("run", "list", expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "exit_code"), [(signal.SIGINT, 130), (signal.SIGTERM, 143)]
+)
+def test_a_signal_ends_a_command_with_its_exit_code(tmp_path, signal_number, exit_code):
+    profile_path = tmp_path / "profile.toml"
+    os.mkfifo(profile_path)
+    process = subprocess.Popen(
+        [sys.executable, "-m", "riverbend", "run", "list", "--profile", profile_path],
+        stderr=subprocess.PIPE,
+        # A background job inherits an ignored SIGINT.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+    # This returns once the command has opened the profile, and blocks its read until the close.
+    with profile_path.open("w"):
+        process.send_signal(signal_number)
+    assert b"Traceback" not in process.communicate()[1]
+    assert process.returncode == exit_code
