@@ -141,11 +141,32 @@ AVX2 kernels were mostly scalar. Debian's profile-optimized Python gained about 
 
 A whole DuckDB burst takes 20 minutes, so `baseline-full-sql` ran with `--deadline 240`, alternately with 6140a9f, each on
 snapshots that it generated. It completed 29, 30 and 32 runs, and its workers used 7,262 to 7,308 CPU s. That bounds its
-p99 from below. `docs/performance.md` has the engine's figures.
+p99 from below. That engine's p99 was 3.0 to 4.0 s, so the ratio was above 60.
 
-## The default traffic is a favourable draw
+A repetition against 95b44d3 was set up wrongly: it omitted `prepare-data --duckdb`. One baseline start completed no run
+and held 132 GB, and two ended without a result. Probably every worker built its own copy in memory. Those starts say
+nothing about DuckDB, and are not used.
+
+## Seed 0 is a favourable draw
 
 All tuning used traffic seed 0. Seeds 11 and 12, first tried on the final code, make other statistics popular. Their
 workers used 97 to 131 CPU s, against 78 to 86 for seed 0 in the same minutes, and p99 was 3.9 to 4.9 s. The machine was
 slow then: about an hour earlier seed 0 had taken 56 to 62 CPU s. Tuning should have averaged over seeds. The dearest
 statistics read 80 to 160 MB per partial, so the next gain is in the layout.
+
+## Tuning over many mixes
+
+Each burst of the benchmark now has its own seed, and the engine is tuned on the plain mean and the maximum of all
+examples. On the AVX2 machine, the code before that work (e128467) alternated three times with 43d54a3, halfway through it:
+
+| Seed | 11 | 12 | 0 | 1 | 2 |
+|---|---|---|---|---|---|
+| Before: p99, s | 7.9, 5.1, 5.8 | 9.5, 5.7, 6.0 | 5.0, 3.2, 3.5 | 6.0, 3.9, 4.6 | 6.3, 7.1, 7.6 |
+| Halfway: p99, s | 4.3, 5.0, 3.2 | 4.4, 5.3, 3.5 | 2.7, 3.5, 2.1 | 3.3, 2.6, 3.5 | 4.1, 4.3, 4.5 |
+
+The median fell to 0.69 of its value. That host was busy: its cores waited 74 to 337 s per start. On it or another like
+it, d6219ef, which has most of the remaining changes, took 4.4 s for seeds 11, 12 and 2. The final figures in
+`docs/performance.md` (2.7 to 3.8 s for those seeds) come from a host whose cores waited under 3 s per start. So a part of
+that last difference is the host and not the code, and the same holds for the AVX2 mean per partial, which went from 17.2 to
+5.9 ms between two machines. Versions that were time-sliced on one core show 23 to 32% less CPU
+([engine-execution.md](engine-execution.md)).

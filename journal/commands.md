@@ -116,3 +116,15 @@ Measured, linear in the input, and left alone:
 `--deadline 0` answered "deadline_seconds must be from". Click's range types would repeat each limit, and cannot check what
 the request or the hospital decides. Instead, every command replaces the first word of an `InvalidRequestError` with the
 option of that parameter, if the command line gave it. A value from a file keeps the file's key.
+
+## The fork on an idle machine
+
+fdc6636 alternated three times with its parent on 32 otherwise idle cores, with one submission of each example per start.
+
+| Seconds | Without the fork | With it |
+|---|---|---|
+| Median of the 40 examples | 0.36, 0.38, 0.37 | 0.37, 0.30, 0.32 |
+| `odds_ratio`, which needs NumPy | 0.40, 0.42, 0.37 | 0.37, 0.28, 0.33 |
+| `count_code_list`, which does not | 0.28, 0.32, 0.30 | 0.39, 0.34, 0.31 |
+
+It stays, because it shortens the commands that are nearest to the limit.
