@@ -180,3 +180,8 @@ batches. `tests/engine/test_engine_batches.py` is a short form of it.
 - `accumulate_cells` takes eight positional arguments for each key or value.
 - A replica hashes replaced snapshots at its start too, and a damaged one twice before it fetches a copy.
 - The stored release has no trees or packed arrays. It shows that snapshots without them still open.
+
+A further reading covered the selection, bitmap and typed kernels, unions, constants and the changes to the benchmarks. It found no
+wrong result and no dead code. Left as they are: `engine_traffic.py` repeats one constant of the kernels, `constants.py` computes
+its offsets twice, and two kernels have a similar batching loop. With `--batch-size` above 1, `benchmarks.engine` does not check
+the batched results and keeps the roofline and DuckDB's time unbatched; no figure in `docs/` uses that option.
