@@ -5,7 +5,7 @@ import struct
 import time
 
 from benchmarks.workload import Shard
-from riverbend.protocol.config import split_address
+from riverbend.system.configuration import split_address
 
 _UNIX_TIME = struct.Struct("!d")
 _TIMEOUT_SECONDS = 600.0

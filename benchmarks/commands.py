@@ -16,7 +16,7 @@ from benchmarks import options
 from benchmarks.deployment import approve_examples, get_row_counts, run_cluster
 from benchmarks.machine import describe_hardware
 from benchmarks.workload import EXAMPLES_DIRECTORY, PlannedRun, Traffic, plan_burst
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 
 # A budget of 10 then lasts for 250 rounds of the 40 examples.
 _EPSILON = Decimal("0.001")

@@ -18,15 +18,15 @@ import riverbend
 from benchmarks.duckdb_cache import create_cache_file
 from benchmarks.workload import ApprovedStatistic, find_request_files
 from riverbend.client.asynchronous import AsyncClient
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.deploy.cluster_data import get_data_seed, link_snapshot
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.local.data import get_data_seed, link_snapshot
+from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.deploy.watchdog import Watchdog
-from riverbend.engine.reference import CACHE_SUFFIX
-from riverbend.engine.snapshot import open_snapshot
+from riverbend.engine.reference.executor import CACHE_SUFFIX
 from riverbend.engine.synthetic import create_synthetic_snapshots
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.request_file import MAX_RUNS
+from riverbend.model.request_file import MAX_RUNS
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.faults.disk_faults import build_slow_sync_environment, compile_library
 
 _CALL_TIMEOUT_SECONDS = 120.0

@@ -4,8 +4,8 @@ import fcntl
 import os
 from pathlib import Path
 
-from riverbend.engine.reference import get_cache_path, render_stored_rows
-from riverbend.engine.snapshot import Snapshot
+from riverbend.engine.reference.executor import get_cache_path, render_stored_rows
+from riverbend.storage.snapshot import Snapshot
 
 
 def create_cache_file(snapshot: Snapshot) -> Path:

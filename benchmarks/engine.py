@@ -26,14 +26,15 @@ from benchmarks.engine_traffic import count_snapshot_bytes
 from benchmarks.machine import describe_hardware
 from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
 from riverbend.engine import _kernels as kernels
-from riverbend.engine import executor, reference
+from riverbend.engine import executor
+from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.snapshot import Snapshot, open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshot
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import Statistic, decode_parameters
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import Statistic, decode_parameters
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import Snapshot, open_snapshot
 
 _EVICTION_BYTES = 128 << 20
 

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import PreparedStatistic
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.snapshot import Snapshot
 from riverbend.engine.vectors import to_numpy
+from riverbend.storage.snapshot import Snapshot
 
 LINE_BYTES = 64
 

@@ -12,9 +12,9 @@ import msgspec
 
 from benchmarks.machine import ProcessUsage, sample_processes
 from benchmarks.workload import PlannedRun
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.protocol.config import HUB_GROUP
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults.disk_faults import FaultyDisk, compile_library
 
 FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", "pause-hospital", "power-loss")

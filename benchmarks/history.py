@@ -14,7 +14,7 @@ from benchmarks.deployment import connect_data_owner, get_row_counts
 from benchmarks.ledgers import renew_budgets
 from benchmarks.load import LoadGenerator
 from benchmarks.workload import ApprovedStatistic, PlannedRun, Traffic, plan_burst
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
 
 # Bursts overlap, so that no core waits for the last runs of one. Together they stay below the

@@ -24,10 +24,10 @@ from benchmarks.deployment import connect_user, get_row_counts
 from benchmarks.latency import describe_durations
 from benchmarks.machine import describe_cpu, describe_memory, sample_processes, subtract_samples
 from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.deploy.watchdog import Watchdog
-from riverbend.protocol.config import HUB_GROUP
-from riverbend.protocol.request_file import MAX_RUNS
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.local.watchdog import Watchdog
+from riverbend.model.request_file import MAX_RUNS
+from riverbend.system.configuration import HUB_GROUP
 
 _START_DELAY_SECONDS = 2.0
 

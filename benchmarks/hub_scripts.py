@@ -15,9 +15,10 @@ import uvloop
 from benchmarks.workload import PlannedRun
 from riverbend.client.base import WAIT_MARGIN_SECONDS
 from riverbend.deploy.provisioning import get_profile_path
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.schema import Schema
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call, Reply
-from riverbend.protocol.config import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
@@ -25,9 +26,9 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.epsilon import parse_epsilon
 from riverbend.protocol.ledger import Policy
-from riverbend.protocol.schema import Schema, load_default_schema
+from riverbend.protocol.schema import load_default_schema
+from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 

@@ -12,7 +12,7 @@ from benchmarks.deployment import connect_data_owner
 from benchmarks.load import Outcome
 from benchmarks.workload import ALL_RESEARCHERS, PlannedRun, Shard
 from riverbend.client.models import Debit
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
 
 # The defaults of a new dataset.

@@ -23,7 +23,7 @@ from benchmarks.machine import describe_hardware
 from riverbend.audit.export import export_ledger
 from riverbend.audit.reports import LedgerReport
 from riverbend.audit.verify import verify_export
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 
 TARGET_SECONDS = 1.0

@@ -19,7 +19,7 @@ from benchmarks.workload import PlannedRun
 from riverbend.client.asynchronous import AsyncClient
 
 # The client imports these on first use. A researcher's session has loaded them before the run.
-_PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.evaluation")
+_PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.render.evaluation")
 # A run that has no result this long after its deadline has failed.
 _RESULT_GRACE_SECONDS = 240.0
 

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.protocol.config import HUB_GROUP
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.system.configuration import HUB_GROUP
 
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 _FSYNC_SAMPLE_COUNT = 50

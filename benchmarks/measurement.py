@@ -19,9 +19,9 @@ from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
 from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, PlannedRun
 from riverbend.client.models import Debit
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 
 _START_DELAY_SECONDS = 0.1
 _MAX_PRINTED_PROBLEMS = 8

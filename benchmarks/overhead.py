@@ -35,7 +35,7 @@ from benchmarks.measurement import (
 from benchmarks.values import check_values
 from benchmarks.workload import PlannedRun
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 
 _ROWS_PER_HOSPITAL = 100

@@ -29,10 +29,10 @@ from benchmarks.machine import (
 from benchmarks.measurement import BurstRecord, print_result
 from benchmarks.series import check_bursts, run_bursts
 from benchmarks.workload import SELECTIVE_COUNTS
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.protocol.config import HUB_GROUP
 from riverbend.protocol.documents import get_owner
+from riverbend.system.configuration import HUB_GROUP
 
 # Memory is measured after these shares of the history.
 _HISTORY_SHARES = (0.2, 0.6, 1.0)

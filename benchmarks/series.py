@@ -21,7 +21,7 @@ from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, pri
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
 from benchmarks.workload import describe_mix, plan_burst, select_datasets
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
 _PLANNING_SECONDS_PER_REQUEST = 0.1

@@ -38,8 +38,8 @@ from benchmarks.series import run_bursts
 from benchmarks.values import check_values
 from benchmarks.workload import Shard
 from riverbend.client.models import Debit
-from riverbend.deploy.cluster import LocalCluster
 from riverbend.deploy.configuration import parse_member
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
 
 

@@ -14,18 +14,18 @@ from numpy.typing import NDArray
 
 from benchmarks.deployment import connect_data_owner, create_process_pool
 from riverbend.client.models import Debit
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.engine.snapshot import open_snapshot
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import Statistic, decode_parameters
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.release import ReleaseSpec
-from riverbend.protocol.statistic import Statistic, decode_parameters
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
 
 # Laplace noise exceeds this many scales with probability 1e-13.
 _MAX_NOISE_SCALES = 30
 _DEBITS_PER_TASK = 25
-_ENGINE, _REFERENCE = "riverbend.engine.executor", "riverbend.engine.reference"
+_ENGINE, _REFERENCE = "riverbend.engine.executor", "riverbend.engine.reference.executor"
 
 
 class _Task(msgspec.Struct, frozen=True):

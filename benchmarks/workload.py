@@ -12,9 +12,9 @@ from pathlib import Path
 
 import msgspec
 
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.scalars import format_scalar
-from riverbend.protocol.statistic import EncodedParameters, ParameterDomain
+from riverbend.model.scalars import format_scalar
+from riverbend.model.statistic import EncodedParameters, ParameterDomain
+from riverbend.system.errors import InvalidRequestError
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parent.parent / "examples"
 CATEGORY_SHARES = {"single_pass": 0.5, "patient_level": 0.3, "temporal": 0.2}

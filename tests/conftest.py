@@ -10,7 +10,7 @@ ROWS_PER_HOSPITAL = 2000
 
 @contextlib.contextmanager
 def open_cluster_factory(tmp_path_factory):
-    from riverbend.deploy.cluster import LocalCluster
+    from riverbend.deploy.local.cluster import LocalCluster
     from riverbend.deploy.provisioning import ClusterSettings
 
     def create_cluster(*, environment=None, edit_config=None, **fields):

@@ -3,7 +3,8 @@
 import os
 from typing import TYPE_CHECKING
 
-from riverbend.protocol.errors import (
+from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
@@ -12,7 +13,6 @@ from riverbend.protocol.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.protocol.version import SOFTWARE_VERSION
 
 if TYPE_CHECKING:
     from riverbend.client.asynchronous import AsyncClient

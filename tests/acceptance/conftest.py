@@ -4,10 +4,10 @@ import duckdb
 import pyarrow
 import pytest
 
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_writer import write_snapshot
 from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 
 ROW_COUNTS = (90_000, 40_000, 20_000)
 

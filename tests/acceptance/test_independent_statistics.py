@@ -8,9 +8,9 @@ import pytest
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.engine.executor import prepare_statistic
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import decode_parameters, encode_parameters
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import decode_parameters, encode_parameters
 from riverbend.query.compiler import compile_statistic
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.aggregator.test_examples import DATA_MULTIPLIER, index_rows

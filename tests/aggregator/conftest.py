@@ -2,9 +2,9 @@ import duckdb
 import pyarrow
 import pytest
 
-from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
 
 
 @pytest.fixture(scope="session")

@@ -10,10 +10,10 @@ import pytest
 
 from riverbend.aggregator.combine import find_plain_scan
 from riverbend.aggregator.combiner import Combination, Combiner
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import encode_parameters
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import encode_parameters
 from riverbend.query.compiler import compile_statistic
 
 EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))

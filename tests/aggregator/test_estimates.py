@@ -10,9 +10,9 @@ import pytest
 
 from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.engine.synthetic import generate_batches
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
+from riverbend.system.errors import InvalidRequestError
 from tests.privacy.test_request_file import DIABETES_TABLE
 
 SCHEMA = load_default_schema()

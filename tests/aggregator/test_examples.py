@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from riverbend.aggregator.combine import combine_partials
-from riverbend.engine.reference import prepare_statistic
-from riverbend.protocol.epsilon import MAX_EPSILON_UNITS
-from riverbend.protocol.request_file import load_request_draft
-from riverbend.protocol.statistic import decode_parameters, encode_parameters
+from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.model.epsilon import MAX_EPSILON_UNITS
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import decode_parameters, encode_parameters
 from riverbend.query.compiler import compile_statistic
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 

@@ -14,11 +14,11 @@ from riverbend.aggregator import margins
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.description import REFERENCE_ROW_COUNT, describe_release, estimate_errors
 from riverbend.aggregator.margins import compute_margin
-from riverbend.protocol.epsilon import MAX_EPSILON_UNITS, parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import DOUBLE, INTEGER, ValueType
-from riverbend.protocol.relations import SortKey
-from riverbend.protocol.release import Component, Measure
+from riverbend.model.epsilon import MAX_EPSILON_UNITS, parse_epsilon
+from riverbend.model.expressions import DOUBLE, INTEGER, ValueType
+from riverbend.model.relations import SortKey
+from riverbend.model.release import Component, Measure
+from riverbend.system.errors import InvalidRequestError
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.privacy.releases import COUNT, COUNT_MEASURE, build_release
 from tests.query.harness import compile_sql

@@ -6,9 +6,9 @@ from decimal import Decimal
 import pytest
 
 from riverbend.aggregator.combine import combine_partials
-from riverbend.engine.reference import prepare_statistic
-from riverbend.protocol.epsilon import MAX_EPSILON_UNITS
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.model.epsilon import MAX_EPSILON_UNITS
+from riverbend.model.request_file import load_request_draft
 from riverbend.query.compiler import compile_statistic
 
 PARAMETERS = {"k": 3, "types": ("inpatient", "emergency")}

@@ -13,8 +13,8 @@ from riverbend.audit.verify import verify_export
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.protocol.ledger import compute_record_hash
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import Verifier
 from tests.console.studies import approve_study, run_study, submit_study
 

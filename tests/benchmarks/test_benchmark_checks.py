@@ -19,8 +19,8 @@ from benchmarks.values import check_mean_noise
 from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
 from riverbend.client.models import Debit
 from riverbend.engine.synthetic import split_row_counts
-from riverbend.protocol.request_file import load_request_draft
-from riverbend.protocol.statistic import encode_parameters
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import encode_parameters
 
 ROW_COUNTS = {
     f"hospital-{number:02}/visits": row_count

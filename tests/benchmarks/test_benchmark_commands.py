@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from benchmarks.deployment import connect_data_owner, find_snapshots
 from benchmarks.values import check_values
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 
 SIZES = "--rows 6000 --hospitals 2 --researchers 12"
 TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"

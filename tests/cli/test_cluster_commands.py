@@ -10,11 +10,11 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.deploy.watchdog import Watchdog
-from riverbend.engine.snapshot import open_snapshot
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
 from tests.deploy.waiting import wait_until
 
 

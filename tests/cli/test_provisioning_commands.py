@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.protocol.config import split_address
+from riverbend.system.configuration import split_address
 from tests.deploy.waiting import wait_until
 
 

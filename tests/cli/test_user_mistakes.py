@@ -8,10 +8,10 @@ import tomli_w
 import riverbend
 from riverbend.client.base import BaseClient
 from riverbend.engine.synthetic import generate_batches
-from riverbend.protocol.config import Profile, load_config
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.hub_calls import SubmitRun
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
+from riverbend.system.configuration import Profile, load_config
 from tests.deploy.waiting import wait_until
 
 REQUEST = {

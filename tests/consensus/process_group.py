@@ -13,8 +13,8 @@ import msgspec
 
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
-from riverbend.protocol import errors
-from riverbend.protocol.config import Member, NodeConfig
+from riverbend.system import errors
+from riverbend.system.configuration import Member, NodeConfig
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 

@@ -14,10 +14,10 @@ import uvloop
 
 from riverbend.consensus import log_storage, snapshots
 from riverbend.consensus.replica import Replica
-from riverbend.protocol.config import Member, NodeConfig
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.configuration import Member, NodeConfig
+from riverbend.system.errors import RiverbendError
+from riverbend.system.monitoring import configure_logging
 from riverbend.transport.identity import Credentials
-from riverbend.transport.monitoring import configure_logging
 from tests.consensus.key_value import KeyValueStore, encode_put
 
 

@@ -5,7 +5,7 @@ import pytest
 from riverbend.consensus.apply_schedule import ApplySchedule
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.records import Entry
-from riverbend.owner import commands
+from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 
 

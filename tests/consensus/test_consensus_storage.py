@@ -22,7 +22,7 @@ from riverbend.consensus.records import (
 )
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError
 
 HARD_STATE = HardState(1, "hub-1", 7, DiskStatus.ACTIVE)
 

@@ -12,7 +12,7 @@ import pytest
 from riverbend.consensus import messages, peers
 from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import (
+from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     PermissionDeniedError,

@@ -8,8 +8,8 @@ from decimal import Decimal
 import pytest
 
 from riverbend.audit.export import export_result
-from riverbend.client.charts import build_chart, split_segments
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError
+from riverbend.views.charts import build_chart, split_segments
 from tests.console.studies import approve_study, run_study, submit_study
 
 MARKUP = r"<script>alert(1)</script> $\frac$"

@@ -21,12 +21,12 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from riverbend.engine.importing.importer import import_files
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.synthetic import create_synthetic_snapshot
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import SCHEMA_DIRECTORY, load_schema
+from riverbend.importing.importer import import_files
+from riverbend.model.schema import SCHEMA_DIRECTORY, load_schema
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import SCHEMA, format_csv, generate_records, generate_table
 
 CASE_CPU_SECONDS = 10

@@ -5,9 +5,10 @@ import io
 
 import pyarrow as pa
 
-from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import generate_batches
-from riverbend.protocol.schema import load_default_schema, load_schema
+from riverbend.model.schema import load_schema
+from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
 
 SCHEMA = load_default_schema()
 HEADER = [column.name for column in SCHEMA.columns]

@@ -12,12 +12,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from riverbend.engine.importing import csv_source
-from riverbend.engine.importing.importer import MAX_PROBLEM_COUNT, import_files
-from riverbend.engine.importing.mapping import Mapping, load_mapping
-from riverbend.engine.snapshot_writer import write_snapshot
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import load_schema
+from riverbend.importing import csv_source
+from riverbend.importing.importer import MAX_PROBLEM_COUNT, import_files
+from riverbend.importing.mapping import Mapping, load_mapping
+from riverbend.model.schema import load_schema
+from riverbend.storage.writer import write_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import (
     HEADER,
     SCHEMA,

@@ -1,7 +1,7 @@
 import re
 
-from riverbend.engine.importing.mapping import load_mapping, validate_mapping
-from riverbend.protocol.schema import load_schema
+from riverbend.importing.mapping import load_mapping, validate_mapping
+from riverbend.model.schema import load_schema
 from tests.data.samples import SCHEMA
 
 

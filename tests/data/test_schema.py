@@ -4,9 +4,9 @@ from decimal import Decimal
 import msgspec
 import pytest
 
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import SCHEMA_DIRECTORY, Schema, load_schema
-from riverbend.protocol.toml_files import MAX_FILE_BYTES
+from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.toml_files import MAX_FILE_BYTES
 from tests.data.samples import SCHEMA, write_schema
 
 

@@ -7,11 +7,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from riverbend.engine import snapshot_spill
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_encoding import MAX_PATIENT_ROW_COUNT
-from riverbend.engine.snapshot_writer import create_staging_directory, write_snapshot
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.storage import spill as snapshot_spill
+from riverbend.storage.encoding import MAX_PATIENT_ROW_COUNT
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import create_staging_directory, write_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import SCHEMA, generate_table, list_histories, read_snapshot, write_schema
 
 TABLE = generate_table(6_000)

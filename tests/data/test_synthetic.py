@@ -2,13 +2,13 @@ import duckdb
 import pytest
 
 from riverbend.engine import synthetic
-from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import (
     create_synthetic_snapshot,
     create_synthetic_snapshots,
     split_row_counts,
 )
-from riverbend.protocol.schema import load_schema
+from riverbend.model.schema import load_schema
+from riverbend.storage.snapshot import open_snapshot
 from tests.data.samples import SCHEMA, generate_table, list_histories, read_snapshot, write_schema
 
 

@@ -10,8 +10,8 @@ import sys
 from pathlib import Path
 
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.deploy.processes import NodeProcess, stop_processes
-from riverbend.protocol.config import NodeConfig, load_config
+from riverbend.deploy.local.processes import NodeProcess, stop_processes
+from riverbend.system.configuration import NodeConfig, load_config
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 BIN_DIRECTORY = Path(sys.executable).parent

@@ -14,7 +14,7 @@ from riverbend.deploy.authority import (
     get_subject,
     load_signing_request,
 )
-from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.transport.identity import load_certificate
 
 

@@ -7,7 +7,7 @@ import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.transport.monitoring import Metric, Sample, start_monitoring
+from riverbend.system.monitoring import Metric, Sample, start_monitoring
 
 
 def run_python(code):
@@ -46,7 +46,7 @@ def test_endpoints_report_current_metrics_and_problems():
 def test_disabled_monitoring_imports_no_http_library():
     result = run_python(
         "import asyncio, sys\n"
-        "from riverbend.transport.monitoring import start_monitoring\n"
+        "from riverbend.system.monitoring import start_monitoring\n"
         "asyncio.run(start_monitoring('', list, list))\n"
         "print({'aiohttp', 'prometheus_client'} & set(sys.modules))"
     )
@@ -56,7 +56,7 @@ def test_disabled_monitoring_imports_no_http_library():
 def test_each_log_record_is_one_json_line_with_its_extra_fields():
     result = run_python(
         "import logging, pathlib\n"
-        "from riverbend.transport.monitoring import configure_logging\n"
+        "from riverbend.system.monitoring import configure_logging\n"
         "configure_logging('hub-1')\n"
         "logging.info('two\\nlines', extra={'term': 4, 'path': pathlib.Path('/data')})\n"
         "logging.error('failed', exc_info=ValueError('cause'))"

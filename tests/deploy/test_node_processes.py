@@ -4,9 +4,9 @@ import fcntl
 
 import pytest
 
-from riverbend.deploy import processes
-from riverbend.deploy.processes import NodeProcess, stop_processes
-from riverbend.protocol.errors import UnavailableError
+from riverbend.deploy.local import processes
+from riverbend.deploy.local.processes import NodeProcess, stop_processes
+from riverbend.system.errors import UnavailableError
 
 
 def test_get_pid_times_out_on_a_locked_empty_pid_file(tmp_path, monkeypatch):

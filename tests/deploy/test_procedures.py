@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import riverbend
-from riverbend.protocol.config import NodeConfig
+from riverbend.system.configuration import NodeConfig
 from tests.deploy.machines import DOCS_DIRECTORY
 from tests.deploy.network import (
     DATASET,

@@ -6,12 +6,12 @@ import msgspec
 import pytest
 
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings, plan_worker_counts
 from riverbend.engine.synthetic import create_synthetic_snapshot, split_row_counts
-from riverbend.protocol.config import Member, Profile, load_config, split_address
-from riverbend.protocol.errors import UnavailableError
 from riverbend.protocol.schema import load_default_schema
+from riverbend.system.configuration import Member, Profile, load_config, split_address
+from riverbend.system.errors import UnavailableError
 
 
 def test_clusters_get_separate_hosts_and_ports_below_the_ephemeral_range():

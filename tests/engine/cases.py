@@ -4,12 +4,12 @@ import random
 from pathlib import Path
 
 from benchmarks.engine import draw_parameters
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_writer import write_snapshot
 from riverbend.engine.synthetic import generate_batches
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 
 ROOT = Path(__file__).parents[2]
 REQUEST_PATHS = sorted(

@@ -6,9 +6,9 @@ import random
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.vectors import UnsupportedError
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import open_snapshot
 from tests.engine.cases import REQUEST_PATHS, load_case, write_synthetic_rows
 
 

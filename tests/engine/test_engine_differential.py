@@ -9,14 +9,15 @@ import numpy as np
 import pytest
 
 from riverbend.engine import _kernels as kernels
-from riverbend.engine import executor, reference
+from riverbend.engine import executor
 from riverbend.engine.fallback import get_fallback_reason
 from riverbend.engine.operators import blocks, ranges
 from riverbend.engine.operators.aggregation import Aggregation
+from riverbend.engine.reference import executor as reference
 from riverbend.engine.vectors import UnsupportedError
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import load_schema
+from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, load_case, write_synthetic_rows
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic

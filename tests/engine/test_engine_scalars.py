@@ -13,7 +13,7 @@ from riverbend.engine.scalars.doubles import bind_doubles
 from riverbend.engine.scalars.encodings import ANY_DOUBLE, choose_encoding
 from riverbend.engine.scalars.operands import create_column
 from riverbend.engine.vectors import UnsupportedError
-from riverbend.protocol.expressions import (
+from riverbend.model.expressions import (
     BOOLEAN,
     DATE,
     DOUBLE,
@@ -27,8 +27,8 @@ from riverbend.protocol.expressions import (
     Operation,
     ValueType,
 )
-from riverbend.query.evaluation import evaluate_expression
 from riverbend.query.functions import SIGNATURES
+from riverbend.query.render.evaluation import evaluate_expression
 
 CENTS = ValueType("decimal", 2)
 MAGNITUDES = [0, 1, 2, 7, 49, 50, 149, 150, 2**31, 3_037_000_499, 3_037_000_500, 2**62, 2**63 - 1]

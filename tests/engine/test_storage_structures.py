@@ -7,11 +7,11 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.storage import get_storage
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_format import NARROW_SUFFIXES, SnapshotError
-from riverbend.engine.snapshot_trees import build_tree
-from riverbend.engine.snapshot_validation import validate_arrays
 from riverbend.engine.vectors import from_numpy, to_numpy
+from riverbend.storage.format import NARROW_SUFFIXES, SnapshotError
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.trees import build_tree
+from riverbend.storage.validation import validate_arrays
 from tests.engine.cases import write_synthetic_rows
 
 pytestmark = pytest.mark.usefixtures("instruction_set")

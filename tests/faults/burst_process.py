@@ -26,7 +26,7 @@ from tests.faults.workload import RunPlan, retry_call
 
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 # The client imports these on first use, which would delay the first burst's submissions.
-_PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.evaluation")
+_PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.render.evaluation")
 _REPEATED_SUBMISSION_SHARE = 0.05
 _PINNED_READ_SHARE = 0.1
 _MAX_READ_DELAY_SECONDS = 3.0

@@ -11,8 +11,8 @@ from benchmarks.values import check_values
 from benchmarks.workload import Traffic
 from riverbend import RiverbendError
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.protocol.config import HUB_GROUP
 from riverbend.protocol.documents import get_owner
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.bursts import (
     ACTIVE_SECONDS,

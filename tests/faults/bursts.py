@@ -13,8 +13,8 @@ from decimal import Decimal
 import msgspec
 
 from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
-from riverbend.protocol.epsilon import to_decimal
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.epsilon import to_decimal
+from riverbend.model.request_file import load_request_draft
 from tests.faults import history
 from tests.faults.burst_process import (
     BurstProcess,

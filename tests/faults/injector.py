@@ -15,7 +15,7 @@ import msgspec
 
 from riverbend import UnavailableError
 from riverbend.deploy.backup import create_backup, restore_backup
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from tests.faults import history
 from tests.faults.disk_faults import FaultyDisk, compile_library
 

@@ -8,10 +8,10 @@ from riverbend import UnavailableError
 from riverbend.audit.export import stream_ledger
 from riverbend.audit.lines import VerificationError
 from riverbend.audit.verify import verify_export
+from riverbend.model.epsilon import parse_epsilon
 from riverbend.protocol import ledger, owner_calls
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.epsilon import parse_epsilon
 from tests.faults import history
 
 _POLL_SECONDS = 0.2

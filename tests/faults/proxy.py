@@ -18,8 +18,8 @@ import threading
 
 import msgspec
 
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.protocol.config import HUB_GROUP, split_address
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.system.configuration import HUB_GROUP, split_address
 from tests.faults.history import HistoryWriter
 from tests.faults.tap import Tap
 

@@ -8,11 +8,11 @@ import msgspec
 
 import riverbend
 from riverbend.aggregator.combine import combine_partials
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.relations import Scan
+from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.relations import Scan
-from riverbend.protocol.statistic import decode_parameters
 from tests.faults import history
 
 MINIMUM_AGES = range(91)

@@ -14,7 +14,7 @@ import time
 import typer
 import uvloop
 
-from riverbend.protocol.epsilon import format_epsilon
+from riverbend.model.epsilon import format_epsilon
 from tests.faults.scenario import run_scenario
 
 _SETTINGS = {"hospital_count": 8, "budget": 10, "epsilon": "0.01", "can_cut_peers": False}

@@ -14,9 +14,9 @@ import msgspec
 
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.protocol.config import HUB_GROUP
 from riverbend.protocol.documents import get_owner
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.report import Report
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster, wait_until

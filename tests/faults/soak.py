@@ -8,7 +8,7 @@ import asyncio
 import random
 import time
 
-from riverbend.protocol.config import HUB_GROUP
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 # Shorter than some faults, so that owners are excluded and their holds voided.

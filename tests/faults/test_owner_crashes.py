@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from riverbend.protocol.epsilon import parse_epsilon
+from riverbend.model.epsilon import parse_epsilon
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 QUEUED_RUN_COUNT = 400

@@ -9,8 +9,8 @@ from decimal import Decimal
 
 import msgspec
 
-from riverbend.protocol.epsilon import to_decimal
-from riverbend.protocol.statistic import EncodedParameters
+from riverbend.model.epsilon import to_decimal
+from riverbend.model.statistic import EncodedParameters
 from tests.faults.ledgers import record_ledger
 from tests.faults.recorder import MINIMUM_AGES, build_request_source, build_run_document
 

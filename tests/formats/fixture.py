@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.deploy.backup import create_backup
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.transport.identity import load_certificate

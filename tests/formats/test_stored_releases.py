@@ -11,16 +11,16 @@ from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.backup import restore_backup
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_format import (
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.storage.format import (
     MANIFEST_NAME,
     NARROW_SUFFIXES,
     SPARSE_SUFFIXES,
     TREE_SUFFIXES,
     VALIDITY_SUFFIX,
 )
-from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.storage.snapshot import open_snapshot
 from tests.deploy.waiting import wait_until
 from tests.formats import fixture
 from tests.formats.fixture import ARCHIVE_DIRECTORY, DATA_OWNER, DATASET

@@ -5,10 +5,10 @@ import hashlib
 import json
 import types
 
-from riverbend.engine.snapshot_format import FORMAT_VERSION, MANIFEST_NAME
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.format import FORMAT_VERSION, MANIFEST_NAME
 
 
 def test_a_snapshot_of_a_later_version_is_not_installed(tmp_path):

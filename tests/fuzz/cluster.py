@@ -9,13 +9,13 @@ import contextlib
 import json
 
 import riverbend
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol import hub_calls, owner_calls
-from riverbend.protocol.config import Profile, load_config, split_address
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.system.configuration import Profile, load_config, split_address
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.sockets import dial
 from tests.fuzz import corpus

@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from riverbend.owner import tasks
+from riverbend.owner.compute import tasks
 from riverbend.protocol import calls, hub_calls, owner_calls
-from riverbend.protocol.config import Member
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
+from riverbend.system.configuration import Member
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import build_report
 from tests.fuzz.mutation import TEXTS, Unsigned, mutate_repeatedly

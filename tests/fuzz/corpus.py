@@ -5,13 +5,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
     RequestDocument,
     RunDocument,
 )
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from tests.fuzz.mutation import Unsigned

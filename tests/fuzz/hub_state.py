@@ -5,14 +5,14 @@ from msgspec.structs import replace
 from riverbend.hub import commands
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import HubState
+from riverbend.model.request_file import validate_draft
 from riverbend.node.store import StoreRevocations
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.errors import NotFoundError, RiverbendError
 from riverbend.protocol.ledger import Policy
-from riverbend.protocol.request_file import validate_draft
 from riverbend.protocol.schema import load_default_schema
+from riverbend.system.errors import NotFoundError, RiverbendError
 from riverbend.transport.identity import RevocationList
 from tests.fuzz import corpus
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents

@@ -2,17 +2,18 @@
 
 from msgspec.structs import replace
 
-from riverbend.owner import commands
-from riverbend.owner.state import OwnerState
+from riverbend.model.epsilon import validate_epsilon
+from riverbend.model.request_file import check_dataset_name, validate_draft
+from riverbend.model.schema import validate_schema
+from riverbend.owner.state import commands
+from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import RequestDocument, compute_request_id
 from riverbend.protocol.encoding import decode, decode_union, encode
-from riverbend.protocol.epsilon import validate_epsilon
-from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import build_nonce
-from riverbend.protocol.request_file import check_dataset_name, validate_draft
-from riverbend.protocol.schema import load_default_schema, validate_schema
+from riverbend.protocol.schema import load_default_schema
+from riverbend.system.errors import RiverbendError
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import KNOWN_TEXTS, REQUEST_IDS, REQUESTS
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents

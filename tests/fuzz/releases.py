@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from riverbend.cli.request_views import print_request
 from riverbend.client.models import build_request
 from riverbend.client.request_text import diff_requests
+from riverbend.model.release import validate_release
+from riverbend.model.request_file import validate_draft
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import validate_release
-from riverbend.protocol.request_file import validate_draft
+from riverbend.system.errors import InvalidRequestError
 from tests.fuzz import corpus
 from tests.fuzz.mutation import mutate_repeatedly
 

@@ -3,7 +3,7 @@
 import sqlite3
 
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.errors import RiverbendError
 
 COMMAND_COUNT = 60
 

@@ -5,14 +5,14 @@ import re
 from msgspec.structs import replace
 
 from riverbend.engine.fallback import get_fallback_reason
+from riverbend.model.release import validate_release
+from riverbend.model.request_file import load_request_draft, validate_draft
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import validate_release
-from riverbend.protocol.request_file import load_request_draft, validate_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.plan import Plan
+from riverbend.system.errors import InvalidRequestError
 from tests.fuzz.corpus import PATHS
 from tests.fuzz.mutation import mutate_value
 from tests.query.harness import make_statistic

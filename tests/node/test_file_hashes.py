@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from riverbend.protocol.files import hash_file
+from riverbend.system.files import hash_file
 
 
 @pytest.mark.parametrize("byte_count", [0, 1, 2**23 - 1, 2**23, 2**24 + 1])

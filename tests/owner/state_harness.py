@@ -4,8 +4,9 @@ import functools
 import os
 import sqlite3
 
-from riverbend.owner import commands
-from riverbend.owner.state import OwnerState
+from riverbend.model.request_file import load_request_draft
+from riverbend.owner.state import commands
+from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Outcome
@@ -15,7 +16,6 @@ from riverbend.protocol.ledger import (
     DatasetEntry,
     IntegrationEntry,
 )
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 

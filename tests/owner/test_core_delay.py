@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from riverbend.owner.priority import CoreDelay
+from riverbend.owner.compute.priority import CoreDelay
 
 
 @pytest.mark.skipif(not Path("/proc/self/schedstat").exists(), reason="needs Linux's schedstat")

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from riverbend.owner import tasks
-from riverbend.owner.commands import Candidate
-from riverbend.owner.dispatcher import Dispatcher
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.dispatcher import Dispatcher
 from riverbend.owner.peers import Peer
+from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.encoding import Signed, decode, encode
 
 SNAPSHOT_ID = "0" * 64

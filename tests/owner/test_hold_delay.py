@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from riverbend.owner.holds import HoldQueue
+from riverbend.owner.leader.holds import HoldQueue
 
 
 def test_holds_stop_waiting_once_the_workers_have_done_much_work_since_the_last_commit():

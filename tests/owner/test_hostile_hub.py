@@ -11,9 +11,8 @@ import pytest
 
 import riverbend
 from riverbend.node.service import Service
-from riverbend.owner import tasks
+from riverbend.owner.compute import tasks
 from riverbend.protocol import calls, hub_calls, owner_calls
-from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
@@ -22,6 +21,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import read_values
+from riverbend.system.configuration import Profile, load_config
 from riverbend.transport import sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials

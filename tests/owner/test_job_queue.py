@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from riverbend.owner import tasks
-from riverbend.owner.commands import Candidate
-from riverbend.owner.job_queue import JobQueue
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.job_queue import JobQueue
+from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 
 class Harness:

@@ -6,12 +6,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from riverbend.owner.planner import Planner, PlannerError
+from riverbend.model.request_file import load_request_draft
+from riverbend.owner.compute.planner import Planner, PlannerError
 from riverbend.protocol.documents import RequestDocument
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
 
 ROOT = Path(__file__).parents[2]
 REQUEST_PATHS = sorted([*ROOT.glob("examples/*/*.toml"), *ROOT.glob("benchmarks/holdout/*/*.toml")])
@@ -37,7 +37,9 @@ def build_request(source):
 
 
 def run_script(script):
-    prelude = "import os, sys\nfrom riverbend.owner.planner import Planner\nplanner = Planner()\n"
+    prelude = (
+        "import os, sys\nfrom riverbend.owner.compute.planner import Planner\nplanner = Planner()\n"
+    )
     return subprocess.run([sys.executable, "-c", prelude + script], capture_output=True, text=True)
 
 
@@ -79,8 +81,8 @@ def test_process_starts_again_after_a_stop(planner):
 
 def test_delegated_queries_do_not_load_duckdb():
     result = run_script("""
-from riverbend.protocol.expressions import TEXT, Call, Constant
-from riverbend.query.evaluation import delegate_queries, evaluate_constants
+from riverbend.model.expressions import TEXT, Call, Constant
+from riverbend.query.render.evaluation import delegate_queries, evaluate_constants
 with delegate_queries(planner.execute_query):
     print(evaluate_constants([Call("upper", (Constant("a", TEXT),), TEXT)], {}))
 print("duckdb" in sys.modules)
@@ -89,7 +91,9 @@ print("duckdb" in sys.modules)
 
 
 def test_worker_module_imports_neither_sqlglot_nor_duckdb():
-    script = "import riverbend.owner.worker\nprint({'sqlglot', 'duckdb'} & sys.modules.keys())"
+    script = (
+        "import riverbend.owner.compute.worker\nprint({'sqlglot', 'duckdb'} & sys.modules.keys())"
+    )
     assert run_script(script).stdout == "set()\n"
 
 

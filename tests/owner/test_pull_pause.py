@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from riverbend.node.waiters import Waiters
-from riverbend.owner.session import HubSession
+from riverbend.owner.leader.session import HubSession
 from riverbend.protocol.hub_calls import OpenRun, PullWork, Report, Work
 from tests.simulation.simulated_time import run_in_simulated_time
 
@@ -19,7 +19,7 @@ def create_session(call_hub):
     node.hub.call = call_hub
     node.state.budgets.year = 1970
     node.dispatcher.is_saturated.return_value = False
-    with mock.patch("riverbend.owner.session.Scheduler"):
+    with mock.patch("riverbend.owner.leader.session.Scheduler"):
         session = HubSession(node)
     session._reports = mock.Mock(is_truncated=False)
     session._reports.build_report.return_value = None

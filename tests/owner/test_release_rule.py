@@ -1,7 +1,7 @@
 import pytest
 
 from riverbend import ConflictError, InvalidRequestError, PermissionDeniedError
-from riverbend.owner import commands
+from riverbend.owner.state import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
 from riverbend.protocol.ledger import Policy, ReceiptDocument
 from riverbend.protocol.owner_calls import ListDebits

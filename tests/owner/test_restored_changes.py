@@ -2,11 +2,11 @@
 
 import pytest
 
-from riverbend.owner import commands
-from riverbend.owner.reports import ReportBuilder
+from riverbend.owner.leader.reports import ReportBuilder
+from riverbend.owner.state import commands
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import ConflictError
 from riverbend.protocol.ledger import Policy, ReceiptDocument, compute_record_hash
+from riverbend.system.errors import ConflictError
 from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, OwnerHarness, wrap_document
 
 DEPUTY = ("deputy", b"deputy-key")

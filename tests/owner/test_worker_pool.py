@@ -9,15 +9,15 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from riverbend.deploy.cluster import LocalCluster
+from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.owner import tasks, worker_pool
-from riverbend.protocol.config import Profile, load_config
+from riverbend.model.request_file import load_request_draft
+from riverbend.owner.compute import tasks, worker_pool
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.configuration import Profile, load_config
 from riverbend.transport.identity import Credentials
 
 DATASET, NODE = "hospital-01/visits", "hospital-01-1"

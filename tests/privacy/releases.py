@@ -1,8 +1,8 @@
 """Builds releases directly, for tests that need no SQL."""
 
-from riverbend.protocol.expressions import INTEGER, Column
-from riverbend.protocol.relations import Scan
-from riverbend.protocol.release import CellTable, Component, Key, Measure, OutputColumn, ReleaseSpec
+from riverbend.model.expressions import INTEGER, Column
+from riverbend.model.relations import Scan
+from riverbend.model.release import CellTable, Component, Key, Measure, OutputColumn, ReleaseSpec
 
 COUNT = Component("count", "COUNT(*)", max_contributions=1)
 COUNT_MEASURE = Measure("n", "count", (0,), INTEGER)

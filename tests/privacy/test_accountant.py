@@ -9,8 +9,8 @@ from opendp.measurements import make_gaussian
 from opendp.metrics import absolute_distance
 from opendp.mod import enable_features
 
+from riverbend.model.epsilon import MAX_EPSILON_UNITS, parse_epsilon, to_decimal
 from riverbend.privacy.accountant import compute_cap, compute_cost, convert_to_epsilon
-from riverbend.protocol.epsilon import MAX_EPSILON_UNITS, parse_epsilon, to_decimal
 
 BUDGET = parse_epsilon(10)
 

@@ -13,13 +13,13 @@ import pyarrow
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_writer import write_snapshot
 from riverbend.engine.synthetic import generate_batches
+from riverbend.model.request_file import load_request_draft
 from riverbend.privacy.sensitivity import compute_sensitivity
-from riverbend.protocol.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 from tests.aggregator.test_examples import EXAMPLE_PATHS, choose_first_parameters
 from tests.privacy.test_request_file import DIABETES_TABLE
 

@@ -14,12 +14,12 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.release import MAX_PATIENT_COUNT, MAX_SENSITIVITY, Component
 from riverbend.privacy import noise
 from riverbend.privacy.noise import add_noise
 from riverbend.privacy.sensitivity import compute_noise_scales, compute_sensitivity
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import MAX_PATIENT_COUNT, MAX_SENSITIVITY, Component
+from riverbend.system.errors import InvalidRequestError
 from tests.privacy.releases import COUNT, build_release
 
 FALSE_ALARM_RATE = 1e-9

@@ -9,11 +9,11 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.request_file import load_request_draft
-from riverbend.protocol.statistic import decode_parameters, encode_parameters
-from riverbend.protocol.text import check_visible_text, escape_csv_cell, escape_for_terminal
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import decode_parameters, encode_parameters
 from riverbend.protocol.values import pack_values, unpack_values
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import check_visible_text, escape_csv_cell, escape_for_terminal
 from tests.privacy.test_request_file import DIABETES_TABLE
 
 INTEGER = {"type": "int", "min": -5, "max": 100}

@@ -10,17 +10,17 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from riverbend.protocol.config import Profile, load_config
-from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.request_file import (
+from riverbend.model.request_file import (
     MAX_REQUEST_BYTES,
     RequestDraft,
     load_request_draft,
     validate_draft,
 )
-from riverbend.protocol.statistic import MAX_SQL_LENGTH, Bounds, expand_key_domain
-from riverbend.protocol.text import escape_for_terminal
+from riverbend.model.statistic import MAX_SQL_LENGTH, Bounds, expand_key_domain
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.configuration import Profile, load_config
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import escape_for_terminal
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 DIABETES_PATH = EXAMPLES_DIRECTORY / "diabetes.toml"

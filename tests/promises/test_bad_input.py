@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 import riverbend
 from riverbend.protocol import hub_calls
-from riverbend.protocol.config import Profile, load_config
 from riverbend.protocol.encoding import Signed, encode
+from riverbend.system.configuration import Profile, load_config
 from riverbend.transport.identity import Credentials
 from tests.faults.recorder import build_request_source, build_run_document
 

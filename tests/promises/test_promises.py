@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from riverbend import ConflictError, PermissionDeniedError
+from riverbend.model.epsilon import parse_epsilon
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, encode
-from riverbend.protocol.epsilon import parse_epsilon
 from tests.faults.recorder import build_run_document
 from tests.faults.scenario import run_scenario
 

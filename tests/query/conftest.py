@@ -1,8 +1,8 @@
 import pytest
 
-from riverbend.engine.snapshot import open_snapshot
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
 from tests.query.harness import load_plain_database
 
 

@@ -16,13 +16,13 @@ from typing import NamedTuple
 
 import pyarrow
 
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.engine.snapshot_writer import write_snapshot
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.model.statistic import Statistic
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import Statistic
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.plan import Plan
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generated_expressions import CODES, PARAMETER_DOMAINS, ExpressionGenerator
 from tests.query.harness import make_statistic
 

@@ -10,8 +10,8 @@ import pyarrow
 from msgspec.structs import replace
 
 from riverbend.aggregator.combine import combine_partials
-from riverbend.engine.reference import prepare_statistic
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 

@@ -8,10 +8,11 @@ import re
 import sys
 from pathlib import Path
 
-from riverbend.engine import executor, memory, reference
-from riverbend.engine.snapshot import open_snapshot
-from riverbend.protocol.schema import MAX_TEXT_BYTES
+from riverbend.engine import executor, memory
+from riverbend.engine.reference import executor as reference
+from riverbend.model.schema import MAX_TEXT_BYTES
 from riverbend.query import limits
+from riverbend.storage.snapshot import open_snapshot
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 

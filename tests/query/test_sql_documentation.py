@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from riverbend.protocol import release, statistic
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model import release, statistic
+from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
 from riverbend.query.compiler import compile_statistic

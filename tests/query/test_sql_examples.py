@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from riverbend.protocol.release import ReleaseSpec
-from riverbend.protocol.request_file import load_request_draft
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.statistic import Bounds, decode_parameters
 from riverbend.protocol.schema import load_default_schema
-from riverbend.protocol.statistic import Bounds, decode_parameters
 from riverbend.query.compiler import compile_statistic
 from tests.query.harness import assert_same_rows, remove_bound, run_noiseless, run_plain
 

@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from riverbend.engine import executor, reference
-from riverbend.engine.snapshot_encoding import MAX_PATIENT_ROW_COUNT
+from riverbend.engine import executor
+from riverbend.engine.reference import executor as reference
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
+from riverbend.storage.encoding import MAX_PATIENT_ROW_COUNT
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 

@@ -7,10 +7,11 @@ import sys
 import pytest
 
 from benchmarks.duckdb_cache import create_cache_file
-from riverbend.engine import executor, memory, reference
+from riverbend.engine import executor, memory
+from riverbend.engine.reference import executor as reference
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
-from riverbend.query.warnings import list_warnings
+from riverbend.query.analysis.warnings import list_warnings
 from tests.engine.cases import REQUEST_PATHS, ROOT, load_case
 from tests.query.harness import compile_sql
 from tests.query.memory_cases import CASES, PAIRS, divide_limits, write_wide_patients

@@ -7,9 +7,9 @@ from decimal import Decimal
 import pytest
 
 from benchmarks.duckdb_cache import create_cache_file
-from riverbend.engine import reference
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import MAX_PATIENT_COUNT
+from riverbend.engine.reference import executor as reference
+from riverbend.model.release import MAX_PATIENT_COUNT
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, run_noiseless
 

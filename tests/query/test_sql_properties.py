@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from benchmarks.duckdb_cache import create_cache_file
-from riverbend.engine.reference import prepare_statistic
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import MAX_SENSITIVITY
+from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.model.release import MAX_SENSITIVITY
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generated_expressions import PARAMETER_DOMAINS
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import (

@@ -6,8 +6,8 @@ import re
 
 import pytest
 
-from riverbend.protocol.errors import InvalidRequestError
 from riverbend.query import limits
+from riverbend.system.errors import InvalidRequestError
 from tests.query import test_sql_dialect
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, run_noiseless

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import asdict
 
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 
 # A data owner whom the operator adds and removes.
 DEPUTY_NAME = "deputy"

@@ -5,7 +5,7 @@ Unlike TCP, frames are reordered and duplicated, and they outlive their sender, 
 hedged call waits in another replica.
 """
 
-from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import RiverbendError, UnavailableError
 
 _MEAN_RETRANSMISSION_SECONDS = 0.4
 

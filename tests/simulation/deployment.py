@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
-from riverbend.protocol.config import HUB_GROUP, NodeConfig
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
+from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.group import SimulatedGroup

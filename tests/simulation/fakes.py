@@ -14,13 +14,13 @@ from types import SimpleNamespace
 from unittest import mock
 
 from riverbend.consensus.replica import _complete_future
-from riverbend.owner import tasks
-from riverbend.owner.commands import Candidate
-from riverbend.protocol.config import Member
+from riverbend.model.schema import Column, Schema
+from riverbend.owner.compute import tasks
+from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.documents import PartialDocument, RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.errors import RiverbendError, UnavailableError
-from riverbend.protocol.schema import Column, Schema
+from riverbend.system.configuration import Member
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Identity, RevocationList
 
@@ -250,7 +250,7 @@ def install_fakes(simulation):
         "owner.node.bind_socket": lambda *_: None,
         "owner.node.listen": _listen,
         "owner.peers.time": clock,
-        "owner.session.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        "owner.leader.session.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "transport.group.dial": _dial,
         "transport.group.random": simulation.random,
     }

@@ -1,7 +1,7 @@
 """A simulated group. Any number of them can share one Simulation."""
 
 from riverbend.consensus.election import get_majority
-from riverbend.protocol.config import Member
+from riverbend.system.configuration import Member
 from tests.simulation.checker import SafetyChecker
 from tests.simulation.replica import SimulatedReplica
 

@@ -7,6 +7,8 @@ import functools
 from msgspec.structs import replace
 
 from riverbend.client.changes import make_change
+from riverbend.model.request_file import RequestDraft
+from riverbend.model.statistic import Statistic
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -16,15 +18,13 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import (
+from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import (
     ConflictError,
     NotFoundError,
     OverloadedError,
     UnavailableError,
 )
-from riverbend.protocol.request_file import RequestDraft
-from riverbend.protocol.statistic import Statistic
-from riverbend.query.compiler import compile_statistic
 from riverbend.transport.group import GroupClient
 from tests.simulation.change_checker import DEPUTY_NAME
 from tests.simulation.fakes import SCHEMA, SNAPSHOT_ID, FakeCredentials

@@ -9,12 +9,12 @@ import hashlib
 
 from riverbend.aggregator.verification import verify_partial
 from riverbend.hub import commands as hub_commands
-from riverbend.owner import commands as owner_commands
+from riverbend.owner.state import commands as owner_commands
 from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.errors import ConflictError, RiverbendError
 from riverbend.protocol.owner_calls import get_nonce_position
+from riverbend.system.errors import ConflictError, RiverbendError
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.fakes import FakeVerifier
 from tests.simulation.ledger_model import LedgerModel, compute_expected_cost, compute_limit

@@ -5,15 +5,16 @@ from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.runs import RunTable
 from riverbend.hub.state import HubState
 from riverbend.hub.user_api import UserApi
-from riverbend.owner import api, release
-from riverbend.owner.budgets import Budgets
-from riverbend.owner.changes import Changes
-from riverbend.owner.debits import Debits
-from riverbend.owner.holds import HoldQueue
-from riverbend.owner.release import ReleaseRule
-from riverbend.owner.restoration import Restoration
-from riverbend.owner.scheduler import Scheduler
-from riverbend.owner.session import HubSession
+from riverbend.owner import api
+from riverbend.owner.leader.holds import HoldQueue
+from riverbend.owner.leader.scheduler import Scheduler
+from riverbend.owner.leader.session import HubSession
+from riverbend.owner.state import release
+from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.changes import Changes
+from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.release import ReleaseRule
+from riverbend.owner.state.restoration import Restoration
 
 _OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
 

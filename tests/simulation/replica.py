@@ -7,7 +7,7 @@ import sqlite3
 from riverbend.consensus.apply_schedule import ApplySchedule
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import DiskStatus
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 from tests.simulation.disk import Disk
 
 

@@ -16,7 +16,7 @@ from riverbend.consensus.timing import (
     HEARTBEAT_SECONDS,
     SUBSCRIPTION_SECONDS,
 )
-from riverbend.protocol.errors import ConflictError
+from riverbend.system.errors import ConflictError
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
 from tests.simulation.scenario import Scenario
 

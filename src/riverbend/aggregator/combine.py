@@ -6,10 +6,10 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.totals import ResultColumn, Totals
-from riverbend.protocol.expressions import Value, ValueType, decode_value
-from riverbend.protocol.relations import Scan
-from riverbend.protocol.release import ReleaseSpec
-from riverbend.protocol.statistic import ParameterValue
+from riverbend.model.expressions import Value, ValueType, decode_value
+from riverbend.model.relations import Scan
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import ParameterValue
 
 
 class CombinedTable(msgspec.Struct, frozen=True):

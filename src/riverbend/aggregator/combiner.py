@@ -22,11 +22,11 @@ from riverbend.aggregator.combine import (
     find_plain_scan,
 )
 from riverbend.aggregator.totals import ResultColumn
-from riverbend.protocol.cores import count_cores
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import EncodedParameters, ParameterDomain, decode_parameters
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import ReleaseSpec
-from riverbend.protocol.statistic import EncodedParameters, ParameterDomain, decode_parameters
+from riverbend.system.cores import count_cores
+from riverbend.system.errors import InvalidRequestError
 
 
 class Combination(msgspec.Struct, frozen=True):

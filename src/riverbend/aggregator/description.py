@@ -6,10 +6,10 @@ from decimal import Decimal
 import msgspec
 
 from riverbend.aggregator.margins import compute_margin
+from riverbend.model.release import CellTable, Component, Measure, ReleaseSpec
+from riverbend.model.scalars import format_scalar
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.release import CellTable, Component, Measure, ReleaseSpec
-from riverbend.protocol.scalars import format_scalar
-from riverbend.protocol.text import format_count
+from riverbend.system.text import format_count
 
 REFERENCE_ROW_COUNT = 10_000
 

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.aggregator.measures import Floats
-from riverbend.protocol.expressions import (
+from riverbend.model.expressions import (
     MAX_DATE,
     MIN_DATE,
     Call,
@@ -29,8 +29,8 @@ from riverbend.protocol.expressions import (
     encode_value,
     get_column_names,
 )
-from riverbend.protocol.relations import SortKey
-from riverbend.protocol.statistic import ParameterValue
+from riverbend.model.relations import SortKey
+from riverbend.model.statistic import ParameterValue
 
 Indexes = NDArray[np.intp]
 
@@ -244,7 +244,7 @@ class Evaluator:
 
     def _evaluate_with_duckdb(self, expression: Operation | Call, table: Table) -> Floats:
         """Evaluate a text or date function. These are rare above the aggregation and see keys."""
-        from riverbend.query.evaluation import evaluate_expression
+        from riverbend.query.render.evaluation import evaluate_expression
 
         columns: dict[str, list[Value]] = {}
         arguments: list[Expression] = []

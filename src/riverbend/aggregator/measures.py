@@ -22,7 +22,7 @@ from riverbend.aggregator.margins import (
     compute_margin,
     match_continuous_scale,
 )
-from riverbend.protocol.release import CellTable, Component, Measure
+from riverbend.model.release import CellTable, Component, Measure
 
 Floats = NDArray[np.float64]
 

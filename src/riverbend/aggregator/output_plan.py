@@ -19,9 +19,8 @@ from riverbend.aggregator.measures import (
 )
 from riverbend.aggregator.totals import ResultColumn, Totals
 from riverbend.aggregator.windows import execute_group, execute_window, sort_rows, take_or_null
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import Column, Expression, Operation, get_column_names
-from riverbend.protocol.relations import (
+from riverbend.model.expressions import Column, Expression, Operation, get_column_names
+from riverbend.model.relations import (
     Filter,
     Group,
     Join,
@@ -33,8 +32,9 @@ from riverbend.protocol.relations import (
     Window,
     walk_relation,
 )
-from riverbend.protocol.statistic import ParameterValue
+from riverbend.model.statistic import ParameterValue
 from riverbend.query.limits import MAX_OUTPUT_ROWS
+from riverbend.system.errors import InvalidRequestError
 
 
 def execute_output_plan(

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from riverbend.aggregator.margins import compute_margin
+from riverbend.model.expressions import Value
+from riverbend.model.release import Measure, ReleaseSpec
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import Value
-from riverbend.protocol.release import Measure, ReleaseSpec
+from riverbend.system.errors import InvalidRequestError
 
 
 class ResultColumn(NamedTuple):

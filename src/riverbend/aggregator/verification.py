@@ -4,7 +4,7 @@ import hashlib
 
 from riverbend.protocol.documents import PartialDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import PermissionDeniedError
+from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
 
 

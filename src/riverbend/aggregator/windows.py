@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from riverbend.aggregator.evaluator import Evaluator, Indexes, Table
 from riverbend.aggregator.measures import Floats, compute_discrete_ranks
-from riverbend.protocol.expressions import Expression
-from riverbend.protocol.relations import Aggregate, Frame, Group, SortKey, Window, WindowFunction
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Aggregate, Frame, Group, SortKey, Window, WindowFunction
 
 _REDUCTIONS: dict[str, tuple[np.ufunc, float]] = {
     "sum": (np.add, 0.0),

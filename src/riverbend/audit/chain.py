@@ -18,9 +18,9 @@ from riverbend.audit.reports import LedgerReport
 from riverbend.audit.rules import LedgerRules, MissingValuesError
 from riverbend.client.models import build_budget, convert_time
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.ledger import GENESIS_HASH, compute_record_hash
 from riverbend.protocol.owner_calls import LedgerHeadDocument
+from riverbend.system.errors import RiverbendError
 
 NumberedLines = Iterator[tuple[int, str]]
 

@@ -16,8 +16,8 @@ from riverbend.client.result import Result
 from riverbend.client.synchronous import Client
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.errors import InvalidRequestError, UnavailableError
 from riverbend.protocol.ledger import LedgerRecord, compute_record_hash
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 # Receives the number of entries written, and their total.
 ProgressCallback = Callable[[int, int], None]

@@ -15,15 +15,15 @@ from typing import Any, TypeVar
 import msgspec
 
 from riverbend.client.models import convert_time
+from riverbend.model.epsilon import format_epsilon, parse_epsilon
+from riverbend.model.request_file import RequestDraft
 from riverbend.protocol import documents
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import SALT_BYTES
-from riverbend.protocol.epsilon import format_epsilon, parse_epsilon
-from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.ledger import Policy, ReceiptDocument
 from riverbend.protocol.owner_calls import LedgerHeadDocument
-from riverbend.protocol.request_file import RequestDraft
 from riverbend.protocol.values import pack_values, unpack_values
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Verifier
 
 Line = dict[str, Any]

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from riverbend.client.models import Budget
-from riverbend.protocol.statistic import EncodedParameters
+from riverbend.model.statistic import EncodedParameters
 
 
 class LedgerReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,6 +23,7 @@ from riverbend.audit.lines import (
 )
 from riverbend.audit.reports import ResultReport
 from riverbend.client.result import Result
+from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.documents import (
     RequestDocument,
     RunDocument,
@@ -32,8 +33,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.epsilon import to_decimal
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.errors import RiverbendError
 
 RESULT_FORMAT = "riverbend-result"
 # Floating-point results may differ in their last digits between processors.

@@ -10,14 +10,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from riverbend.audit.lines import ViolationError, require_condition
-from riverbend.owner.budgets import compute_share
+from riverbend.model.statistic import ParameterDomain, decode_parameters
+from riverbend.owner.state.budgets import compute_share
 from riverbend.privacy.accountant import compute_cap, compute_cost
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import DecisionDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.envelope import read_values
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.statistic import ParameterDomain, decode_parameters
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Verifier
 

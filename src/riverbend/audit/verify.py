@@ -17,8 +17,8 @@ from riverbend.audit.lines import (
 )
 from riverbend.audit.reports import LedgerReport, ResultReport
 from riverbend.audit.results import RESULT_FORMAT, ResultVerification
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.text import quote_value
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
 from riverbend.transport.identity import Verifier
 
 # Receives the number of bytes read, and their total.

@@ -25,9 +25,9 @@ from riverbend.cli.output import (
 )
 from riverbend.cli.results import print_estimates
 from riverbend.cli.run import wait_for_result
-from riverbend.client.formatting import SHORT_ID_LENGTH
-from riverbend.protocol.config import Profile, load_config
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.configuration import Profile, load_config
+from riverbend.system.errors import InvalidRequestError
+from riverbend.views.formatting import SHORT_ID_LENGTH
 
 command = CommandGroup()
 

@@ -21,7 +21,7 @@ from riverbend.deploy.authority import (
     load_signing_request,
     write_certificate,
 )
-from riverbend.protocol.errors import InvalidRequestError, NotFoundError
+from riverbend.system.errors import InvalidRequestError, NotFoundError
 from riverbend.transport.identity import Role, load_certificate
 
 command = CommandGroup()

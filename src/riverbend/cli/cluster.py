@@ -11,11 +11,11 @@ import msgspec
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import format_option, mapping_option
 from riverbend.cli.output import OutputFormat, print_note, print_rows, print_text, show_progress
-from riverbend.deploy.cluster import LocalCluster
-from riverbend.deploy.cluster_data import find_mapping_file, list_data_files
+from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.local.data import find_mapping_file, list_data_files
 from riverbend.deploy.provisioning import ClusterSettings, validate_settings
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import load_schema
+from riverbend.model.schema import load_schema
+from riverbend.system.errors import InvalidRequestError
 
 command = CommandGroup()
 

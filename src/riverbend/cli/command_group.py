@@ -5,7 +5,7 @@ import sys
 
 import click
 
-from riverbend.protocol.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 _INTERRUPTED_EXIT_CODE = 130
 # A message about an argument starts with its name, as in "row_count must be from 1 to 9".

@@ -20,8 +20,8 @@ from riverbend.cli.output import OutputFormat, print_note, print_record, print_r
 from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
-from riverbend.protocol.errors import InvalidRequestError, NotFoundError
-from riverbend.protocol.text import quote_value
+from riverbend.system.errors import InvalidRequestError, NotFoundError
+from riverbend.system.text import quote_value
 
 command = CommandGroup()
 

@@ -20,15 +20,16 @@ from riverbend.cli.options import (
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
 from riverbend.client.synchronous import Client
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.request_file import check_dataset_name
+from riverbend.model.schema import Schema, load_schema
 from riverbend.protocol.documents import get_owner
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
-from riverbend.protocol.request_file import check_dataset_name
-from riverbend.protocol.schema import Schema, load_default_schema, load_schema
+from riverbend.protocol.schema import load_default_schema
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 
 if TYPE_CHECKING:
-    from riverbend.engine.importing.importer import ImportReport
-    from riverbend.engine.importing.mapping import Mapping
+    from riverbend.importing.importer import ImportReport
+    from riverbend.importing.mapping import Mapping
 
 _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 
@@ -97,7 +98,7 @@ def import_dataset(
     output_format: OutputFormat,
 ) -> None:
     """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
-    from riverbend.engine.importing.importer import import_files
+    from riverbend.importing.importer import import_files
 
     parse_epsilon(budget, "budget", allow_zero=True)
     mapping = _load_mapping(
@@ -148,7 +149,7 @@ def import_dataset(
 
 
 def _load_mapping(name: str | None, assignments: Sequence[str], **options: Any) -> "Mapping":
-    from riverbend.engine.importing.mapping import Mapping, load_mapping
+    from riverbend.importing.mapping import Mapping, load_mapping
 
     mapping = load_mapping(name) if name else Mapping()
     changes = {field: value for field, value in options.items() if value is not None}

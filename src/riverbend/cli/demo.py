@@ -9,12 +9,12 @@ import click
 from riverbend.cli.output import print_table, print_text, show_progress
 from riverbend.cli.results import print_result
 from riverbend.cli.run import wait_for_result
-from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.client.models import Request
 from riverbend.client.synchronous import Client
-from riverbend.deploy.cluster import LocalCluster, create_temporary_cluster
+from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
 from riverbend.deploy.provisioning import ClusterSettings, get_data_owner_names
-from riverbend.protocol.errors import ConflictError, RiverbendError
+from riverbend.system.errors import ConflictError, RiverbendError
+from riverbend.views.formatting import SHORT_ID_LENGTH
 
 _TOTAL_ROWS = 3_000_000
 _PARAMETERS = {"pattern": "E11%"}

@@ -13,7 +13,7 @@ from riverbend.cli.output import OutputFormat, print_rows, print_text, show_prog
 from riverbend.client.base import check_timeout
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.configuration import parse_member
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 
 command = CommandGroup()
 

@@ -15,7 +15,8 @@ import sys
 import click
 
 from riverbend.cli.command_group import CommandGroup
-from riverbend.protocol.errors import (
+from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
@@ -23,7 +24,6 @@ from riverbend.protocol.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.protocol.version import SOFTWARE_VERSION
 
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
@@ -88,7 +88,7 @@ def run_command(arguments: list[str]) -> None:
     try:
         create_app(arguments[0] if arguments else "")(arguments, prog_name="riverbend")
     except (RiverbendError, OSError) as error:
-        from riverbend.protocol.text import escape_for_terminal
+        from riverbend.system.text import escape_for_terminal
 
         print(f"error: {escape_for_terminal(str(error), multiline=True)}", file=sys.stderr)
         sys.exit(next((code for cls, code in _EXIT_CODES.items() if isinstance(error, cls)), 1))

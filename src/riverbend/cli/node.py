@@ -22,14 +22,14 @@ from riverbend.cli.options import (
     yes_option,
 )
 from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
-from riverbend.client.formatting import format_value
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.configuration import create_node_config, parse_member
 from riverbend.deploy.diagnostics import check_node
-from riverbend.deploy.processes import get_node_command
-from riverbend.protocol.config import NodeConfig, load_config
-from riverbend.protocol.errors import NotFoundError, RiverbendError
+from riverbend.deploy.local.processes import get_node_command
+from riverbend.system.configuration import NodeConfig, load_config
+from riverbend.system.errors import NotFoundError, RiverbendError
+from riverbend.views.formatting import format_value
 
 command = CommandGroup()
 

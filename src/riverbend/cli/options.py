@@ -9,10 +9,10 @@ from typing import Any, get_args
 import click
 
 from riverbend.cli.output import OutputFormat, print_note
-from riverbend.protocol.config import IdentityFiles
-from riverbend.protocol.errors import InvalidRequestError
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
-from riverbend.protocol.text import escape_for_terminal, quote_value
+from riverbend.system.configuration import IdentityFiles
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import escape_for_terminal, quote_value
 
 _DEFAULT_TABLE_LIMIT = 50
 _DEFAULT_EXPORT_LIMIT = 1000

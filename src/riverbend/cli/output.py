@@ -14,8 +14,8 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.client.formatting import SHORT_ID_LENGTH, format_csv, format_value, is_number
-from riverbend.protocol.text import escape_for_terminal, is_printable_ascii
+from riverbend.system.text import escape_for_terminal, is_printable_ascii
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_csv, format_value, is_number
 
 OutputFormat = Literal["table", "json", "csv"]
 Row = Mapping[str, object]

@@ -18,7 +18,7 @@ from riverbend.cli.options import (
 )
 from riverbend.cli.output import OutputFormat, print_record, print_text
 from riverbend.deploy.configuration import create_profile
-from riverbend.protocol.config import Profile, load_config
+from riverbend.system.configuration import Profile, load_config
 from riverbend.transport.identity import Credentials
 
 command = CommandGroup()

@@ -39,18 +39,18 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
-from riverbend.client.formatting import SHORT_ID_LENGTH
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.synchronous import Client
-from riverbend.protocol.errors import (
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, DecisionState, RequestState
+from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, DecisionState, RequestState
-from riverbend.protocol.text import escape_for_terminal
+from riverbend.system.text import escape_for_terminal
+from riverbend.views.formatting import SHORT_ID_LENGTH
 
 command = CommandGroup()
 

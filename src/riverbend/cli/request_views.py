@@ -17,10 +17,10 @@ from riverbend.cli.output import (
     print_text,
 )
 from riverbend.cli.results import print_estimates
-from riverbend.client.formatting import format_value
 from riverbend.client.models import Dataset, Request
 from riverbend.client.request_text import list_declarations
-from riverbend.protocol.text import escape_for_terminal
+from riverbend.system.text import escape_for_terminal
+from riverbend.views.formatting import format_value
 
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck

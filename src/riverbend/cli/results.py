@@ -11,7 +11,7 @@ from riverbend.cli.output import (
     print_table,
     print_text,
 )
-from riverbend.client.formatting import Rows, describe_exclusion, tabulate_estimates
+from riverbend.views.formatting import Rows, describe_exclusion, tabulate_estimates
 
 if TYPE_CHECKING:
     from riverbend.client.result import Result

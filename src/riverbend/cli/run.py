@@ -32,10 +32,10 @@ from riverbend.cli.output import (
     show_progress,
 )
 from riverbend.cli.results import print_result
-from riverbend.client.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
-from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
+from riverbend.system.errors import RiverbendError
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 
 # The client is imported after the combiner's child has been forked, so that their imports overlap.
 if TYPE_CHECKING:

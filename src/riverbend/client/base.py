@@ -10,20 +10,20 @@ from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from riverbend.client import models
+from riverbend.model.request_file import parse_dataset_names
+from riverbend.model.statistic import check_count
 from riverbend.protocol import calls, hub_calls
 from riverbend.protocol.calls import Call, Reply
-from riverbend.protocol.config import HUB_GROUP, Profile, load_config
 from riverbend.protocol.documents import RequestDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import (
+from riverbend.system.configuration import HUB_GROUP, Profile, load_config
+from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
-from riverbend.protocol.request_file import parse_dataset_names
-from riverbend.protocol.statistic import check_count
-from riverbend.protocol.text import quote_value
+from riverbend.system.text import quote_value
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Endpoint, GroupClient
 from riverbend.transport.identity import Credentials, Role
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from riverbend.protocol import owner_calls
 from riverbend.protocol.calls import Call, Reply
-from riverbend.protocol.errors import ConflictError
+from riverbend.system.errors import ConflictError
 
 _MAX_ATTEMPT_COUNT = 20
 

@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 from riverbend.aggregator.description import describe_range
-from riverbend.protocol.expressions import BOOLEAN, Constant, Expression, Operation, Operator
-from riverbend.protocol.release import CellTable, Component
-from riverbend.protocol.statistic import ParameterValue
+from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, Operator
+from riverbend.model.release import CellTable, Component
+from riverbend.model.statistic import ParameterValue
 from riverbend.query.plan import Aggregation, Contribution, Plan
 
 if TYPE_CHECKING:
-    from riverbend.engine.snapshot import Snapshot
+    from riverbend.storage.snapshot import Snapshot
 
 _NO_BOUND = 2**31 - 1
 

@@ -7,20 +7,20 @@ from riverbend.client.base import BaseClient
 from riverbend.client.changes import make_change
 from riverbend.client.releases import Release
 from riverbend.client.researcher import Epsilon
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.statistic import check_count
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import (
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
 )
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
-from riverbend.protocol.statistic import check_count
-from riverbend.protocol.text import check_prose, quote_value
+from riverbend.system.text import check_prose, quote_value
 
 # "default" restores the default escrow allowance, or removes a cap.
 PolicyAmount = Epsilon | Literal["default"] | None

@@ -11,18 +11,18 @@ import msgspec
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
-from riverbend.client import display
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
-from riverbend.protocol.cores import count_cores
-from riverbend.protocol.epsilon import to_decimal
-from riverbend.protocol.request_file import RequestDraft
-from riverbend.protocol.schema import Schema
-from riverbend.protocol.statistic import (
+from riverbend.model.epsilon import to_decimal
+from riverbend.model.request_file import RequestDraft
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import (
     EncodedParameters,
     check_count,
     decode_parameters,
     encode_parameters,
 )
+from riverbend.system.cores import count_cores
+from riverbend.views import display
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
@@ -72,8 +72,8 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
 def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.engine.fallback import get_fallback_reason
+    from riverbend.query.analysis.warnings import list_warnings
     from riverbend.query.compiler import compile_statistic
-    from riverbend.query.warnings import list_warnings
 
     plan = compile_statistic(draft.statistic, schema)
     release = plan.release
@@ -102,10 +102,10 @@ def dry_run_draft(
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
     from riverbend.engine.executor import prepare_statistic
-    from riverbend.engine.snapshot import open_snapshot
     from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise
     from riverbend.query.compiler import compile_statistic
+    from riverbend.storage.snapshot import open_snapshot
 
     check_count(row_count, "row_count", MAX_DRY_RUN_ROWS)
     plan = compile_statistic(draft.statistic, schema)

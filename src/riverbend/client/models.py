@@ -6,14 +6,14 @@ from typing import TypeVar
 
 import msgspec
 
-from riverbend.client import display
+from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import EncodedParameters
 from riverbend.privacy.accountant import Accountant, compute_cost, convert_to_epsilon
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.epsilon import parse_epsilon, to_decimal
-from riverbend.protocol.schema import Schema
-from riverbend.protocol.statistic import EncodedParameters
+from riverbend.views import display
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 Item = TypeVar("Item", bound=msgspec.Struct)

@@ -10,14 +10,14 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from riverbend.client.base import BaseClient
 from riverbend.client.changes import make_change
 from riverbend.client.researcher import Epsilon
-from riverbend.engine.snapshot_format import MANIFEST_NAME
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.request_file import check_dataset_name, parse_dataset_names
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.calls import Call, Reply
-from riverbend.protocol.config import HUB_GROUP, Member
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
-from riverbend.protocol.files import read_file
-from riverbend.protocol.request_file import check_dataset_name, parse_dataset_names
+from riverbend.storage.format import MANIFEST_NAME
+from riverbend.system.configuration import HUB_GROUP, Member
+from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.system.files import read_file
 from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import load_certificate
 

@@ -6,14 +6,14 @@ from decimal import Decimal
 from typing import Any
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
-from riverbend.client import display
 from riverbend.client.models import Debit
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.expressions import decode_value
+from riverbend.model.release import Component
+from riverbend.model.scalars import format_scalar
+from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import RequestDocument
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.expressions import decode_value
-from riverbend.protocol.release import Component
-from riverbend.protocol.scalars import format_scalar
-from riverbend.protocol.statistic import decode_parameters
+from riverbend.views import display
 
 _COMPONENT_NOUNS = {
     "count": "count",

@@ -5,9 +5,9 @@ import difflib
 
 from riverbend.client.base import BaseClient
 from riverbend.client.models import Request
-from riverbend.protocol.epsilon import format_epsilon
-from riverbend.protocol.scalars import format_scalar
-from riverbend.protocol.statistic import KeyDomain, ParameterDomain
+from riverbend.model.epsilon import format_epsilon
+from riverbend.model.scalars import format_scalar
+from riverbend.model.statistic import KeyDomain, ParameterDomain
 
 # difflib's time is at least quadratic in the lines that match. This many steps take up to 2 s.
 _MAX_DIFF_STEPS = 20_000_000

@@ -17,25 +17,25 @@ from riverbend.aggregator.combiner import Combiner
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
-from riverbend.protocol import documents, hub_calls
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
-from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import (
-    ConflictError,
-    InvalidRequestError,
-    PermissionDeniedError,
-    UnavailableError,
-)
-from riverbend.protocol.request_file import (
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.request_file import (
     RequestDraft,
     RequestSource,
     load_request_draft,
     parse_dataset_names,
 )
-from riverbend.protocol.schema import Schema
-from riverbend.protocol.statistic import check_count, encode_parameters
-from riverbend.protocol.text import check_prose, quote_value
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import check_count, encode_parameters
+from riverbend.protocol import documents, hub_calls
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from riverbend.system.text import check_prose, quote_value
 
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck

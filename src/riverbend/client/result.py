@@ -7,15 +7,15 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combiner import Combination, Combiner
 from riverbend.aggregator.verification import verify_partial
-from riverbend.client import display
-from riverbend.client.formatting import format_csv, tabulate_estimates
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import open_envelope, read_values
-from riverbend.protocol.errors import PermissionDeniedError
 from riverbend.protocol.hub_calls import RunStatus
+from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
+from riverbend.views import display
+from riverbend.views.formatting import format_csv, tabulate_estimates
 
 if TYPE_CHECKING:
     import pandas
@@ -98,7 +98,7 @@ class Result:
 
     def plot(self, *columns: str) -> "Figure":
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
-        from riverbend.client.plotting import plot_result
+        from riverbend.views.plotting import plot_result
 
         return plot_result(self, columns)
 

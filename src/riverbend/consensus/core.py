@@ -25,7 +25,7 @@ from riverbend.consensus.records import (
     SnapshotInfo,
     WriteBatch,
 )
-from riverbend.protocol.config import Member
+from riverbend.system.configuration import Member
 
 # Vouching may start a history that conflicts with a lost one. The term jumps by a random multiple
 # of this number, so that an index and a term still identify one entry.

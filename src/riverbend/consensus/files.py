@@ -5,7 +5,7 @@ import struct
 import zlib
 from pathlib import Path
 
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError
 
 FORMAT_VERSION = 1
 _PREFIX = struct.Struct("!8sI")

@@ -14,7 +14,7 @@ from riverbend.consensus.timing import (
     RESPONSE_INTERVAL_SECONDS,
     SUBSCRIPTION_SECONDS,
 )
-from riverbend.protocol.config import Member
+from riverbend.system.configuration import Member
 
 if TYPE_CHECKING:
     from riverbend.consensus.core import RaftCore

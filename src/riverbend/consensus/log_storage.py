@@ -20,7 +20,7 @@ import msgspec
 from riverbend.consensus import files
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import Entry, WriteBatch
-from riverbend.protocol.files import replace_file, sync_path
+from riverbend.system.files import replace_file, sync_path
 
 SEGMENT_BYTES = 8 * 2**20
 # Bounds the time to load a log of small entries, and the memory for their locations.

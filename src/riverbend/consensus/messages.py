@@ -3,7 +3,7 @@
 import msgspec
 
 from riverbend.consensus.records import DiskStatus, Entry, Position
-from riverbend.protocol.config import Member
+from riverbend.system.configuration import Member
 
 
 class Message(msgspec.Struct, array_like=True, kw_only=True, gc=False):

@@ -14,8 +14,8 @@ from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import HEARTBEAT_SECONDS, SUBSCRIPTION_RENEWAL_SECONDS, Clock
-from riverbend.protocol.config import Member
-from riverbend.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from riverbend.system.configuration import Member
+from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 
 MAX_COMMAND_BYTES = 32 * 2**20
 _MAX_CACHED_BYTES = 96 * 2**20

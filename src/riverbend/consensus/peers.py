@@ -15,9 +15,9 @@ from typing import Any, Literal
 import msgspec
 
 from riverbend.consensus import messages
-from riverbend.protocol.config import Member, NodeConfig
 from riverbend.protocol.encoding import Count, decode_union, encode
-from riverbend.protocol.errors import PermissionDeniedError, RiverbendError, UnavailableError
+from riverbend.system.configuration import Member, NodeConfig
+from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.transport import sockets
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection

@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from riverbend.protocol.config import Member
+from riverbend.system.configuration import Member
 
 _ENTRY_OVERHEAD_BYTES = 128
 

@@ -24,9 +24,9 @@ from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import build_status, get_role
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
-from riverbend.protocol.config import Member, NodeConfig, split_address
-from riverbend.protocol.errors import RiverbendError, UnavailableError
 from riverbend.protocol.replica_status import ReplicaStatus
+from riverbend.system.configuration import Member, NodeConfig, split_address
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 

@@ -7,8 +7,8 @@ from typing import TypeAlias
 
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore
-from riverbend.protocol.config import Member
-from riverbend.protocol.errors import ConflictError, RiverbendError, UnavailableError
+from riverbend.system.configuration import Member
+from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 
 MAX_FORWARDED_BYTES = 32 * 2**20
 _MAX_BATCH_BYTES = 2**20

@@ -12,7 +12,7 @@ from riverbend.consensus.peers import PeerNetwork, SnapshotRequest, wait_for_rep
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.storage import Storage
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.rpc import Connection
 
 # A checkpoint starts at any of these amounts of work, which bounds the replay after a restart.

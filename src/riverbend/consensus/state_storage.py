@@ -26,7 +26,7 @@ from riverbend.consensus.page_checksum import (
     read_last_commit,
 )
 from riverbend.consensus.records import SnapshotInfo
-from riverbend.protocol.files import replace_file, sync_path
+from riverbend.system.files import replace_file, sync_path
 
 _MAGIC = b"RBSTATE_"
 # The generation, which names the database file, and that file's checksum.

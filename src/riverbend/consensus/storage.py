@@ -16,8 +16,8 @@ from riverbend.consensus.log_storage import LogStorage, RecordLocation
 from riverbend.consensus.records import HardState, Position, WriteBatch
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.witness import Witness
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.files import replace_file, sync_path, try_lock_file
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.files import replace_file, sync_path, try_lock_file
 
 _logger = logging.getLogger(__name__)
 

@@ -8,18 +8,18 @@ from decimal import Decimal
 from aiohttp import web
 
 from riverbend.audit.export import stream_ledger
-from riverbend.client.formatting import SHORT_ID_LENGTH, format_csv, tabulate_estimates
 from riverbend.client.models import Budget, Request
 from riverbend.client.request_text import list_declarations
-from riverbend.console.drawing import draw_spending
 from riverbend.console.pages import PAGE_SIZE, Notice, Page, get_download_headers
-from riverbend.protocol.errors import (
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.views.drawing import draw_spending
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_csv, tabulate_estimates
 
 routes = web.RouteTableDef()
 

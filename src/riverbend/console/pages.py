@@ -14,9 +14,9 @@ from aiohttp import web
 from markupsafe import Markup, escape
 
 from riverbend.client.asynchronous import AsyncClient
-from riverbend.client.formatting import describe_exclusion, format_value, is_number
-from riverbend.protocol import errors
-from riverbend.protocol.text import escape_for_terminal, format_count, quote_value
+from riverbend.system import errors
+from riverbend.system.text import escape_for_terminal, format_count, quote_value
+from riverbend.views.formatting import describe_exclusion, format_value, is_number
 
 T = TypeVar("T")
 

@@ -10,10 +10,10 @@ from aiohttp import web
 from riverbend.aggregator.description import describe_release, estimate_errors
 from riverbend.client.request_text import diff_requests, find_earlier_request, list_declarations
 from riverbend.console.pages import PAGE_SIZE, Notice, Page
-from riverbend.protocol.errors import InvalidRequestError, NotFoundError
+from riverbend.model.statistic import describe_domain
 from riverbend.protocol.hub_calls import RequestState
-from riverbend.protocol.statistic import describe_domain
-from riverbend.protocol.text import quote_value
+from riverbend.system.errors import InvalidRequestError, NotFoundError
+from riverbend.system.text import quote_value
 
 routes = web.RouteTableDef()
 

@@ -7,10 +7,7 @@ from typing import Any
 from aiohttp import web
 
 from riverbend.audit.export import format_result
-from riverbend.client.charts import build_chart, list_chart_columns
-from riverbend.client.formatting import SHORT_ID_LENGTH, Rows, tabulate_estimates
 from riverbend.client.models import Dataset
-from riverbend.console.drawing import draw_chart
 from riverbend.console.pages import (
     PAGE_SIZE,
     Notice,
@@ -19,12 +16,15 @@ from riverbend.console.pages import (
     get_error_status,
 )
 from riverbend.console.requests import render_request
+from riverbend.model.request_file import parse_request_text
+from riverbend.model.scalars import parse_decimal
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, check_deadline
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
-from riverbend.protocol.request_file import parse_request_text
-from riverbend.protocol.scalars import parse_decimal
+from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
+from riverbend.views.charts import build_chart, list_chart_columns
+from riverbend.views.drawing import draw_chart
+from riverbend.views.formatting import SHORT_ID_LENGTH, Rows, tabulate_estimates
 
 routes = web.RouteTableDef()
 

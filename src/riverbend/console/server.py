@@ -17,8 +17,8 @@ from aiohttp.typedefs import Handler
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.console import data_owners, operators, requests, researchers
 from riverbend.console.pages import CONSOLE, Console, Page, get_error_status
-from riverbend.protocol.errors import InvalidRequestError, RiverbendError
-from riverbend.protocol.request_file import MAX_REQUEST_BYTES
+from riverbend.model.request_file import MAX_REQUEST_BYTES
+from riverbend.system.errors import InvalidRequestError, RiverbendError
 
 _logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_SECONDS = 10.0

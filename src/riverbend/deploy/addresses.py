@@ -3,7 +3,7 @@
 import secrets
 import socket
 
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 _PORTS = range(10_000, 32_768)

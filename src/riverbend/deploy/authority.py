@@ -22,9 +22,9 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from riverbend.deploy.files import write_private_file
-from riverbend.protocol.config import HUB_GROUP, IdentityFiles
-from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
-from riverbend.protocol.files import read_file, replace_file, sync_path
+from riverbend.system.configuration import HUB_GROUP, IdentityFiles
+from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.system.files import read_file, replace_file, sync_path
 from riverbend.transport.identity import ROLES, load_certificate
 
 CONSORTIUM_GROUP = "consortium"

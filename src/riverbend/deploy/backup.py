@@ -18,14 +18,14 @@ import msgspec
 
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
-from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.errors import (
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
     UnavailableError,
 )
-from riverbend.protocol.files import hash_file, sync_path, try_lock_file
+from riverbend.system.files import hash_file, sync_path, try_lock_file
 
 _DESCRIPTION_NAME = "backup.json"
 # The state comes before the log, so that the copied log reaches at least as far as the state.

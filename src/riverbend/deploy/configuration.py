@@ -15,7 +15,8 @@ from riverbend.deploy.authority import (
     get_subject,
 )
 from riverbend.deploy.files import write_config
-from riverbend.protocol.config import (
+from riverbend.model.statistic import check_distinct
+from riverbend.system.configuration import (
     HUB_GROUP,
     IdentityFiles,
     Member,
@@ -23,8 +24,7 @@ from riverbend.protocol.config import (
     Profile,
     split_address,
 )
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.statistic import check_distinct
+from riverbend.system.errors import InvalidRequestError
 from riverbend.transport.identity import Credentials, load_certificate
 
 MIN_REPLICA_COUNT = 3

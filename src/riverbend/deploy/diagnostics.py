@@ -17,8 +17,8 @@ from riverbend.deploy.backup import is_node_running
 from riverbend.deploy.configuration import validate_node_config, verify_identity
 from riverbend.deploy.probes import probe_node, probe_nodes
 from riverbend.protocol.calls import NodeStatus
-from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig, get_node_role
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Credentials, load_certificate
 from riverbend.transport.sockets import bind_socket, dial
 
@@ -117,8 +117,8 @@ def _check_witness(config: NodeConfig) -> Finding:
 
 
 def _check_snapshots(directory: Path) -> Iterator[Finding]:
-    from riverbend.engine.snapshot import open_snapshot
-    from riverbend.engine.snapshot_format import SnapshotError
+    from riverbend.storage.format import SnapshotError
+    from riverbend.storage.snapshot import open_snapshot
 
     paths = sorted(directory.glob("[0-9a-f]" * 64))
     if not paths:

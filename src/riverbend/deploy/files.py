@@ -5,8 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from riverbend.protocol.config import IdentityFiles
-from riverbend.protocol.errors import ConflictError
+from riverbend.system.configuration import IdentityFiles
+from riverbend.system.errors import ConflictError
 
 
 def write_private_file(path: Path, content: bytes) -> None:

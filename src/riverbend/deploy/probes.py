@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 
 from riverbend.protocol.calls import GetNodeStatus, NodeStatus
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import Credentials
 

@@ -17,12 +17,13 @@ from riverbend.deploy.configuration import (
     write_profile,
 )
 from riverbend.deploy.files import write_config
-from riverbend.protocol.config import HUB_GROUP, Member, NodeConfig, get_node_role
-from riverbend.protocol.cores import count_cores
-from riverbend.protocol.epsilon import parse_epsilon
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import Schema, load_default_schema
-from riverbend.protocol.statistic import check_count
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import check_count
+from riverbend.protocol.schema import load_default_schema
+from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
+from riverbend.system.cores import count_cores
+from riverbend.system.errors import InvalidRequestError
 
 MAX_HOSPITAL_COUNT = 1_000
 MAX_RESEARCHER_COUNT = 100_000

@@ -113,7 +113,7 @@ def match_tree(
     mask: Vector | int,
     /,
 ) -> Vector:
-    """Like match_range, for `length` rows of a wavelet tree (see snapshot_trees.py)."""
+    """Like match_range, for `length` rows of a wavelet tree (see storage/trees.py)."""
 
 def match_planes(
     truth_table: int, mask: Vector | int, a: Vector, b: Vector, c: Vector, /

@@ -19,13 +19,13 @@ from riverbend.engine.operators.sharing import SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
 from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
 from riverbend.engine.scalars.operands import draw_serial_number
-from riverbend.engine.snapshot import Snapshot
-from riverbend.engine.snapshot_format import SnapshotError
 from riverbend.engine.vectors import UnsupportedError
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.expressions import Parameter
-from riverbend.protocol.release import MAX_PATIENT_COUNT
+from riverbend.model.expressions import Parameter
+from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.query.plan import Plan, walk_plan
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import Snapshot
+from riverbend.system.errors import InvalidRequestError
 
 # A block grows or shrinks until its intermediate results take about this many bytes.
 # Twice the L2 cache, within the sizes that were measured (journal/engine-execution.md).
@@ -73,7 +73,7 @@ class PreparedStatistic:
         except _FALLBACK_ERRORS:
             # The traceback holds the failed execution's memory until this block ends.
             pass
-        from riverbend.engine import reference
+        from riverbend.engine.reference import executor as reference
 
         limit_static_cache(self, self._static_cache)
         gc.collect()

@@ -1,7 +1,7 @@
 """Predicts from a plan alone whether DuckDB executes it. It imports no kernels, for clients."""
 
-from riverbend.protocol.expressions import Call, Column, walk_expression
-from riverbend.protocol.relations import Aggregate, WindowFunction
+from riverbend.model.expressions import Call, Column, walk_expression
+from riverbend.model.relations import Aggregate, WindowFunction
 from riverbend.query.plan import Plan, walk_plan
 
 

@@ -15,23 +15,23 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from riverbend.engine.snapshot_segment import WrittenSegment
-from riverbend.engine.snapshot_writer import (
+from riverbend.model.schema import Schema
+from riverbend.storage.segment import WrittenSegment
+from riverbend.storage.writer import (
     SEGMENT_ROW_COUNT,
     create_staging_directory,
     get_segment_path,
     publish_snapshot,
 )
-from riverbend.engine.synthetic_data.rows import generate_block, split_blocks
-from riverbend.engine.synthetic_data.segments import (
+from riverbend.synthetic.rows import generate_block, split_blocks
+from riverbend.synthetic.segments import (
     SegmentTask,
     SegmentWorker,
     plan_synthetic_layout,
     write_synthetic_segment,
 )
-from riverbend.protocol.cores import count_cores
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.schema import Schema
+from riverbend.system.cores import count_cores
+from riverbend.system.errors import InvalidRequestError
 
 # With these, 1.2 billion rows in 40 hospitals range from 5 to 150 million.
 _MAX_SIZE_RATIO = 30

@@ -13,9 +13,9 @@ from dataclasses import dataclass
 
 from riverbend.hub.runs import Run
 from riverbend.hub.state import HubState
-from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import RunDocument, get_owner
-from riverbend.protocol.errors import OverloadedError
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import OverloadedError
 
 # An owner may have this many open runs whatever its speed, so that a burst is never delayed.
 UNTIMED_RUN_COUNT = 900

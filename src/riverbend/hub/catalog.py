@@ -8,8 +8,8 @@ from riverbend.hub.state import HubState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
-from riverbend.protocol.text import quote_value
+from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 
 _MAX_INTEGRATION_HINTS = 256

@@ -11,7 +11,7 @@ import contextlib
 from riverbend.hub.commands import CloseRun
 from riverbend.hub.runs import Run
 from riverbend.node.base import Node, get_unix_milliseconds
-from riverbend.protocol.errors import UnavailableError
+from riverbend.system.errors import UnavailableError
 
 # A follower gives the leader this long to close a run first.
 _FOLLOWER_DELAY_SECONDS = 0.2

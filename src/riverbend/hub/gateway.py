@@ -13,16 +13,16 @@ from dataclasses import dataclass
 
 from riverbend.hub import gateway_messages
 from riverbend.hub.request_cache import CacheableCall, RequestCache
+from riverbend.model.release import validate_release
+from riverbend.model.request_file import validate_draft
+from riverbend.model.statistic import check_count
 from riverbend.node.children import run_template
 from riverbend.node.service import limit_connection
 from riverbend.protocol import calls, hub_calls
-from riverbend.protocol.config import NodeConfig
 from riverbend.protocol.documents import MAX_RUN_BYTES, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
-from riverbend.protocol.release import validate_release
-from riverbend.protocol.request_file import validate_draft
-from riverbend.protocol.statistic import check_count
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.transport.identity import Credentials, DocumentKind, check_signature
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import listen

@@ -18,11 +18,11 @@ from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.node.histogram import DurationHistogram
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
-from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.cores import count_cores
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
-from riverbend.transport.monitoring import Metric, Sample
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.cores import count_cores
+from riverbend.system.monitoring import Metric, Sample
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket
 

@@ -9,7 +9,7 @@ from riverbend.hub import commands
 from riverbend.hub.report_batches import ReportBatcher
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.errors import ConflictError
+from riverbend.system.errors import ConflictError
 from riverbend.transport.identity import Identity
 
 if TYPE_CHECKING:

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 
 from riverbend.hub import commands
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import RiverbendError
 from riverbend.protocol.hub_calls import Answer, Report
+from riverbend.system.errors import RiverbendError
 
 if TYPE_CHECKING:
     from riverbend.hub.node import HubNode

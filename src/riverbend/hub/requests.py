@@ -11,7 +11,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 
 TABLES = """
 CREATE TABLE requests (

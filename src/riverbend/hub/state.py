@@ -9,8 +9,8 @@ from riverbend.hub.runs import Run
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.errors import ConflictError, PermissionDeniedError, RiverbendError
 from riverbend.protocol.hub_calls import Outcome, Report, Session
+from riverbend.system.errors import ConflictError, PermissionDeniedError, RiverbendError
 
 _TABLES = """
 CREATE TABLE owners (name TEXT PRIMARY KEY, session INTEGER, nonce BLOB);

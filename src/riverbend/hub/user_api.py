@@ -14,13 +14,13 @@ from riverbend.node.counts import decrement_count
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.errors import (
+from riverbend.system.errors import (
     NotFoundError,
     OverloadedError,
     PermissionDeniedError,
     UnavailableError,
 )
-from riverbend.protocol.text import quote_value
+from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity, Role
 
 if TYPE_CHECKING:

@@ -15,21 +15,21 @@ from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
-from riverbend.protocol.config import (
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.configuration import (
     HUB_GROUP,
     NodeConfig,
     get_node_role,
 )
-from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import (
+from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.monitoring import Metric, Sample, start_monitoring
 from riverbend.transport.identity import ROLES, Credentials, Identity
-from riverbend.transport.monitoring import Metric, Sample, start_monitoring
 
 _logger = logging.getLogger(__name__)
 _CATCH_UP_RETRY_SECONDS = 0.1

@@ -25,9 +25,9 @@ from riverbend.node.memory import (
     release_memory,
     release_memory_when_idle,
 )
-from riverbend.protocol.config import NodeConfig, load_config
+from riverbend.system.configuration import NodeConfig, load_config
+from riverbend.system.monitoring import configure_logging
 from riverbend.transport.identity import Credentials
-from riverbend.transport.monitoring import configure_logging
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import attach_socket
 

@@ -3,7 +3,7 @@
 import bisect
 import itertools
 
-from riverbend.transport.monitoring import Metric, Sample
+from riverbend.system.monitoring import Metric, Sample
 
 _BOUNDS_SECONDS = (0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0)
 

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from riverbend.node.counts import decrement_count
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import decode_union, encode
-from riverbend.protocol.errors import (
+from riverbend.system.errors import (
     OverloadedError,
     PermissionDeniedError,
     RiverbendError,

@@ -11,10 +11,10 @@ import uvloop
 
 from riverbend.node.children import fork_template
 from riverbend.node.memory import configure_allocators
-from riverbend.protocol.config import NodeConfig, load_config
-from riverbend.protocol.errors import InvalidRequestError, RiverbendError
-from riverbend.protocol.files import try_lock_file
-from riverbend.transport.monitoring import configure_logging
+from riverbend.system.configuration import NodeConfig, load_config
+from riverbend.system.errors import InvalidRequestError, RiverbendError
+from riverbend.system.files import try_lock_file
+from riverbend.system.monitoring import configure_logging
 
 if TYPE_CHECKING:
     from riverbend.node.base import Node

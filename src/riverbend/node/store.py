@@ -5,7 +5,7 @@ import sqlite3
 import msgspec
 
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import RiverbendError
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
 STATE_FORMAT_VERSION = 1

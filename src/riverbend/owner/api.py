@@ -7,23 +7,24 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from riverbend.model.epsilon import validate_epsilon
+from riverbend.model.request_file import check_dataset_name
+from riverbend.model.schema import validate_schema
 from riverbend.node.base import get_unix_milliseconds
-from riverbend.owner import commands, tasks
+from riverbend.owner.compute import tasks
+from riverbend.owner.state import commands
 from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.epsilon import validate_epsilon
-from riverbend.protocol.errors import (
+from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, DatasetEntry
+from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
-from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, DatasetEntry
-from riverbend.protocol.request_file import check_dataset_name
-from riverbend.protocol.schema import validate_schema
-from riverbend.protocol.text import check_prose
+from riverbend.system.text import check_prose
 from riverbend.transport.identity import Identity, Role
 
 if TYPE_CHECKING:

@@ -11,19 +11,19 @@ from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
 from riverbend.node.waiters import Waiters
 from riverbend.owner.api import OwnerApi
-from riverbend.owner.commands import is_debit_command
-from riverbend.owner.dispatcher import Dispatcher
+from riverbend.owner.compute.dispatcher import Dispatcher
+from riverbend.owner.compute.worker_pool import MAX_PREPARED_COUNT, WorkerPool
+from riverbend.owner.leader.session import serve_as_leader
 from riverbend.owner.peers import Peers
-from riverbend.owner.session import serve_as_leader
 from riverbend.owner.snapshots import SnapshotStore
-from riverbend.owner.state import OwnerState
-from riverbend.owner.worker_pool import MAX_PREPARED_COUNT, WorkerPool
+from riverbend.owner.state.commands import is_debit_command
+from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.accountant import convert_to_epsilon
-from riverbend.protocol.config import HUB_GROUP, NodeConfig
-from riverbend.protocol.cores import count_cores
-from riverbend.protocol.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
+from riverbend.system.cores import count_cores
+from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.monitoring import Metric, Sample
 from riverbend.transport.group import GroupClient
-from riverbend.transport.monitoring import Metric, Sample
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket, listen
 

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.waiters import Waiters
-from riverbend.owner import tasks
-from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.errors import RiverbendError
+from riverbend.owner.compute import tasks
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import Credentials
 

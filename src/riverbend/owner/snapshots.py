@@ -15,18 +15,18 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from riverbend.engine.snapshot_format import (
+from riverbend.owner.compute import tasks
+from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
+from riverbend.storage.format import (
     MANIFEST_NAME,
     Manifest,
     SnapshotError,
     parse_manifest,
     verify_segment_hashes,
 )
-from riverbend.owner import tasks
-from riverbend.protocol.config import NodeConfig
-from riverbend.protocol.errors import NotFoundError, UnavailableError
-from riverbend.protocol.files import sync_path
-from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import NotFoundError, UnavailableError
+from riverbend.system.files import sync_path
 from riverbend.transport.group import Endpoint
 
 _logger = logging.getLogger(__name__)

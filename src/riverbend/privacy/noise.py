@@ -23,8 +23,8 @@ from opendp.measurements import make_laplace
 from opendp.metrics import l1_distance
 from opendp.mod import enable_features
 
+from riverbend.model.release import ReleaseSpec
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.release import ReleaseSpec
 
 # OpenDP has not finished its review of make_laplace, and so requires this flag.
 enable_features("contrib")

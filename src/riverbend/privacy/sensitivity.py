@@ -7,9 +7,9 @@ scale sensitivity * m / epsilon makes that vector (epsilon / m)-DP and the parti
 
 import math
 
-from riverbend.protocol.epsilon import UNITS_PER_EPSILON, validate_epsilon
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.release import Component, ReleaseSpec
+from riverbend.model.epsilon import UNITS_PER_EPSILON, validate_epsilon
+from riverbend.model.release import Component, ReleaseSpec
+from riverbend.system.errors import InvalidRequestError
 
 
 def compute_sensitivity(component: Component) -> int:

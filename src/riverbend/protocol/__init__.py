@@ -1,1 +1,1 @@
-"""Documents, messages and their encodings."""
+"""Signed documents, calls and ledger records."""

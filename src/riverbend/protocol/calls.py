@@ -5,9 +5,9 @@ from typing import Any, Generic, TypeVar, get_args
 
 import msgspec
 
-from riverbend.protocol.config import Member
 from riverbend.protocol.encoding import Name, decode_union
 from riverbend.protocol.replica_status import ReplicaStatus
+from riverbend.system.configuration import Member
 
 Reply = TypeVar("Reply")
 

@@ -5,13 +5,13 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from riverbend.model.epsilon import format_epsilon, validate_epsilon
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.request_file import RequestDraft
+from riverbend.model.statistic import EncodedParameters, ParameterValue, decode_parameters
 from riverbend.protocol.encoding import Count, Name, Reason, Signed, encode
-from riverbend.protocol.epsilon import format_epsilon, validate_epsilon
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
-from riverbend.protocol.release import ReleaseSpec
-from riverbend.protocol.request_file import RequestDraft
-from riverbend.protocol.statistic import EncodedParameters, ParameterValue, decode_parameters
-from riverbend.protocol.text import quote_value
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.text import quote_value
 
 DEFAULT_DEADLINE_SECONDS = 30
 MAX_DEADLINE_SECONDS = 86_400

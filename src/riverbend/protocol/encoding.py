@@ -5,7 +5,7 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError
 
 T = TypeVar("T")
 

@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from riverbend.protocol.documents import PartialDocument
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.protocol.values import pack_values, unpack_values
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 SALT_BYTES = 16

@@ -9,10 +9,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from riverbend.model.schema import Schema
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import Policy
-from riverbend.protocol.schema import Schema
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.

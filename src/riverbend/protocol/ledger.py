@@ -5,10 +5,10 @@ from typing import Literal
 
 import msgspec
 
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.schema import Schema
-from riverbend.protocol.statistic import EncodedParameters
 
 GENESIS_HASH = bytes(32)
 DEFAULT_BUDGET = 10 * 10**9

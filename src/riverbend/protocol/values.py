@@ -7,7 +7,7 @@ sealed partial would then tell the hub the magnitude of values that may never be
 import struct
 from collections.abc import Sequence
 
-from riverbend.protocol.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError
 
 _FORMAT_VERSION = 1
 _VALUE_BYTES = 8

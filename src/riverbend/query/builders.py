@@ -4,7 +4,7 @@ import datetime
 from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 
-from riverbend.protocol.expressions import (
+from riverbend.model.expressions import (
     BOOLEAN,
     DATE,
     DOUBLE,
@@ -20,10 +20,10 @@ from riverbend.protocol.expressions import (
     encode_value,
     get_column_names,
 )
-from riverbend.protocol.schema import MAX_SCALE
-from riverbend.query.evaluation import evaluate_constants
+from riverbend.model.schema import MAX_SCALE
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.refusals import RefusalError
+from riverbend.query.render.evaluation import evaluate_constants
 
 TRUE = Constant(True, BOOLEAN)
 FALSE = Constant(False, BOOLEAN)

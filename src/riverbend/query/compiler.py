@@ -5,33 +5,34 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from riverbend.protocol.expressions import Column, get_column_names
-from riverbend.protocol.relations import Relation, Scan, walk_relation
-from riverbend.protocol.release import (
+from riverbend.model.expressions import Column, get_column_names
+from riverbend.model.relations import Relation, Scan, walk_relation
+from riverbend.model.release import (
     MAX_CELL_TABLES,
     MAX_COMPONENTS,
     MAX_PARTIAL_VALUES,
     OutputColumn,
     ReleaseSpec,
 )
-from riverbend.protocol.schema import Schema
-from riverbend.protocol.statistic import Statistic, validate_statistic
-from riverbend.query import limits, optimizer
-from riverbend.query.cardinality import list_coefficients
-from riverbend.query.declarations import Declarations
-from riverbend.query.expression_binder import bind_expression
-from riverbend.query.join_rewrites import lower_output_joins, rewrite_patient_joins
-from riverbend.query.memory import MemoryAnalysis
-from riverbend.query.noise_flow import find_noised_names
-from riverbend.query.normalization import normalize_query
-from riverbend.query.parsing import parse_sql
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic, validate_statistic
+from riverbend.query import limits
+from riverbend.query.analysis.cardinality import list_coefficients
+from riverbend.query.analysis.memory import MemoryAnalysis
+from riverbend.query.analysis.noise_flow import find_noised_names
+from riverbend.query.binder.declarations import Declarations
+from riverbend.query.binder.expressions import bind_expression
+from riverbend.query.binder.normalization import normalize_query
+from riverbend.query.binder.queries import bind_query
+from riverbend.query.binder.scopes import Binders, BoundQuery, Compilation, Environment, open_block
+from riverbend.query.binder.sources import check_table_names
+from riverbend.query.binder.subqueries import bind_subquery
+from riverbend.query.optimizer import passes as optimizer
+from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_patient_joins
 from riverbend.query.plan import Aggregation, Plan
-from riverbend.query.queries import bind_query
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.rewriting import list_expressions
-from riverbend.query.scopes import Binders, BoundQuery, Compilation, Environment, open_block
-from riverbend.query.sources import check_table_names
-from riverbend.query.subqueries import bind_subquery
+from riverbend.query.syntax.parsing import parse_sql
 
 
 def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from riverbend.protocol.expressions import BOOLEAN, DATE, DOUBLE, INTEGER, TEXT, ValueType
+from riverbend.model.expressions import BOOLEAN, DATE, DOUBLE, INTEGER, TEXT, ValueType
 
 
 class Signature(NamedTuple):

@@ -1,6 +1,6 @@
 """The checked plan of a statistic: what an owner executes in place of the SQL text.
 
-The operators are in protocol/relations.py and the expressions in protocol/expressions.py. The
+The operators are in model/relations.py and the expressions in model/expressions.py. The
 compiler pushes filters down to the scans and removes unused columns; it leaves parameters symbolic.
 """
 
@@ -8,9 +8,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from riverbend.protocol.expressions import Expression
-from riverbend.protocol.relations import Relation
-from riverbend.protocol.release import CellTable, ReleaseSpec
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Relation
+from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
 
 

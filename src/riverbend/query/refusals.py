@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from sqlglot import ErrorLevel, exp
 
-from riverbend.protocol.errors import InvalidRequestError
-from riverbend.protocol.text import escape_for_terminal
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import escape_for_terminal
 
 _MAX_QUOTE_LENGTH = 160
 _MAX_REASON_LENGTH = 2000

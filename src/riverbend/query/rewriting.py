@@ -5,8 +5,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from riverbend.protocol.expressions import Expression
-from riverbend.protocol.relations import Join, Relation, UnionAll
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Join, Relation, UnionAll
 
 Part = TypeVar("Part")
 

@@ -8,8 +8,8 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.errors import PermissionDeniedError
 from riverbend.protocol.ledger import IntegrationEntry
+from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
 
 

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.errors import InvalidRequestError, OverloadedError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import dial

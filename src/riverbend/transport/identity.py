@@ -20,10 +20,10 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 from OpenSSL import SSL
 
-from riverbend.protocol.config import IdentityFiles
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.errors import InvalidRequestError, PermissionDeniedError
-from riverbend.protocol.files import read_file
+from riverbend.system.configuration import IdentityFiles
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.files import read_file
 from riverbend.transport.tls import create_context
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]

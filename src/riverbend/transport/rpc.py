@@ -15,10 +15,10 @@ from typing import Any, cast
 import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from riverbend.protocol import errors
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.protocol.version import SOFTWARE_VERSION, WIRE_VERSION
+from riverbend.system import errors
+from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity, read_identity
 
 MAX_NODE_MESSAGE_BYTES = 128 * 2**20

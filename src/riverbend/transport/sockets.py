@@ -5,8 +5,8 @@ import select
 import socket
 from collections.abc import Callable
 
-from riverbend.protocol.config import split_address
-from riverbend.protocol.errors import InvalidRequestError, UnavailableError
+from riverbend.system.configuration import split_address
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.tls import TlsStream

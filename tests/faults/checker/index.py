@@ -7,7 +7,7 @@ import itertools
 import math
 from typing import NamedTuple
 
-from riverbend.protocol.config import HUB_GROUP
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")

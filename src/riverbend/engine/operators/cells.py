@@ -25,10 +25,10 @@ from riverbend.engine.scalars.tables import (
     match_table,
     to_table,
 )
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import UNSIGNED_TYPES
-from riverbend.protocol.expressions import Expression
-from riverbend.protocol.release import CellTable, Key
+from riverbend.model.expressions import Expression
+from riverbend.model.release import CellTable, Key
+from riverbend.storage.format import get_bit_width
 
 _MAX_CELL_PLANE_COUNT = 6
 # accumulate_cells takes one more, for the merged planes.

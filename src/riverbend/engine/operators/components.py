@@ -18,9 +18,9 @@ from riverbend.engine.scalars.operands import (
     list_conjuncts,
 )
 from riverbend.engine.scalars.tables import Table, Term, match_table, to_operand
-from riverbend.protocol.expressions import INTEGER, Column, Constant, Expression, Operation
-from riverbend.protocol.expressions import Operator as OperatorName
-from riverbend.protocol.release import Component
+from riverbend.model.expressions import INTEGER, Column, Constant, Expression, Operation
+from riverbend.model.expressions import Operator as OperatorName
+from riverbend.model.release import Component
 from riverbend.query import plan
 
 _MAX_FLAG_TABLE_SIZE = 8

@@ -18,8 +18,8 @@ from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import NEVER, Operand, create_column, negate_predicate
 from riverbend.engine.scalars.tables import Table, Term, to_condition, to_table
 from riverbend.engine.vectors import add_vectors, create_sequence
-from riverbend.protocol import relations
-from riverbend.protocol.expressions import BOOLEAN, Constant, Expression
+from riverbend.model import relations
+from riverbend.model.expressions import BOOLEAN, Constant, Expression
 
 # The condition is bound once for each row of a table that has at most this many.
 _MAX_BOUND_ROW_COUNT = 400

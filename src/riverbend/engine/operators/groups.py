@@ -53,8 +53,8 @@ from riverbend.engine.vectors import (
     match_equal,
     widen_vector,
 )
-from riverbend.protocol import relations
-from riverbend.protocol.expressions import Expression
+from riverbend.model import relations
+from riverbend.model.expressions import Expression
 
 # An unsorted key with at most this many codes is grouped code by code.
 _MAX_SPLIT_CODE_COUNT = 16

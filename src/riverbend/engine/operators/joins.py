@@ -35,7 +35,7 @@ from riverbend.engine.scalars.operands import (
     to_predicate,
 )
 from riverbend.engine.vectors import broadcast_vector, convert_vector, invert_bits
-from riverbend.protocol import relations
+from riverbend.model import relations
 
 
 class Join(Operator):

@@ -2,8 +2,8 @@
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.snapshot_format import NARROW_SUFFIXES, SPARSE_SUFFIXES
 from riverbend.engine.vectors import AND, add_vectors, create_indexes, match_equal, to_numpy
+from riverbend.storage.format import NARROW_SUFFIXES, SPARSE_SUFFIXES
 
 _OR_NOT = 0b1011
 

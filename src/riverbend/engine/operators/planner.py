@@ -12,7 +12,7 @@ from riverbend.engine.operators.storage import Storage
 from riverbend.engine.operators.unions import Union
 from riverbend.engine.operators.windows import Window
 from riverbend.engine.scalars.binder import Binder
-from riverbend.protocol import relations
+from riverbend.model import relations
 
 
 def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:

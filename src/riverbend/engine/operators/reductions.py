@@ -48,8 +48,8 @@ from riverbend.engine.vectors import (
     UnsupportedError,
     convert_vector,
 )
-from riverbend.protocol.expressions import Operation
-from riverbend.protocol.relations import Aggregate, SortKey, WindowFunction
+from riverbend.model.expressions import Operation
+from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 
 SCAN_OPERATORS = {"count": SCAN_SUM, "sum": SCAN_SUM, "min": SCAN_MIN, "max": SCAN_MAX}
 # The functions whose result so far and next value give their next result.

@@ -14,8 +14,8 @@ from riverbend.engine.scalars.arrays import Values, to_months
 from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
 from riverbend.engine.scalars.tables import match_table
-from riverbend.engine.snapshot import MappedSegment, Snapshot
-from riverbend.engine.snapshot_format import (
+from riverbend.engine.vectors import from_numpy, to_numpy
+from riverbend.storage.format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
     TREE_SUFFIXES,
@@ -24,7 +24,7 @@ from riverbend.engine.snapshot_format import (
     SnapshotError,
     StoredColumn,
 )
-from riverbend.engine.vectors import from_numpy, to_numpy
+from riverbend.storage.snapshot import MappedSegment, Snapshot
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"

@@ -20,7 +20,7 @@ from riverbend.engine.vectors import (
     invert_bits,
     widen_vector,
 )
-from riverbend.protocol import relations
+from riverbend.model import relations
 
 
 class UnionRows(Rows):

@@ -54,7 +54,6 @@ from riverbend.engine.scalars.operands import (
     to_predicate,
 )
 from riverbend.engine.scalars.tables import Term
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import (
     AND,
     AND_NOT,
@@ -71,7 +70,8 @@ from riverbend.engine.vectors import (
     match_less,
     scatter_vector,
 )
-from riverbend.protocol import relations
+from riverbend.model import relations
+from riverbend.storage.format import get_bit_width
 
 _MAX_INDEX = 2**31 - 1
 # Up to this offset, shifts of a bitmap find the rows that have a LAG or LEAD faster than counting.

@@ -21,8 +21,8 @@ from riverbend.engine.scalars.operands import (
     match_all,
     match_codes,
 )
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import convert_vector
+from riverbend.storage.format import get_bit_width
 
 Terms = Sequence[tuple[Operand, int]]
 

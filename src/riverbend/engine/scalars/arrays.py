@@ -1,4 +1,4 @@
-"""Evaluates operations on NumPy arrays, exactly as protocol/expressions.py defines them.
+"""Evaluates operations on NumPy arrays, exactly as model/expressions.py defines them.
 
 The arrays are mostly a column's whole domain, which yields a lookup table. They are a block's rows
 only for the operations that have no kernel, such as a remainder or a sum of months.
@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.vectors import call_math_function
-from riverbend.protocol.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
+from riverbend.model.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
 
 Values = NDArray[Any]
 MIN_INTEGER = -(2**63)

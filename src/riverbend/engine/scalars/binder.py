@@ -48,7 +48,7 @@ from riverbend.engine.scalars.tables import (
     to_table,
 )
 from riverbend.engine.vectors import UnsupportedError, from_numpy, to_numpy
-from riverbend.protocol.expressions import (
+from riverbend.model.expressions import (
     BOOLEAN,
     MAX_DATE,
     MIN_DATE,

@@ -19,7 +19,7 @@ from riverbend.engine.scalars.arrays import (
     to_months,
 )
 from riverbend.engine.vectors import call_math_function
-from riverbend.protocol.expressions import Call, Column, Constant, Expression
+from riverbend.model.expressions import Call, Column, Constant, Expression
 
 # DuckDB gives NULL for a position that does not fit in 32 bits.
 _MAX_POSITION = 2**30
@@ -112,7 +112,7 @@ _DATE_FUNCTIONS: dict[str, Callable[..., Values | None]] = {
 
 
 def _evaluate_with_duckdb(call: Call, arguments: Sequence[Array]) -> Array:
-    from riverbend.query.evaluation import evaluate_expression
+    from riverbend.query.render.evaluation import evaluate_expression
 
     inputs: list[Expression] = []
     columns = {}

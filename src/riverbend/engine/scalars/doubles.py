@@ -25,7 +25,7 @@ from riverbend.engine.vectors import (
     create_program,
     from_numpy,
 )
-from riverbend.protocol.expressions import Operation
+from riverbend.model.expressions import Operation
 
 # The opcode of each operator that is one instruction.
 _OPCODES = {name: name for name in DOUBLE_OPCODES} | {"ln": "log", "power": "pow"}

@@ -9,8 +9,8 @@ import numpy as np
 
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import MIN_INTEGER, NO_NULLS, Array, Values
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import UNSIGNED_TYPES, UnsupportedError, from_numpy, to_numpy
+from riverbend.storage.format import get_bit_width
 
 # The most integer codes for which an expression is evaluated over the whole domain.
 MAX_DOMAIN_SIZE = 2**14

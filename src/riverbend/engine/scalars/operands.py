@@ -9,8 +9,8 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import Array, Values
 from riverbend.engine.scalars.encodings import BIT, Encoding
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import AND, OR, invert_bits
+from riverbend.storage.format import get_bit_width
 
 if TYPE_CHECKING:
     from riverbend.engine.scalars.doubles import Formula

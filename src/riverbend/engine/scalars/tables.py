@@ -33,8 +33,8 @@ from riverbend.engine.scalars.operands import (
     negate_predicate,
     to_predicate,
 )
-from riverbend.engine.snapshot_format import get_bit_width
 from riverbend.engine.vectors import from_numpy, match_equal
+from riverbend.storage.format import get_bit_width
 
 # translate looks up a table of this many entries in registers.
 _REGISTER_TABLE_SIZE = 256

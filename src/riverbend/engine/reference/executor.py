@@ -1,0 +1,183 @@
+"""The reference executor: DuckDB runs the checked plan, rendered as SQL.
+
+It is the oracle for the native engine, its fallback, and the benchmark's baseline. It reads the
+snapshot's cache file if benchmarks/duckdb_cache.py has made one, and otherwise decodes one segment
+at a time, which is slower but needs no disk space.
+"""
+
+import contextlib
+import functools
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.reference.aggregation import SEED_BITS, collect_values, render_aggregation
+from riverbend.model.release import MAX_PATIENT_COUNT
+from riverbend.model.schema import Schema
+from riverbend.query.limits import MAX_PATIENT_BYTES
+from riverbend.query.plan import Plan
+from riverbend.query.render.evaluation import connect_duckdb
+from riverbend.query.render.expression_sql import SQL_TYPES, Parameters
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import Snapshot
+
+if TYPE_CHECKING:
+    import duckdb
+
+CACHE_SUFFIX = ".v1.duckdb"
+# Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
+_CACHE_MEMORY_LIMIT = "450MB"
+_MEMORY_LIMIT = f"{MAX_PATIENT_BYTES}B"
+_ROWS_PER_STATEMENT = 2_000_000
+
+
+class ReferenceStatistic:
+    """A plan, ready to be executed on one snapshot."""
+
+    def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
+        self._plan = plan
+        self._snapshot = snapshot
+        self._has_cache = False
+
+    def execute(
+        self, parameters: Parameters, part_index: int = 0, part_count: int = 1
+    ) -> NDArray[np.int64]:
+        """Return the exact components over one of `part_count` ranges of patients."""
+        first, end = (
+            self._snapshot.patient_count * index // part_count
+            for index in (part_index, part_index + 1)
+        )
+        return self.execute_patients(parameters, first, end)
+
+    def execute_patients(self, parameters: Parameters, first: int, end: int) -> NDArray[np.int64]:
+        """Return the exact components over the patients whose index is in range(first, end)."""
+        totals = np.zeros(self._plan.release.value_count, np.int64)
+        for cursor, chunk in self._open_cursors(range(first, end)):
+            totals += self._execute_chunk(cursor, parameters, chunk)
+        return totals
+
+    def _execute_chunk(
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+    ) -> NDArray[np.int64]:
+        import duckdb
+
+        with contextlib.suppress(duckdb.OutOfMemoryException):
+            return self._execute_statements(cursor, parameters, patients)
+        if len(patients) > 1:
+            halves = (patients[: len(patients) // 2], patients[len(patients) // 2 :])
+            first, second = (self._execute_chunk(cursor, parameters, half) for half in halves)
+            return first + second
+        # One patient cannot be split, and must not fail. The plan's bound on her memory holds
+        # for the plan's own join order, so that bound takes the place of DuckDB's limit.
+        memory_limit = _CACHE_MEMORY_LIMIT if self._has_cache else _MEMORY_LIMIT
+        cursor.execute("SET memory_limit = '1TB'; SET disabled_optimizers = 'join_order'")
+        try:
+            return self._execute_statements(cursor, parameters, patients)
+        finally:
+            cursor.execute(f"SET memory_limit = '{memory_limit}'; RESET disabled_optimizers")
+
+    def _execute_statements(
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+    ) -> NDArray[np.int64]:
+        low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
+        rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
+        values = []
+        for aggregation in self._plan.aggregations:
+            limit, limit_sql = aggregation.max_stored_rows, ""
+            if limit < self._snapshot.manifest.max_patient_row_count:
+                limit_sql = f" QUALIFY count(*) OVER (PARTITION BY _patient) <= {limit}"
+            sql = render_aggregation(aggregation, f"({rows_sql}{limit_sql})", parameters)
+            values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
+        return np.concatenate(values)
+
+    def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
+        """Yield cursors, each with a chunk of `patients` that its table `stored_rows` holds."""
+        cache_path, process_id = get_cache_path(self._snapshot), os.getpid()
+        has_cache = self._has_cache = cache_path.exists()
+        database = (
+            _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
+        )
+        rows_sql = render_stored_rows(self._snapshot.schema, self._plan.columns_read)
+        columns = self._plan.columns_read
+        batches = iter(()) if has_cache else self._snapshot.read_batches(columns, patients)
+        with database.cursor() as cursor:
+            for first_patient, offsets, indexes in self._list_segment_ranges(patients):
+                batch = next(batches, None)
+                for first, end in self._split_patients(offsets, indexes):
+                    if batch is not None:
+                        cursor.register("batch", batch[offsets[first] : offsets[end]])
+                        cursor.execute("DROP TABLE IF EXISTS stored_rows")
+                        cursor.execute(f"CREATE TEMP TABLE stored_rows AS {rows_sql}")
+                    yield cursor, range(first_patient + first, first_patient + end)
+
+    def _list_segment_ranges(
+        self, patients: range
+    ) -> Iterator[tuple[int, NDArray[np.int64], range]]:
+        """Yield each segment's first patient, its row offsets, and its indexes of `patients`."""
+        first_patient = 0
+        for segment in self._snapshot.segments:
+            count = segment.description.patient_count
+            first, end = patients.start - first_patient, patients.stop - first_patient
+            if indexes := range(max(first, 0), min(end, count)):
+                yield first_patient, segment.read_array("offsets").astype(np.int64), indexes
+            first_patient += count
+
+    def _split_patients(
+        self, offsets: NDArray[np.int64], indexes: range
+    ) -> Iterator[tuple[int, int]]:
+        """Yield ranges of `indexes` within MAX_PATIENT_BYTES and _ROWS_PER_STATEMENT.
+
+        DuckDB's memory limit omits some allocations, such as the values of a quantile.
+        """
+        row_counts = np.diff(offsets).astype(np.float64)
+        shares = row_counts / _ROWS_PER_STATEMENT
+        for aggregation in self._plan.aggregations:
+            byte_counts = np.polyval(
+                np.array(aggregation.byte_coefficients[::-1], float), row_counts
+            )
+            shares = np.maximum(shares, np.minimum(byte_counts / MAX_PATIENT_BYTES, 1))
+        totals = np.concatenate([[0], np.cumsum(shares)])
+        first = indexes.start
+        while first < indexes.stop:
+            end = int(np.searchsorted(totals, totals[first] + 1, "right")) - 1
+            end = min(max(end, first + 1), indexes.stop)
+            yield first, end
+            first = end
+
+
+def prepare_statistic(plan: Plan, snapshot: Snapshot) -> ReferenceStatistic:
+    """Return `plan` bound to `snapshot`."""
+    if snapshot.patient_count > MAX_PATIENT_COUNT:
+        raise SnapshotError(f"a snapshot may have at most {MAX_PATIENT_COUNT} patients")
+    return ReferenceStatistic(plan, snapshot)
+
+
+def get_cache_path(snapshot: Snapshot) -> Path:
+    """Return the path of the DuckDB copy of `snapshot`, which is next to its directory."""
+    return snapshot.directory.with_name(snapshot.directory.name + CACHE_SUFFIX)
+
+
+@functools.cache
+def _open_database(process_id: int) -> "duckdb.DuckDBPyConnection":
+    return connect_duckdb().execute(f"SET memory_limit = '{_MEMORY_LIMIT}'")
+
+
+@functools.lru_cache(maxsize=4)
+def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection":
+    return connect_duckdb(str(path)).execute(f"SET memory_limit = '{_CACHE_MEMORY_LIMIT}'")
+
+
+def render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:
+    """Return SQL that converts the Arrow table `batch` to the plan's representation."""
+    items = [f'"{schema.privacy_unit}" * {2**SEED_BITS} + _seed AS _patient', "_ordinal"]
+    for column in map(schema.get_column, names):
+        value = f'"{column.name}"'
+        if column.type == "decimal":
+            value = f"({value}::DECIMAL(38, {column.scale}) * {10**column.scale})"
+        if column.name != schema.privacy_unit:
+            items.append(f'{value}::{SQL_TYPES[column.type]} AS "{column.name}"')
+    return f"SELECT {', '.join(items)} FROM batch"

@@ -1,0 +1,78 @@
+"""The mapping file: how one source's columns and spellings correspond to a schema."""
+
+import io
+import os
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from riverbend.model.schema import Schema
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.toml_files import find_file, read_toml_file
+
+MAPPING_DIRECTORY = Path(__file__).parent / "mappings"
+
+
+class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Import options. An empty string leaves an option to be inferred from the file."""
+
+    format_version: Literal[1] = 1
+    # By schema column: the source column, if its name differs.
+    columns: dict[str, str] = {}
+    # By schema column: the value of every row, for a column that the source lacks.
+    constants: dict[str, str | int] = {}
+    # By schema column: replacements of source values.
+    values: dict[str, dict[str, str | int]] = {}
+    delimiter: str = ""
+    encoding: str = "utf-8"
+    date_format: str = ""
+    decimal_separator: str = ""
+    # Compared without regard to case. An empty field is always NULL.
+    null_values: tuple[str, ...] = ("NULL", "NA", "N/A", "#N/A", "NaN", "\\N")
+    round_decimals: bool = False
+
+    def get_source_names(self, schema: Schema) -> dict[str, str]:
+        """Return the source column of each schema column that is not a constant."""
+        return {
+            column.name: self.columns.get(column.name, column.name)
+            for column in schema.columns
+            if column.name not in self.constants
+        }
+
+
+def load_mapping(path: str | os.PathLike[str]) -> Mapping:
+    """Read a mapping file. path may also name a shipped mapping, such as "omop_5_3"."""
+    return read_toml_file(find_file(path, MAPPING_DIRECTORY), Mapping, "mapping")
+
+
+def validate_mapping(mapping: Mapping, schema: Schema) -> None:
+    """Raise InvalidRequestError unless mapping's options are valid and fit schema."""
+    for section in ("columns", "constants", "values"):
+        for name in getattr(mapping, section):
+            try:
+                schema.get_column(name)
+            except InvalidRequestError as error:
+                raise InvalidRequestError(f"in the mapping's [{section}]: {error}") from None
+    if both := sorted(mapping.columns.keys() & mapping.constants.keys()):
+        raise InvalidRequestError(f"the mapping has {both[0]} in both [columns] and [constants]")
+    if schema.privacy_unit in mapping.constants:
+        raise InvalidRequestError(f"the privacy unit {schema.privacy_unit} cannot be a constant")
+    delimiter = mapping.delimiter
+    if len(delimiter.encode()) > 1 or delimiter in ('"', "\r", "\n", "\0"):
+        raise InvalidRequestError(
+            f"delimiter {delimiter!r} must be one ASCII character, and no quote or line break"
+        )
+    if mapping.decimal_separator not in ("", ".", ","):
+        raise InvalidRequestError('decimal_separator must be "." or ","')
+    required_directives = (("%Y", "%y"), ("%m", "%b", "%B"), ("%d",))
+    if mapping.date_format and not all(
+        sum(map(mapping.date_format.count, directives)) == 1 for directives in required_directives
+    ):
+        raise InvalidRequestError(
+            f"date_format {mapping.date_format!r} must have one year, month and day, as in %d/%m/%Y"
+        )
+    try:
+        io.TextIOWrapper(io.BytesIO(), mapping.encoding)
+    except (LookupError, ValueError):
+        raise InvalidRequestError(f"encoding {mapping.encoding!r} is unknown") from None

@@ -1,0 +1,1 @@
+"""Schemas, expressions, relations, statistics and epsilon."""

@@ -1,0 +1,258 @@
+"""Relational operators, shared by the patient-local plan and the output plan.
+
+In a patient-local plan the whole tree is evaluated separately for each patient, as if the table
+held that patient's rows only. No operator can express anything else, so patient locality holds by
+construction: every join, group and window is implicitly keyed by patient. The privacy unit column
+is never scanned. In an output plan the tree is evaluated once, over the combined cell tables.
+
+Column names are unique in a tree. Operators keep their input's columns unless they say otherwise,
+so an executor computes only what is read further up.
+
+Row order. Each row has an order key, a tuple of integers that is unique within its patient:
+
+    Scan            (_ordinal,); the cell index in an output plan
+    Values          (row index,)
+    Group           the least key of the group's rows
+    inner or left   the left row's key followed by the right row's
+    UnionAll        (first element, branch index, other elements); in an output plan, branch first
+    otherwise       the (left) input row's key
+
+It breaks every tie in an ordering, and decides which rows the per-patient bound keeps.
+"""
+
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from riverbend.model.expressions import Column, Expression
+
+
+class Node(msgspec.Struct, frozen=True, omit_defaults=True, tag_field="node", tag=str.lower):
+    """Base class of the relational operators."""
+
+
+class SortKey(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One ORDER BY term. `nulls_first` is independent of the direction."""
+
+    expression: Expression
+    descending: bool = False
+    nulls_first: bool = False
+
+
+class Aggregate(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An aggregate over the rows for which `condition` is absent or TRUE.
+
+    count           number of rows; no argument
+    count_distinct  number of distinct non-NULL arguments
+    sum             of integers or decimals; NULL if the exact total does not fit in 64 bits
+    min, max        of any type, booleans included
+    first           the argument, NULL or not, of the first row by `order_by`, then row order
+    quantile_disc   of n sorted arguments, the one at index max(n - floor(n - n * fraction), 1) - 1
+    quantile_cont   of doubles, interpolated at index (n - 1) * fraction
+    product         of doubles; like sum of doubles, only in an output plan
+
+    All but count and first skip NULL arguments. Over no rows the counts are 0, the others NULL.
+    """
+
+    output: Column
+    function: Literal[
+        "count",
+        "count_distinct",
+        "sum",
+        "min",
+        "max",
+        "first",
+        "quantile_disc",
+        "quantile_cont",
+        "product",
+    ]
+    argument: Expression | None = None
+    condition: Expression | None = None
+    order_by: tuple[SortKey, ...] = ()
+    fraction: float = 0.0
+
+
+class Frame(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The rows from offset `start` to offset `end` inclusive; None is unbounded.
+
+    An offset is an integer expression that reads no column and is never NULL; negative is
+    preceding. For `rows` it counts rows. For `range`, the constant 0 means the current row's peers
+    (rows equal on all sort keys); any other offset is a distance in the representation of the only
+    sort key (integer, decimal or date), in the direction of the sort, and a row whose key is NULL
+    then has its peers as that end of the frame.
+    """
+
+    unit: Literal["rows", "range"] = "rows"
+    start: Expression | None = None
+    end: Expression | None = None
+
+
+class WindowFunction(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One value for each row of a sorted partition.
+
+    row_number, rank, dense_rank  as in SQL; no argument, no frame
+    shift        the argument `offset` rows later (lead) or, if negative, earlier (lag); NULL
+                 outside the partition; no frame. `offset` is as in Frame
+    first, last  the argument of the frame's first or last row that satisfies `condition`
+    others       as in Aggregate, over the frame's rows that satisfy `condition`
+    """
+
+    output: Column
+    function: Literal[
+        "row_number",
+        "rank",
+        "dense_rank",
+        "shift",
+        "first",
+        "last",
+        "count",
+        "count_distinct",
+        "sum",
+        "min",
+        "max",
+        "product",
+    ]
+    argument: Expression | None = None
+    condition: Expression | None = None
+    frame: Frame = Frame()
+    offset: Expression | None = None
+
+
+class Definition(msgspec.Struct, frozen=True):
+    """A new column and the expression that computes it."""
+
+    output: Column
+    expression: Expression
+
+
+class Scan(Node, frozen=True):
+    """All rows of the dataset or, in an output plan, of ReleaseSpec.tables[table_index].
+
+    columns[i] holds the stored column sources[i]; in an output plan, the key or measure of that
+    name.
+    """
+
+    columns: tuple[Column, ...]
+    sources: tuple[str, ...]
+    table_index: int = 0
+
+
+class Values(Node, frozen=True):
+    """A public table whose expressions read no column, such as a code list or a list of years.
+
+    In a patient-local plan it appears only as the right input of a Join.
+    """
+
+    columns: tuple[Column, ...]
+    rows: tuple[tuple[Expression, ...], ...]
+
+
+class Filter(Node, frozen=True):
+    """The rows for which `condition` is TRUE."""
+
+    input: "Relation"
+    condition: Expression
+
+
+class Project(Node, frozen=True):
+    """Adds columns. Each expression reads the input's columns only."""
+
+    input: "Relation"
+    definitions: tuple[Definition, ...]
+
+
+class Group(Node, frozen=True):
+    """One row for each distinct value of `keys` (NULL equals NULL), with only the outputs.
+
+    Without keys: one row for each patient who has an input row; in an output plan, always one row.
+    """
+
+    input: "Relation"
+    keys: tuple[Definition, ...]
+    aggregates: tuple[Aggregate, ...]
+
+
+class Join(Node, frozen=True):
+    """A left and a right row (of the same patient) match if `condition` is absent or TRUE.
+
+    inner      each matching pair
+    left       the same, and each unmatched left row with NULL in all right columns
+    semi       each left row that has a match; left columns only
+    anti       each left row that has none; left columns only
+    mark       each left row, and the boolean `mark`, never NULL: whether it has a match
+    aggregate  each left row, and `aggregates` over its matches, which may read both rows
+
+    In an output plan, only inner and left joins appear.
+    """
+
+    kind: Literal["inner", "left", "semi", "anti", "mark", "aggregate"]
+    left: "Relation"
+    right: "Relation"
+    condition: Expression | None = None
+    mark: Column | None = None
+    aggregates: tuple[Aggregate, ...] = ()
+
+
+class Window(Node, frozen=True):
+    """Adds `functions`, over partitions (NULL equals NULL) sorted by `order_by`, then row order."""
+
+    input: "Relation"
+    partition_by: tuple[Expression, ...]
+    order_by: tuple[SortKey, ...]
+    functions: tuple[WindowFunction, ...]
+
+
+class UnionAll(Node, frozen=True):
+    """The rows of all inputs, with only `columns`: columns[j] is sources[i][j] for inputs[i]."""
+
+    inputs: "tuple[Relation, ...]"
+    columns: tuple[Column, ...]
+    sources: tuple[tuple[Expression, ...], ...]
+
+
+Relation = Scan | Values | Filter | Project | Group | Join | Window | UnionAll
+
+
+def get_inputs(relation: Relation) -> tuple[Relation, ...]:
+    """Return the direct inputs of `relation`."""
+    match relation:
+        case Scan() | Values():
+            return ()
+        case Join():
+            return (relation.left, relation.right)
+        case UnionAll():
+            return relation.inputs
+    return (relation.input,)
+
+
+def walk_relation(relation: Relation) -> Iterator[Relation]:
+    """Yield `relation` and all its descendants, parents first."""
+    yield relation
+    for child in get_inputs(relation):
+        yield from walk_relation(child)
+
+
+def get_columns(relation: Relation) -> tuple[Column, ...]:
+    """Return the columns of the rows of `relation`."""
+    match relation:
+        case Scan() | Values() | UnionAll():
+            return relation.columns
+        case Filter():
+            return get_columns(relation.input)
+        case Project():
+            return (*get_columns(relation.input), *(item.output for item in relation.definitions))
+        case Window():
+            return (*get_columns(relation.input), *(item.output for item in relation.functions))
+        case Group():
+            keys = (key.output for key in relation.keys)
+            return (*keys, *(item.output for item in relation.aggregates))
+    if relation.kind in ("inner", "left"):
+        return get_columns(relation.left) + get_columns(relation.right)
+    marks = () if relation.mark is None else (relation.mark,)
+    return (*get_columns(relation.left), *marks, *(item.output for item in relation.aggregates))
+
+
+def get_output_names(relation: Relation) -> set[str]:
+    """Return the names of the columns of the rows of `relation`."""
+    return {column.name for column in get_columns(relation)}

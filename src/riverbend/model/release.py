@@ -1,0 +1,185 @@
+"""The public shape of a statistic: what an owner releases and how the aggregator combines it.
+
+Each aggregation across patients in the SQL is one CellTable; most statistics have one. A partial is
+a flat list of integers: by table, then component, then cell, then (for a histogram) bin. Cells are
+the cross product of the keys' values with the last key varying fastest, as in itertools.product.
+A table without keys has one cell.
+"""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from riverbend.model.expressions import Column, Value, ValueType
+from riverbend.model.relations import Relation, SortKey
+from riverbend.system.errors import InvalidRequestError
+
+# A component's sensitivity is at most MAX_SENSITIVITY, so that its exact value fits in 64 bits on
+# any dataset of at most MAX_PATIENT_COUNT patients.
+MAX_SENSITIVITY = 2**36 - 1
+MAX_PATIENT_COUNT = 2**27
+MAX_BOUND_MAGNITUDE = 2**30
+MAX_CELL_TABLES = 32
+MAX_COMPONENTS = 128
+MAX_PARTIAL_VALUES = 100_000
+_MAX_SCALE_MAGNITUDE = 30
+
+
+class Key(msgspec.Struct, frozen=True):
+    """A group key and its distinct public values, in the representation of `type`."""
+
+    name: str
+    type: ValueType
+    values: tuple[Value, ...]
+
+
+class Component(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One integer sum per cell (for a histogram, per cell and bin), noised separately.
+
+    One patient makes at most `max_contributions` contributions over all cells and bins, each of
+    magnitude at most `max_magnitude`; the L1 sensitivity is their product. With x a row's value
+    times 10**scale, clamped to [lower, upper], y = 2x - lower - upper and w = upper - lower, a
+    contribution is:
+
+    count            1 for a row
+    patient_count    1 for a cell in which the patient has a row
+    sum              x
+    centered_sum     y
+    centered_square  y*y // divisor - w*w // divisor // 2
+    histogram        1 in bin (x - lower) // divisor
+
+    `lower` is less than `upper`, and both are within MAX_BOUND_MAGNITUDE. `scale` may be
+    negative. `label` is SQL text for people to read.
+    """
+
+    kind: Literal["count", "patient_count", "sum", "centered_sum", "centered_square", "histogram"]
+    label: str
+    max_contributions: int
+    lower: int = 0
+    upper: int = 1
+    scale: int = 0
+    divisor: int = 1
+
+    @property
+    def bin_count(self) -> int:
+        """The number of values per cell."""
+        return (self.upper - self.lower) // self.divisor + 1 if self.kind == "histogram" else 1
+
+    @property
+    def max_magnitude(self) -> int:
+        """The largest absolute value of one contribution."""
+        width = self.upper - self.lower
+        match self.kind:
+            case "sum":
+                return max(abs(self.lower), abs(self.upper))
+            case "centered_sum":
+                return width
+            case "centered_square":
+                return (width * width // self.divisor + 1) // 2
+        return 1
+
+
+class Measure(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One SQL aggregate per cell, estimated from the table's components at the given indexes.
+
+    count                         (count or patient_count,)
+    sum                           (sum,), divided by 10**scale
+    mean                          (count, centered_sum)
+    var_pop, var_samp             (count, centered_sum, centered_square)
+    quantile_cont, quantile_disc  (histogram,), at `fraction`. A bin stands for its lowest value if
+                                  divisor is 1, and otherwise for values spread over its width
+
+    A count has type integer, a sum its argument's type, and the others double. `name` is unique
+    among the table's keys and measures, and is the output column's name where there is one.
+    """
+
+    name: str
+    function: Literal[
+        "count", "sum", "mean", "var_pop", "var_samp", "quantile_cont", "quantile_disc"
+    ]
+    component_indexes: tuple[int, ...]
+    type: ValueType
+    fraction: float = 0.0
+
+
+class CellTable(msgspec.Struct, frozen=True):
+    """One aggregation across patients: a row for every cell, with its keys and measures."""
+
+    keys: tuple[Key, ...]
+    components: tuple[Component, ...]
+    measures: tuple[Measure, ...]
+
+    @property
+    def cell_count(self) -> int:
+        """The number of cells."""
+        return math.prod(len(key.values) for key in self.keys)
+
+    @property
+    def value_count(self) -> int:
+        """The number of integers that this table adds to a partial."""
+        return self.cell_count * sum(component.bin_count for component in self.components)
+
+
+class OutputColumn(msgspec.Struct, frozen=True):
+    """A column of the result. `is_noised` says whether its values derive from a measure."""
+
+    name: str
+    source: Column
+    is_noised: bool
+
+
+class ReleaseSpec(msgspec.Struct, frozen=True):
+    """All that noise and the aggregator need to know about a statistic.
+
+    `output` is the output plan: everything in the SQL above the aggregation (expressions over
+    aggregates, HAVING, windows, outer SELECTs, joins and unions of cell tables, and LIMIT as a
+    filter on row_number). In the simplest case it is one Scan. The result is its rows, sorted by
+    `order_by` and then row order, with `columns`. It only post-processes noised values.
+    """
+
+    tables: tuple[CellTable, ...]
+    output: Relation
+    columns: tuple[OutputColumn, ...]
+    order_by: tuple[SortKey, ...]
+
+    @property
+    def value_count(self) -> int:
+        """The number of integers in a partial."""
+        return sum(table.value_count for table in self.tables)
+
+
+def validate_release(release: ReleaseSpec) -> None:
+    """Raise InvalidRequestError unless a researcher's release is safe to describe to a data owner.
+
+    Whether it follows from the SQL is checked by each owner, before it integrates the request.
+    """
+    components = [component for table in release.tables for component in table.components]
+    if not (
+        len(components) <= MAX_COMPONENTS
+        and 1 <= len(release.tables) <= MAX_CELL_TABLES
+        and all(map(_is_valid_component, components))
+        and all(map(_is_valid_table, release.tables))
+        and release.value_count <= MAX_PARTIAL_VALUES
+    ):
+        raise InvalidRequestError("the request's release is not one that any SQL compiles to")
+
+
+def _is_valid_component(component: Component) -> bool:
+    return (
+        -MAX_BOUND_MAGNITUDE <= component.lower < component.upper <= MAX_BOUND_MAGNITUDE
+        and abs(component.scale) <= _MAX_SCALE_MAGNITUDE
+        and component.divisor >= 1
+        and component.max_contributions >= 1
+        and 1 <= component.max_contributions * component.max_magnitude <= MAX_SENSITIVITY
+    )
+
+
+def _is_valid_table(table: CellTable) -> bool:
+    indexes = range(len(table.components))
+    return table.value_count >= 1 and all(
+        0 <= measure.fraction <= 1
+        and measure.component_indexes
+        and all(index in indexes for index in measure.component_indexes)
+        for measure in table.measures
+    )

@@ -1,0 +1,353 @@
+"""Reading a request file into a draft. Equivalent spellings give equal drafts."""
+
+import datetime
+import numbers
+import os
+import re
+import unicodedata
+from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
+from pathlib import Path
+
+import msgspec
+
+from riverbend.model.epsilon import parse_epsilon, validate_epsilon
+from riverbend.model.scalars import (
+    ScalarType,
+    count_decimal_places,
+    format_scalar,
+    parse_boolean,
+    parse_decimal,
+    parse_integer,
+    parse_scalar,
+)
+from riverbend.model.statistic import (
+    CALENDAR_STEPS,
+    MAX_DOMAIN_VALUES,
+    MAX_LIST_ITEMS,
+    Bounds,
+    KeyDomain,
+    ParameterDomain,
+    Statistic,
+    check_count,
+    check_distinct,
+    validate_statistic,
+)
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import check_prose, escape_for_terminal, quote_value
+from riverbend.system.toml_files import parse_toml, read_text
+
+MAX_REQUEST_BYTES = 512 * 1024
+MAX_TITLE_LENGTH = 200
+MAX_PURPOSE_LENGTH = 5_000
+MAX_DATASETS = 1_000
+MAX_COLLABORATORS = 20_000
+MAX_RUNS = 10**9
+MAX_REVISION = 10**9
+DEFAULT_DECIMAL_SCALE = 4
+
+_NAME = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"
+_MEMBER_PATTERN = re.compile(_NAME)
+_DATASET_PATTERN = re.compile(f"{_NAME}/{_NAME}")
+_LIST_TYPE_PATTERN = re.compile(r"(\w+)(?:\[\]|[ _]list)|list(?:\[(\w+)\]|<(\w+)>| of (\w+))")
+_SCALAR_TYPES: dict[str, ScalarType] = {
+    "int": "int",
+    "integer": "int",
+    "decimal": "decimal",
+    "date": "date",
+    "text": "text",
+    "string": "text",
+    "boolean": "boolean",
+    "bool": "boolean",
+}
+_REQUIRED_KEYS = (
+    "title",
+    "purpose",
+    "datasets",
+    "epsilon",
+    "max_runs",
+    "max_rows_per_patient",
+    "sql",
+)
+_OPTIONAL_KEYS = ("collaborators", "revision", "parameters", "bounds", "keys")
+
+RequestSource = str | os.PathLike[str] | Mapping[str, object]
+
+
+class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A request before it has an author and a resolved schema."""
+
+    title: str
+    purpose: str
+    # Sorted, and at most one per owner.
+    datasets: tuple[str, ...]
+    collaborators: tuple[str, ...] = ()
+    # The most that one run may spend per dataset, in units of 1e-9.
+    epsilon: int
+    max_runs: int
+    revision: int = 0
+    statistic: Statistic
+
+
+def load_request_draft(source: RequestSource) -> RequestDraft:
+    """Return the validated draft of a TOML file, or of a mapping with the same keys."""
+    if isinstance(source, Mapping):
+        return _parse_draft(source)
+    if not isinstance(source, str | os.PathLike) or "\n" in str(source):
+        raise InvalidRequestError(
+            f"a request is the path of a file or a dict, got {quote_value(source)}"
+        )
+    try:
+        text = read_text(Path(source).expanduser(), MAX_REQUEST_BYTES)
+        return _parse_draft(parse_request_text(text))
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"{escape_for_terminal(str(source))}: {error}") from None
+
+
+def validate_draft(draft: RequestDraft) -> None:
+    """Check every limit and text rule. Servers call this on drafts that they decode."""
+    for name, text, limit in (
+        ("title", draft.title, MAX_TITLE_LENGTH),
+        ("purpose", draft.purpose, MAX_PURPOSE_LENGTH),
+    ):
+        check_count(len(text), f"the character count of {name}", limit)
+        check_prose(text, name)
+    if "\n" in draft.title:
+        raise InvalidRequestError("title must be a single line")
+    check_count(len(draft.datasets), "the number of datasets", MAX_DATASETS)
+    _check_names(draft.datasets, "datasets", _DATASET_PATTERN, "hospital-01/visits")
+    owners = (dataset.partition("/")[0] for dataset in draft.datasets)
+    check_distinct(owners, "a request may read one dataset per owner, but datasets")
+    check_count(len(draft.collaborators), "the number of collaborators", MAX_COLLABORATORS, 0)
+    _check_names(draft.collaborators, "collaborators", _MEMBER_PATTERN, "researcher-0001")
+    validate_epsilon(draft.epsilon)
+    check_count(draft.max_runs, "max_runs", MAX_RUNS)
+    check_count(draft.revision, "revision", MAX_REVISION, 0)
+    validate_statistic(draft.statistic)
+    check_count(len(msgspec.msgpack.encode(draft)), "the request's byte count", MAX_REQUEST_BYTES)
+
+
+def check_dataset_name(name: str) -> None:
+    """Raise InvalidRequestError unless a request could name this dataset."""
+    _check_names([name], "dataset", _DATASET_PATTERN, "hospital-01/visits")
+
+
+def parse_dataset_names(names: Iterable[str]) -> tuple[str, ...]:
+    """Return a caller's dataset names. A single string would iterate as characters."""
+    if isinstance(names, Iterable) and not isinstance(names, str):
+        items = tuple(names)
+        if all(isinstance(item, str) for item in items):
+            return items
+    raise InvalidRequestError(f"datasets must be a list of names, got {quote_value(names)}")
+
+
+def _check_names(names: Sequence[str], label: str, pattern: re.Pattern[str], example: str) -> None:
+    for name in names:
+        if not pattern.fullmatch(name):
+            raise InvalidRequestError(
+                f"{label} has the invalid name {quote_value(name)}; expected one like '{example}'"
+            )
+    check_distinct(names, label)
+
+
+def parse_request_text(text: str) -> Mapping[str, object]:
+    """Return the content of a request file as the mapping that load_request_draft takes."""
+    return parse_toml(text, MAX_REQUEST_BYTES)
+
+
+def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
+    table = _parse_table(source, "the request")
+    for section in ("parameters", "bounds", "keys"):
+        for key, value in _parse_table(table.get(section, {}), section).items():
+            # No section takes a plain number, so this is not a column that is named revision.
+            is_revision = key == "revision" and isinstance(value, int)
+            if (key in _REQUIRED_KEYS or is_revision) and key not in table:
+                raise InvalidRequestError(
+                    f"{key} is inside [{section}]; move it above the first [section] header"
+                )
+    _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
+    parameters, bounds, keys = (
+        sorted(_parse_table(table.get(section, {}), section).items())
+        for section in ("parameters", "bounds", "keys")
+    )
+    statistic = Statistic(
+        sql=_parse_string(table["sql"], "sql"),
+        max_rows_per_patient=parse_integer(table["max_rows_per_patient"], "max_rows_per_patient"),
+        parameters={name: _parse_parameter(value, name) for name, value in parameters},
+        bounds={name: _parse_bounds(value, name) for name, value in bounds},
+        keys={name: _parse_key(value, name) for name, value in keys},
+    )
+    draft = RequestDraft(
+        title=_parse_prose(table["title"], "title"),
+        purpose=_parse_prose(table["purpose"], "purpose"),
+        datasets=_parse_names(table["datasets"], "datasets"),
+        collaborators=_parse_names(table.get("collaborators", ()), "collaborators"),
+        epsilon=parse_epsilon(parse_decimal(table["epsilon"], "epsilon")),
+        max_runs=parse_integer(table["max_runs"], "max_runs"),
+        revision=parse_integer(table.get("revision", 0), "revision"),
+        statistic=statistic,
+    )
+    validate_draft(draft)
+    return draft
+
+
+def _parse_table(value: object, name: str) -> dict[str, object]:
+    if not isinstance(value, Mapping) or not all(isinstance(key, str) for key in value):
+        raise InvalidRequestError(f"{name} must be a table, got {quote_value(value)}")
+    return {key: item for key, item in value.items() if item is not None}
+
+
+def _check_keys(
+    table: Mapping[str, object], name: str, required: Sequence[str], optional: Sequence[str]
+) -> None:
+    valid_keys = [*required, *optional]
+    for key in table:
+        if key not in valid_keys:
+            import difflib
+
+            matches = difflib.get_close_matches(key[:100].lower(), valid_keys, n=1)
+            hint = f"did you mean {matches[0]}?" if matches else f"use {', '.join(valid_keys)}"
+            raise InvalidRequestError(f"{name} has the unknown key {quote_value(key)}; {hint}")
+    if missing_keys := [key for key in required if key not in table]:
+        raise InvalidRequestError(f"{name} lacks {', '.join(missing_keys)}")
+
+
+def _parse_string(value: object, name: str) -> str:
+    if not isinstance(value, str):
+        raise InvalidRequestError(f"{name} must be text in quotes, got {quote_value(value)}")
+    return value.replace("\r\n", "\n").strip(" \t\n")
+
+
+def _parse_prose(value: object, name: str) -> str:
+    text = unicodedata.normalize("NFC", _parse_string(value, name))
+    return text.replace("\N{NO-BREAK SPACE}", " ").strip()
+
+
+def _parse_array(value: object, name: str, max_length: int) -> Sequence[object]:
+    if not isinstance(value, list | tuple | range):
+        raise InvalidRequestError(f"{name} must be a list in brackets, got {quote_value(value)}")
+    check_count(len(value), f"the length of {name}", max_length, 0)
+    return value
+
+
+def _parse_names(value: object, name: str) -> tuple[str, ...]:
+    items = _parse_array(value, name, MAX_COLLABORATORS)
+    return tuple(sorted(_parse_string(item, f"each item of {name}") for item in items))
+
+
+def _parse_bounds(value: object, name: str) -> Bounds:
+    label = f"bounds.{escape_for_terminal(name)}"
+    if not isinstance(value, list | tuple) or len(value) != 2:
+        raise InvalidRequestError(
+            f"{label} must be [low, high], got {quote_value(value)}; "
+            'a name that contains a dot needs quotes, as in "v.age" = [0, 100]'
+        )
+    return Bounds(parse_decimal(value[0], label), parse_decimal(value[1], label))
+
+
+def _format_domain(
+    table: Mapping[str, object], scalar_type: ScalarType, name: str
+) -> tuple[str | None, str | None, tuple[str, ...] | None]:
+    """Return min, max and values of table as canonical text, with None for an absent key."""
+
+    def format_item(item: object, key: str) -> str:
+        return format_scalar(parse_scalar(scalar_type, item, f"{name}.{key}"))
+
+    minimum, maximum = (
+        format_item(table[key], key) if key in table else None for key in ("min", "max")
+    )
+    if "values" not in table:
+        return minimum, maximum, None
+    items = _parse_array(table["values"], f"{name}.values", MAX_DOMAIN_VALUES)
+    return minimum, maximum, tuple(format_item(item, "values") for item in items)
+
+
+def _parse_parameter_type(value: object, name: str) -> tuple[ScalarType, bool]:
+    text = _parse_string(value, name).lower()
+    match = _LIST_TYPE_PATTERN.fullmatch(text)
+    scalar_type = _SCALAR_TYPES.get("".join(match.groups("")) if match else text)
+    if scalar_type is None:
+        raise InvalidRequestError(
+            f"{name} is {quote_value(value)}; expected int, decimal, date, text, boolean, "
+            "or a list of one such as text[]"
+        )
+    return scalar_type, match is not None
+
+
+def _parse_parameter(value: object, name: str) -> ParameterDomain:
+    label = f"parameters.{escape_for_terminal(name)}"
+    table = _parse_table(value, label)
+    _check_keys(table, label, ["type"], ["min", "max", "values", "scale", "max_items"])
+    scalar_type, is_list = _parse_parameter_type(table["type"], f"{label}.type")
+    if "max_items" in table and not is_list:
+        raise InvalidRequestError(f"{label} has max_items, but its type is not a list")
+    minimum, maximum, values = _format_domain(table, scalar_type, label)
+    if scalar_type == "boolean" and (minimum, maximum, values) == (None, None, None):
+        values = ("false", "true")
+    scale = 0
+    if scalar_type == "decimal":
+        texts = values or (minimum or "0", maximum or "0")
+        scale = max(count_decimal_places(Decimal(text)) for text in texts)
+        scale = scale if values else max(scale, DEFAULT_DECIMAL_SCALE)
+    return ParameterDomain(
+        type=scalar_type,
+        is_list=is_list,
+        max_items=parse_integer(table.get("max_items", MAX_LIST_ITEMS), f"{label}.max_items"),
+        minimum=minimum,
+        maximum=maximum,
+        values=values,
+        scale=parse_integer(table.get("scale", scale), f"{label}.scale"),
+    )
+
+
+def _infer_key_type(items: Sequence[object], name: str) -> ScalarType:
+    if all(isinstance(item, bool) for item in items):
+        return "boolean"
+    if all(isinstance(item, str) for item in items):
+        return "text"
+    if all(isinstance(item, datetime.date) for item in items):
+        return "date"
+    if not all(isinstance(item, numbers.Number) for item in items):
+        raise InvalidRequestError(f"{name} must be all numbers, dates, text or Booleans")
+    has_fraction = any(count_decimal_places(parse_decimal(item, name)) for item in items)
+    return "decimal" if has_fraction else "int"
+
+
+def _parse_key(value: object, name: str) -> KeyDomain:
+    label = f"keys.{escape_for_terminal(name)}"
+    table = _parse_table({"values": value} if isinstance(value, list | tuple) else value, label)
+    _check_keys(table, label, [], ["values", "min", "max", "step", "includes_null"])
+    includes_null = parse_boolean(table.pop("includes_null", False), f"{label}.includes_null")
+    if not table:
+        return KeyDomain(includes_null=includes_null)
+    step = table.get("step", None if "values" in table else 1)
+    if "values" in table:
+        items = _parse_array(table["values"], f"{label}.values", MAX_DOMAIN_VALUES)
+        key_type = _infer_key_type(items, f"{label}.values")
+    elif "min" not in table or "max" not in table:
+        raise InvalidRequestError(f"{label} needs both min and max, or values")
+    elif re.match(r"[0-9]{4}-", str(table["min"])):
+        key_type = "date"
+    else:
+        limits = [table["min"], table["max"], step]
+        key_type = _infer_key_type([parse_decimal(item, label) for item in limits], label)
+    minimum, maximum, values = _format_domain(table, key_type, label)
+    return KeyDomain(
+        type=key_type,
+        values=values,
+        minimum=minimum,
+        maximum=maximum,
+        step=None if step is None else _format_step(step, key_type, f"{label}.step"),
+        includes_null=includes_null,
+    )
+
+
+def _format_step(step: object, key_type: ScalarType, name: str) -> str:
+    if key_type != "date" or not isinstance(step, str):
+        return format_scalar(parse_decimal(step, name))
+    if step.lower() not in CALENDAR_STEPS:
+        raise InvalidRequestError(
+            f"{name} is {quote_value(step)}; expected a number of days or one of "
+            + ", ".join(CALENDAR_STEPS)
+        )
+    return step.lower()

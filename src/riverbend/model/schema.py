@@ -1,0 +1,284 @@
+"""A dataset's public schema, and the TOML file that declares it.
+
+Integer, decimal, date and Boolean values have one integer form, their *stored value*: the integer
+itself, the decimal times 10**scale, the days since 1970-01-01, and 0 or 1.
+"""
+
+import datetime
+import functools
+import os
+import re
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from riverbend.model.expressions import EPOCH, MAX_DATE, MIN_DATE
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
+from riverbend.system.toml_files import find_file, read_toml_file
+
+ColumnType = Literal["identifier", "integer", "decimal", "date", "text", "boolean"]
+
+SCHEMA_DIRECTORY = Path(__file__).parent / "schemas"
+MAX_COLUMN_COUNT = 100
+MAX_INDEX_COUNT = 8
+MAX_VALUE_COUNT = 10_000
+MAX_TEXT_BYTES = 256
+MAX_PRECISION = 18
+# In SQL, a literal or a product with more decimal places is a double.
+MAX_SCALE = 9
+
+_NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]{0,62}")
+_DECIMAL_PATTERN = re.compile(r"decimal\s*\(\s*([0-9]{1,3})\s*,\s*([0-9]{1,3})\s*\)")
+_SIMPLE_TYPES: tuple[ColumnType, ...] = ("identifier", "integer", "date", "text", "boolean")
+_RANGE_TYPES = ("integer", "decimal", "date")
+
+
+class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One column and its public domain."""
+
+    name: str
+    type: ColumnType
+    nullable: bool = False
+    # Inclusive range of stored values. Both are 0 for text and identifiers.
+    minimum: int = 0
+    maximum: int = 0
+    # Every value of a text column, in declared order. Empty if the domain is open.
+    values: tuple[str, ...] = ()
+    precision: int = 0
+    scale: int = 0
+    # Typical values of a text or integer column, most frequent first, for synthetic data.
+    examples: tuple[str | int, ...] = ()
+    description: str = ""
+    # Identifiers only: no value occurs for two patients. It affects meaning, never privacy.
+    belongs_to_patient: bool = False
+
+    def get_type_name(self) -> str:
+        """Return the type as a schema file spells it."""
+        return f"decimal({self.precision},{self.scale})" if self.type == "decimal" else self.type
+
+    def decode_value(self, stored_value: int) -> int | Decimal | datetime.date | bool:
+        """Return the Python value of stored_value."""
+        if self.type == "date":
+            return EPOCH + datetime.timedelta(days=stored_value)
+        if self.type == "decimal":
+            return Decimal(stored_value).scaleb(-self.scale)
+        return bool(stored_value) if self.type == "boolean" else stored_value
+
+    def describe_domain(self) -> str:
+        """Return the public domain as text, or an empty string if the type says it all."""
+        if self.type in _RANGE_TYPES:
+            return f"{self.decode_value(self.minimum)} to {self.decode_value(self.maximum)}"
+        return ", ".join(self.values)
+
+
+class Index(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A hint that statistics often filter on a text column. It never changes a result."""
+
+    column: str
+    # Rows are grouped by this many leading characters. 0 means the whole value.
+    prefix_length: int = 0
+    # The values, or prefixes, worth indexing. Empty means all.
+    values: tuple[str, ...] = ()
+    # The columns that are copied into the index. None means all but the identifiers.
+    columns: tuple[str, ...] | None = None
+
+
+class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One table. privacy_unit names the identifier column whose values are protected."""
+
+    table: str
+    privacy_unit: str
+    columns: tuple[Column, ...]
+    # The column by which each patient's rows are stored. It never changes a result.
+    order_column: str = ""
+    indexes: tuple[Index, ...] = ()
+
+    def get_column(self, name: str) -> Column:
+        """Return the column called name."""
+        for column in self.columns:
+            if column.name == name:
+                return column
+        column_names = ", ".join(column.name for column in self.columns)
+        raise InvalidRequestError(
+            f"table {self.table} has no column {quote_value(name)}; its columns are {column_names}"
+        )
+
+
+class _ColumnDeclaration(msgspec.Struct, forbid_unknown_fields=True):
+    type: str
+    nullable: bool = False
+    min: Any = None
+    max: Any = None
+    values: tuple[str, ...] = ()
+    examples: tuple[str | int, ...] = ()
+    description: str = ""
+    belongs_to_patient: bool = False
+
+
+class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
+    table: str
+    privacy_unit: str
+    columns: dict[str, Any]
+    order_column: str = ""
+    indexes: tuple[Index, ...] = ()
+    format_version: Literal[1] = 1
+
+
+def load_schema(path: str | os.PathLike[str]) -> Schema:
+    """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
+    schema_file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
+    try:
+        schema = Schema(
+            table=schema_file.table,
+            privacy_unit=schema_file.privacy_unit,
+            columns=tuple(_parse_column(*item) for item in schema_file.columns.items()),
+            order_column=schema_file.order_column,
+            indexes=schema_file.indexes,
+        )
+        validate_schema(schema)
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"{path}: {error}") from None
+    return schema
+
+
+@functools.cache
+def validate_schema(schema: Schema) -> None:
+    """Raise InvalidRequestError unless schema, which may come from the network, is consistent."""
+    _validate_name("table", schema.table)
+    if len(schema.columns) > MAX_COLUMN_COUNT or len(schema.indexes) > MAX_INDEX_COUNT:
+        raise InvalidRequestError(
+            f"a schema has at most {MAX_COLUMN_COUNT} columns and {MAX_INDEX_COUNT} indexes"
+        )
+    for column in schema.columns:
+        _validate_name("column", column.name)
+        if problem := _find_type_problem(column) or _find_text_problem(column):
+            raise InvalidRequestError(f"column {column.name}: {problem}")
+    if len({column.name for column in schema.columns}) < len(schema.columns):
+        raise InvalidRequestError("two columns have the same name")
+    unit = schema.get_column(schema.privacy_unit)
+    if unit.type != "identifier" or unit.nullable:
+        raise InvalidRequestError(f"privacy_unit {unit.name} must be a non-nullable identifier")
+    if schema.order_column and schema.get_column(schema.order_column).type not in _RANGE_TYPES:
+        raise InvalidRequestError("order_column must be an integer, decimal or date column")
+    for index in schema.indexes:
+        if schema.get_column(index.column).type != "text":
+            raise InvalidRequestError(f"the index on {index.column} needs a text column")
+        if not 0 <= index.prefix_length <= MAX_TEXT_BYTES:
+            raise InvalidRequestError(f"prefix_length must be from 0 to {MAX_TEXT_BYTES}")
+        for name in index.columns or ():
+            schema.get_column(name)
+    if len({index.column for index in schema.indexes}) < len(schema.indexes):
+        raise InvalidRequestError("two indexes have the same column")
+
+
+def _validate_name(kind: str, name: str) -> None:
+    if not _NAME_PATTERN.fullmatch(name):
+        raise InvalidRequestError(
+            f"{kind} name {quote_value(name)} must be a lowercase letter followed by at most 62 "
+            "lowercase letters, digits and underscores"
+        )
+
+
+def _find_type_problem(column: Column) -> str | None:
+    if column.belongs_to_patient and column.type != "identifier":
+        return "only an identifier has belongs_to_patient"
+    if column.type == "decimal":
+        if not (0 < column.precision <= MAX_PRECISION and 0 <= column.scale <= column.precision):
+            return f"precision must be from 1 to {MAX_PRECISION}, and at least the scale"
+        if column.scale > MAX_SCALE:
+            return f"scale must be at most {MAX_SCALE}"
+    elif column.precision or column.scale:
+        return "only a decimal has a precision and a scale"
+    if column.type not in _RANGE_TYPES:
+        expected_range = (0, int(column.type == "boolean"))
+        return None if (column.minimum, column.maximum) == expected_range else "invalid range"
+    if column.minimum > column.maximum:
+        return "min is greater than max"
+    highest = 10 ** (column.precision or MAX_PRECISION) - 1
+    lowest = -highest
+    if column.type == "date":
+        lowest, highest = MIN_DATE, MAX_DATE
+    if column.minimum < lowest or column.maximum > highest:
+        return f"min and max do not fit the type {column.get_type_name()}"
+    return None
+
+
+def _find_text_problem(column: Column) -> str | None:
+    if not column.description.isprintable() or len(column.description) > MAX_TEXT_BYTES:
+        return f"description must be at most {MAX_TEXT_BYTES} printable characters"
+    if column.values and column.type != "text":
+        return "only a text column has values"
+    for key, items in (("values", column.values), ("examples", column.examples)):
+        if len(items) > MAX_VALUE_COUNT or len(set(items)) < len(items):
+            return f"{key} must be distinct, and at most {MAX_VALUE_COUNT}"
+        for item in items:
+            if isinstance(item, int):
+                if column.type != "integer" or not column.minimum <= item <= column.maximum:
+                    return f"{quote_value(item)} in {key} is not a value of the column"
+            elif column.type != "text":
+                return f"{quote_value(item)} in {key} is not a value of the column"
+            elif not _is_plain_text(item):
+                return (
+                    f"{quote_value(item)} in {key} must be printable, have 1 to {MAX_TEXT_BYTES} "
+                    "bytes, and neither start nor end with a space"
+                )
+    return None
+
+
+def _is_plain_text(text: str) -> bool:
+    return text.isprintable() and text == text.strip() and 0 < len(text.encode()) <= MAX_TEXT_BYTES
+
+
+def _parse_column(name: str, table: object) -> Column:
+    _validate_name("column", name)
+    try:
+        declaration = msgspec.convert(table, _ColumnDeclaration)
+        column = Column(
+            name=name,
+            nullable=declaration.nullable,
+            values=declaration.values,
+            examples=declaration.examples,
+            description=declaration.description,
+            belongs_to_patient=declaration.belongs_to_patient,
+            **_parse_type(declaration.type),
+        )
+        if column.type in _RANGE_TYPES:
+            minimum = _encode_bound(column, "min", declaration.min)
+            maximum = _encode_bound(column, "max", declaration.max)
+        elif declaration.min is None and declaration.max is None:
+            minimum, maximum = 0, int(column.type == "boolean")
+        else:
+            raise ValueError(f"type {column.type} has no min or max")
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InvalidRequestError(f"column {name}: {error}") from None
+    return msgspec.structs.replace(column, minimum=minimum, maximum=maximum)
+
+
+def _parse_type(type_name: str) -> dict[str, Any]:
+    normalized_name = type_name.strip().lower()
+    if normalized_name in _SIMPLE_TYPES:
+        return {"type": normalized_name}
+    if match := _DECIMAL_PATTERN.fullmatch(normalized_name):
+        return {"type": "decimal", "precision": int(match[1]), "scale": int(match[2])}
+    raise ValueError(
+        f"type {quote_value(type_name)} is not one of {', '.join(_SIMPLE_TYPES)} or decimal(P,S)"
+    )
+
+
+def _encode_bound(column: Column, key: str, bound: object) -> int:
+    if bound is None:
+        raise ValueError(f"{key} is required, since the public domain cannot come from the data")
+    try:
+        if column.type == "date":
+            return (msgspec.convert(bound, datetime.date) - EPOCH).days
+        number = msgspec.convert(bound, Decimal)
+        if number.is_finite() and abs(number) < 10**MAX_PRECISION:
+            stored_value = int(number.scaleb(column.scale))
+            if column.decode_value(stored_value) == number:
+                return stored_value
+    except (ArithmeticError, msgspec.ValidationError):
+        pass
+    raise ValueError(f"{key} is not a value of type {column.get_type_name()}")

@@ -1,0 +1,335 @@
+"""A statistic as its request file declares it, and the parameter values of its runs.
+
+Parameter and key values are held as canonical text (see scalars.py), which has one encoding in
+every format.
+"""
+
+import calendar
+import datetime
+import itertools
+import re
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from decimal import Decimal
+from typing import TypeVar
+
+import msgspec
+
+from riverbend.model.scalars import (
+    MAX_DECIMAL_PLACES,
+    Scalar,
+    ScalarType,
+    count_decimal_places,
+    format_scalar,
+    is_between,
+    parse_decimal,
+    parse_integer,
+    parse_scalar,
+)
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import check_visible_text, quote_value
+
+MAX_SQL_LENGTH = 65_536
+MAX_ROWS_PER_PATIENT = 100_000
+MAX_CELLS = 10_000
+MAX_PARAMETERS = 64
+MAX_DOMAIN_VALUES = 10_000
+MAX_LIST_ITEMS = 2_000
+MAX_DECLARATIONS = 128
+MAX_DECLARATION_NAME_LENGTH = 1_000
+
+_PARAMETER_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")
+_STEP_MONTHS = {"month": 1, "quarter": 3, "year": 12}
+_STEP_DAYS = {"day": 1, "week": 7}
+CALENDAR_STEPS = (*_STEP_DAYS, *_STEP_MONTHS)
+
+_Number = TypeVar("_Number", int, Decimal)
+ParameterValue = Scalar | tuple[Scalar, ...]
+EncodedParameters = dict[str, str | list[str]]
+
+
+class ParameterDomain(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The values that runs may give one parameter: values, or minimum to maximum inclusive."""
+
+    type: ScalarType
+    # True for a list of 1 to max_items items, each of which lies in the domain.
+    is_list: bool = False
+    max_items: int = MAX_LIST_ITEMS
+    minimum: str | None = None
+    maximum: str | None = None
+    values: tuple[str, ...] | None = None
+    # The most decimal places that a value may have. 0 unless type is "decimal".
+    scale: int = 0
+
+
+class Bounds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The inclusive range to which an aggregate's argument is clamped."""
+
+    low: Decimal
+    high: Decimal
+
+
+class KeyDomain(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The declared values of one group key: values, or minimum to maximum by step.
+
+    type is None when only includes_null is declared; the compiler then infers the values.
+    """
+
+    type: ScalarType | None = None
+    values: tuple[str, ...] | None = None
+    minimum: str | None = None
+    maximum: str | None = None
+    # A number, or for dates a number of days or one of CALENDAR_STEPS.
+    step: str | None = None
+    includes_null: bool = False
+
+
+class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The code that data owners approve."""
+
+    sql: str
+    max_rows_per_patient: int
+    parameters: dict[str, ParameterDomain] = {}
+    # By an aggregate's argument as written, or by output column.
+    bounds: dict[str, Bounds] = {}
+    # By output column.
+    keys: dict[str, KeyDomain] = {}
+
+
+def check_count(count: int, name: str, maximum: int, minimum: int = 1) -> None:
+    """Raise InvalidRequestError unless minimum <= count <= maximum."""
+    if not minimum <= count <= maximum:
+        raise InvalidRequestError(f"{name} must be from {minimum} to {maximum}, got {count}")
+
+
+def check_distinct(values: Iterable[object], name: str) -> None:
+    """Raise InvalidRequestError if values has a duplicate."""
+    seen = set()
+    for value in values:
+        if value in seen:
+            raise InvalidRequestError(f"{name} lists {quote_value(value)} more than once")
+        seen.add(value)
+
+
+def validate_statistic(statistic: Statistic) -> None:
+    """Check every limit and text rule that does not need the SQL to be parsed."""
+    check_count(len(statistic.sql), "the character count of sql", MAX_SQL_LENGTH)
+    check_visible_text(statistic.sql, "sql", multiline=True)
+    check_count(statistic.max_rows_per_patient, "max_rows_per_patient", MAX_ROWS_PER_PATIENT)
+    check_count(len(statistic.parameters), "the number of parameters", MAX_PARAMETERS, 0)
+    for name, domain in statistic.parameters.items():
+        if not _PARAMETER_NAME_PATTERN.fullmatch(name):
+            raise InvalidRequestError(
+                f"parameter name {quote_value(name)} must be 1 to 64 ASCII letters, digits or "
+                "underscores, without a leading digit or $"
+            )
+        _validate_parameter_domain(domain, f"parameters.{name}")
+    check_distinct((name.lower() for name in statistic.parameters), "parameters")
+    for section, names in (("bounds", statistic.bounds), ("keys", statistic.keys)):
+        check_count(len(names), f"the number of {section}", MAX_DECLARATIONS, 0)
+        for name in names:
+            label = f"the name {quote_value(name)} in {section}"
+            check_count(len(name), f"the length of {label}", MAX_DECLARATION_NAME_LENGTH)
+            check_visible_text(name, label, multiline=True)
+    for name, bounds in statistic.bounds.items():
+        label = f"bounds.{name}"
+        if parse_decimal(bounds.low, label) >= parse_decimal(bounds.high, label):
+            raise InvalidRequestError(
+                f"{label} must have low < high, got [{bounds.low}, {bounds.high}]"
+            )
+    for name, key in statistic.keys.items():
+        expand_key_domain(key, f"keys.{name}")
+
+
+def _parse_canonical(scalar_type: ScalarType, text: object, name: str) -> Scalar:
+    value = parse_scalar(scalar_type, text, name)
+    if format_scalar(value) != text:
+        raise InvalidRequestError(f"{name} is not in canonical form: {quote_value(text)}")
+    return value
+
+
+def _parse_values(domain: ParameterDomain | KeyDomain, name: str) -> list[Scalar]:
+    assert domain.type is not None and domain.values is not None
+    if domain.minimum is not None or domain.maximum is not None:
+        raise InvalidRequestError(f"{name} must have either values or min and max, not both")
+    check_count(len(domain.values), f"the length of {name}.values", MAX_DOMAIN_VALUES)
+    check_distinct(domain.values, f"{name}.values")
+    return [_parse_canonical(domain.type, text, f"{name}.values") for text in domain.values]
+
+
+def _parse_range(domain: ParameterDomain | KeyDomain, name: str) -> list[Scalar]:
+    if domain.type is None or domain.minimum is None or domain.maximum is None:
+        raise InvalidRequestError(f"{name} needs both min and max, or values")
+    minimum = _parse_canonical(domain.type, domain.minimum, f"{name}.min")
+    maximum = _parse_canonical(domain.type, domain.maximum, f"{name}.max")
+    if not is_between(minimum, minimum, maximum):
+        raise InvalidRequestError(
+            f"{name} has min {quote_value(minimum)} greater than max {quote_value(maximum)}"
+        )
+    return [minimum, maximum]
+
+
+def _validate_parameter_domain(domain: ParameterDomain, name: str) -> None:
+    check_count(domain.max_items, f"{name}.max_items", MAX_LIST_ITEMS)
+    max_scale = MAX_DECIMAL_PLACES if domain.type == "decimal" else 0
+    check_count(domain.scale, f"{name}.scale", max_scale, 0)
+    parse_domain = _parse_range if domain.values is None else _parse_values
+    for value in parse_domain(domain, name):
+        _check_scale(domain, value, name)
+
+
+def _check_scale(domain: ParameterDomain, value: Scalar, name: str) -> None:
+    if isinstance(value, Decimal) and count_decimal_places(value) > domain.scale:
+        raise InvalidRequestError(
+            f"{name} must have at most {domain.scale} decimal places (its scale), "
+            f"got {format_scalar(value)}"
+        )
+
+
+def expand_key_domain(domain: KeyDomain, name: str) -> list[Scalar] | None:
+    """Return the declared values in order and without NULL, or None if they are to be inferred."""
+    if domain == KeyDomain(includes_null=domain.includes_null):
+        return None
+    if domain.values is not None and domain.type is not None:
+        if domain.step is not None:
+            raise InvalidRequestError(f"{name} must have either values or step, not both")
+        return _parse_values(domain, name)
+    minimum, maximum = _parse_range(domain, name)
+    steps = _generate_steps(minimum, domain.step or "1", name)
+    in_range = itertools.takewhile(lambda value: is_between(value, minimum, maximum), steps)
+    values = list(itertools.islice(in_range, MAX_CELLS + 1))
+    if len(values) > MAX_CELLS:
+        raise InvalidRequestError(
+            f"{name} has more than {MAX_CELLS} values; narrow min and max or increase step"
+        )
+    return values
+
+
+def _generate_steps(start: Scalar, step: str, name: str) -> Iterator[Scalar]:
+    if isinstance(start, bool | str):
+        raise InvalidRequestError(f"{name} is neither a number nor a date; list its values")
+    if isinstance(start, datetime.date):
+        return _generate_dates(start, step, name)
+    if isinstance(start, int):
+        return itertools.count(start, _parse_step(parse_integer, step, name))
+    increment = _parse_step(parse_decimal, step, name)
+    return (Decimal(format_scalar(start + index * increment)) for index in itertools.count())
+
+
+def _parse_step(parse: Callable[[object, str], _Number], step: str, name: str) -> _Number:
+    increment = parse(step, f"{name}.step")
+    if increment <= 0:
+        raise InvalidRequestError(f"{name}.step must be greater than 0, got {step}")
+    return increment
+
+
+def _generate_dates(start: datetime.date, step: str, name: str) -> Iterator[datetime.date]:
+    if step not in _STEP_MONTHS:
+        day_count = _STEP_DAYS.get(step) or _parse_step(parse_integer, step, name)
+        ordinals = range(start.toordinal(), datetime.date.max.toordinal() + 1, day_count)
+        yield from map(datetime.date.fromordinal, ordinals)
+        return
+    first_month_index = start.year * 12 + start.month - 1
+    for month_index in range(first_month_index, (datetime.MAXYEAR + 1) * 12, _STEP_MONTHS[step]):
+        year, month = month_index // 12, month_index % 12 + 1
+        yield datetime.date(year, month, min(start.day, calendar.monthrange(year, month)[1]))
+
+
+def describe_domain(domain: ParameterDomain) -> str:
+    """Return a parameter's domain in plain words, abbreviated if it has many values."""
+    if domain.values is None:
+        description = f"from {domain.minimum} to {domain.maximum}"
+    else:
+        description = "one of " + ", ".join(domain.values[:12])
+        if len(domain.values) > 12:
+            description += f" and {len(domain.values) - 12} more"
+    if domain.is_list:
+        return f"a list of {domain.type} values, each {description}"
+    return f"{domain.type}, {description}"
+
+
+def encode_parameters(
+    domains: Mapping[str, ParameterDomain], user_values: Mapping[str, object]
+) -> EncodedParameters:
+    """Return a run's parameter values as canonical text, checked against their domains.
+
+    A value is a Python value or command-line text. As text, a list is separated by commas or
+    is a JSON array.
+    """
+    _check_parameter_names(domains, user_values)
+    encoded: EncodedParameters = {}
+    for name, domain in sorted(domains.items()):
+        label, value = f"parameter {name}", user_values[name]
+        items = _split_list(value, label) if domain.is_list else [value]
+        texts = [format_scalar(parse_scalar(domain.type, item, label)) for item in items]
+        encoded[name] = texts if domain.is_list else texts[0]
+    decode_parameters(domains, encoded)
+    return encoded
+
+
+def _split_list(value: object, name: str) -> list[object]:
+    if isinstance(value, str):
+        if not value.lstrip().startswith("["):
+            return [item.strip() for item in value.split(",")] if value.strip() else []
+        try:
+            return list(msgspec.json.decode(value, type=list[str | int | float | bool]))
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InvalidRequestError(f"{name} is not a valid JSON array: {error}") from None
+    if isinstance(value, set | frozenset):
+        return sorted(value, key=str)
+    if isinstance(value, Iterable):
+        return list(itertools.islice(value, MAX_LIST_ITEMS + 1))
+    return [value]
+
+
+def decode_parameters(
+    domains: Mapping[str, ParameterDomain], encoded: Mapping[str, str | list[str]]
+) -> dict[str, ParameterValue]:
+    """Return the typed values of encoded, which must be canonical and within the domains."""
+    _check_parameter_names(domains, encoded)
+    decoded: dict[str, ParameterValue] = {}
+    for name, domain in domains.items():
+        label, texts = f"parameter {name}", encoded[name]
+        if isinstance(texts, str) == domain.is_list:
+            raise InvalidRequestError(f"{label} must be {describe_domain(domain)}")
+        if isinstance(texts, str):
+            decoded[name] = _decode_items(domain, [texts], label)[0]
+        else:
+            check_count(len(texts), f"the item count of {label}", domain.max_items)
+            decoded[name] = _decode_items(domain, texts, label)
+    return decoded
+
+
+def _decode_items(domain: ParameterDomain, texts: list[str], name: str) -> tuple[Scalar, ...]:
+    values = tuple(_parse_canonical(domain.type, text, name) for text in texts)
+    if domain.values is not None:
+        invalid_texts = set(texts).difference(domain.values)
+    else:
+        minimum, maximum = _parse_range(domain, name)
+        invalid_texts = set()
+        for value in values:
+            _check_scale(domain, value, name)
+            if not is_between(value, minimum, maximum):
+                invalid_texts.add(format_scalar(value))
+    if invalid_texts:
+        raise InvalidRequestError(
+            f"{name} is outside its approved domain: got {quote_value(min(invalid_texts))}, "
+            f"expected {describe_domain(domain)}"
+        )
+    return values
+
+
+def _check_parameter_names(
+    domains: Mapping[str, ParameterDomain], values: Mapping[str, object]
+) -> None:
+    if domains.keys() == values.keys():
+        return
+    for name in values:
+        if name not in domains:
+            raise InvalidRequestError(
+                f"unknown parameter {quote_value(name)}; "
+                f"the request declares {', '.join(domains) or 'none'}"
+            )
+    missing = [
+        f"{name} ({describe_domain(domains[name])})" for name in domains if name not in values
+    ]
+    raise InvalidRequestError(f"missing parameter {'; '.join(missing)}")

@@ -1,0 +1,1 @@
+"""An owner leader's session with the hub."""

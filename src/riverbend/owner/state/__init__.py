@@ -1,0 +1,1 @@
+"""An owner's state, which is applied from its log."""

@@ -1,0 +1,177 @@
+"""The commands in an owner's log. The proposing replica has checked the caller and signatures.
+
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
+"""
+
+import msgspec
+
+from riverbend.model.statistic import EncodedParameters
+from riverbend.node.store import Command, StoreRevocations
+from riverbend.protocol.encoding import Count, Name, Signed, encode
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.ledger import (
+    ChangeStartEntry,
+    DataOwnerEntry,
+    DatasetEntry,
+    IntegrationEntry,
+)
+from riverbend.protocol.owner_calls import Nonce, PolicyChanges
+
+
+class RecordedCommand(Command, frozen=True):
+    """A command that may append to the ledger."""
+
+    recorded_at: Count
+
+
+class StartChange(RecordedCommand, frozen=True):
+    """Record the start of a Change, and return its nonce."""
+
+    entry: ChangeStartEntry
+
+
+def get_data_owner_subject(name: str) -> str:
+    """Return the subject of the changes of a data owner's listing."""
+    return f"data_owner/{name}"
+
+
+def get_policy_subject(dataset: str) -> str:
+    """Return the subject of the changes of a dataset's policy."""
+    return f"policy/{dataset}"
+
+
+class Change(RecordedCommand, frozen=True):
+    """A command that a later one can undo. Its nonce keeps it from applying twice."""
+
+    nonce: Nonce
+
+    def get_subject(self) -> str:
+        """Return a name for what changes, which is equal for changes that undo each other."""
+        raise NotImplementedError
+
+
+class SetDataOwner(Change, frozen=True):
+    """List or remove a data owner."""
+
+    entry: DataOwnerEntry
+
+    def get_subject(self) -> str:
+        return get_data_owner_subject(self.entry.name)
+
+
+class PublishDataset(Change, frozen=True):
+    """Point a dataset at a snapshot. budget applies if the dataset is new."""
+
+    entry: DatasetEntry
+    budget: Count
+
+    def get_subject(self) -> str:
+        return f"snapshot/{self.entry.dataset}"
+
+
+class SetPolicy(Change, frozen=True):
+    """Change some fields of a dataset's policy, for the open year and later ones."""
+
+    data_owner: Name
+    public_key: bytes
+    dataset: Name
+    changes: PolicyChanges
+
+    def get_subject(self) -> str:
+        return get_policy_subject(self.dataset)
+
+
+class OpenYear(RecordedCommand, frozen=True):
+    """Open the first budget year, or the next."""
+
+    year: Count
+
+
+class Decide(RecordedCommand, frozen=True):
+    """Record a DecisionDocument that data_owner signed with public_key."""
+
+    data_owner: Name
+    public_key: bytes
+    decision: Signed
+
+
+class Integrate(RecordedCommand, frozen=True):
+    """Allow a verified request to run, if this ledger holds its approval for dataset."""
+
+    entry: IntegrationEntry
+    dataset: Name
+
+
+class RunTerms(msgspec.Struct, frozen=True, array_like=True):
+    """What the release rule needs to know of a run."""
+
+    run_id: Name
+    request_id: Name
+    dataset: Name
+    researcher: Name
+    epsilon: Count
+
+
+class Candidate(msgspec.Struct, frozen=True, array_like=True):
+    """A noised, sealed and signed partial that nothing outside the hospital has seen."""
+
+    # The serial number of the certificate that signed the run.
+    signer_serial_number: str
+    plaintext: bytes
+    commitment: bytes
+    partial: bytes
+
+
+class Hold(RecordedCommand, frozen=True):
+    """Debit a run and store its partial, if the release rule allows."""
+
+    terms: RunTerms
+    parameters: EncodedParameters
+    snapshot_id: Name
+    candidate: Candidate
+    # False waits for room in the escrow allowance instead of falling back to strict release.
+    allows_strict: bool = False
+
+
+class Settle(RecordedCommand, frozen=True):
+    """Record the hub's committed reply to a report."""
+
+    # (ledger position of the debit, verdict, False for a strict claim, whose partial follows)
+    outcomes: list[tuple[Count, Outcome, bool]]
+    # The hub has committed every reported record up to this position.
+    reported_position: Count
+
+
+class RecoverRecords(RecordedCommand, frozen=True):
+    """Restore the encoded ledger records of receipts that this ledger lacks."""
+
+    records: list[bytes]
+
+
+class FinishRecovery(RecordedCommand, frozen=True):
+    """Mark the hub's latest receipt as recovered. Reporting resumes after resume_position."""
+
+    receipt: Signed
+    resume_position: Count
+
+
+OwnerCommand = (
+    StartChange
+    | SetDataOwner
+    | PublishDataset
+    | SetPolicy
+    | OpenYear
+    | Decide
+    | Integrate
+    | Hold
+    | Settle
+    | RecoverRecords
+    | FinishRecovery
+    | StoreRevocations
+)
+_DEBIT_TAGS = tuple(encode(command.__struct_config__.tag) for command in (Hold, Settle))
+
+
+def is_debit_command(command: bytes) -> bool:
+    """Tell whether command encodes a Hold or a Settle. Its tag follows a one-byte array header."""
+    return command.startswith(_DEBIT_TAGS, 1)

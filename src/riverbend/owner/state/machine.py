@@ -1,0 +1,74 @@
+"""An owner's replicated state machine. It reads no clock, and a refusal has no effect."""
+
+import sqlite3
+
+from riverbend.node.store import Store, StoreRevocations
+from riverbend.owner.state import (
+    budgets,
+    changes,
+    commands,
+    debits,
+    governance,
+    ledger,
+    restoration,
+)
+from riverbend.owner.state.release import ReleaseRule
+from riverbend.protocol.encoding import decode_union
+from riverbend.system.errors import RiverbendError
+
+
+class OwnerState:
+    """Governance, budgets and debits, with the ledger that records their changes."""
+
+    store: Store
+
+    def open(self, database: sqlite3.Connection) -> None:
+        """Attach to the database."""
+        modules = (ledger, budgets, governance, debits, changes, restoration)
+        self.store = Store(database, "".join(module.TABLES for module in modules))
+        self.ledger = ledger.Ledger(self.store)
+        self.budgets = budgets.Budgets(self.store, self.ledger)
+        self.governance = governance.Governance(self.store, self.ledger, self.budgets)
+        self.debits = debits.Debits(self.store, self.ledger, self.governance, self.budgets)
+        parts = (self.ledger, self.governance, self.budgets, self.debits)
+        self.release = ReleaseRule(*parts)
+        self.changes = changes.Changes(self.store, self.ledger, self.governance, self.budgets)
+        self.restoration = restoration.Restoration(self.store, *parts, self.changes)
+        # The hub has committed every reported record up to this position.
+        self.reported_position = self.store.get_setting("reported_position")
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one command. A refusal is returned as a RiverbendError."""
+        try:
+            return self._apply_command(decode_union(command, commands.OwnerCommand))
+        except RiverbendError as error:
+            return error.with_traceback(None)
+
+    def _apply_command(self, command: commands.OwnerCommand) -> object:
+        if isinstance(command, StoreRevocations):
+            self.store.store_revocations(command)
+            return None
+        self.ledger.recorded_at = command.recorded_at
+        match command:
+            case commands.Hold():
+                return self.release.hold_debit(command, self.store.revocations.serial_numbers)
+            case commands.Settle():
+                self.release.settle_debits(command)
+                if command.reported_position > self.reported_position:
+                    self.reported_position = command.reported_position
+                    self.store.set_setting("reported_position", self.reported_position)
+            case commands.Decide():
+                return self.governance.decide_request(command)
+            case commands.Integrate():
+                self.governance.integrate_request(command.entry, command.dataset)
+            case commands.OpenYear():
+                self.budgets.open_year(command.year)
+            case commands.RecoverRecords():
+                self.restoration.recover_records(command.records)
+            case commands.FinishRecovery():
+                self.restoration.finish_recovery(command)
+            case commands.StartChange():
+                return self.changes.start_change(command)
+            case _:
+                self.changes.apply_change(command)
+        return None

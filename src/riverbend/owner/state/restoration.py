@@ -1,0 +1,237 @@
+"""Applying the records that a restored ledger lacks. recovery.py fetches them from the hub.
+
+Recovered records are replayed in the order of their receipts. Changes that users made between the
+restore and the recovery are newer than all of them, so they are then repeated on top. None of
+those has been acknowledged, so one that only the restore made possible is undone instead.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from riverbend.node.store import Store
+from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.changes import Changes
+from riverbend.owner.state.commands import (
+    FinishRecovery,
+    get_data_owner_subject,
+    get_policy_subject,
+)
+from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.governance import Governance
+from riverbend.owner.state.ledger import Ledger
+from riverbend.privacy.accountant import compute_cost
+from riverbend.protocol import ledger as entries
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.owner_calls import get_nonce_position
+
+TABLES = """
+CREATE TABLE recovered_receipts (id BLOB PRIMARY KEY, resume_position INTEGER);
+CREATE TABLE recovered_records (record_hash BLOB PRIMARY KEY) WITHOUT ROWID;
+"""
+
+
+class Restoration:
+    """recovered_records holds the hash of every record that a recovery has seen in a receipt."""
+
+    def __init__(
+        self,
+        store: Store,
+        ledger: Ledger,
+        governance: Governance,
+        budgets: Budgets,
+        debits: Debits,
+        changes: Changes,
+    ) -> None:
+        self._store = store
+        self._execute = store.execute
+        self._ledger = ledger
+        self._governance = governance
+        self._budgets = budgets
+        self._debits = debits
+        self._changes = changes
+
+    def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
+        """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
+        # A receipt that follows a recovery can end with a record that precedes it.
+        if self._ledger.has_record(receipt.position, receipt.record_hash) and (
+            not receipt.recovered_id or self._find_recovery(receipt.recovered_id) is not None
+        ):
+            return receipt.position
+        return self._find_recovery(receipt.compute_id())
+
+    def get_recovered_id(self) -> bytes:
+        """Return the id of the last recovered receipt, or no bytes if there is none."""
+        query = "SELECT id FROM recovered_receipts ORDER BY rowid DESC LIMIT 1"
+        row = self._execute(query).fetchone()
+        return bytes(row[0]) if row else b""
+
+    def _find_recovery(self, receipt_id: bytes) -> int | None:
+        query = "SELECT resume_position FROM recovered_receipts WHERE id = ?"
+        row = self._execute(query, (receipt_id,)).fetchone()
+        return int(row[0]) if row else None
+
+    def recover_records(self, encoded_records: list[bytes]) -> None:
+        """Apply RecoverRecords."""
+        records = [decode(record, entries.LedgerRecord) for record in encoded_records]
+        for encoded, record in zip(encoded_records, records, strict=True):
+            record_hash = entries.compute_record_hash(encoded)
+            if self._mark_seen(record_hash) and not self._ledger.has_record(
+                record.position, record_hash
+            ):
+                if isinstance(record.entry, entries.HoldEntry):
+                    self._debits.supersede_debit(record.entry)
+                with self._append_as_recovered(record):
+                    self._recover_entry(record.entry)
+
+    def finish_recovery(self, command: FinishRecovery) -> None:
+        """Apply FinishRecovery."""
+        receipt = decode(command.receipt.payload, entries.ReceiptDocument)
+        if self.find_resume_position(receipt) is not None:
+            return
+        records = []
+        for _, encoded in self._ledger.list_reported_records(command.resume_position, 2**62):
+            record = decode(encoded, entries.LedgerRecord)
+            if not record.is_recovered and self._mark_seen(entries.compute_record_hash(encoded)):
+                records.append(record)
+        self._forfeit_escrow(records)
+        self._reconcile_records(records)
+        self._execute(
+            "INSERT INTO recovered_receipts VALUES (?, ?)",
+            (receipt.compute_id(), command.resume_position),
+        )
+        self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
+
+    def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
+        """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
+        for dataset in self._budgets.list_datasets():
+            self._budgets.forfeit_escrow(dataset, self._budgets.get_budget(dataset).policy)
+        for record in unreceipted:
+            if isinstance(entry := record.entry, entries.PolicyEntry) and (
+                earlier := self._ledger.find_earlier_policy(entry.dataset, record.position)
+            ):
+                self._budgets.forfeit_escrow(entry.dataset, earlier.policy)
+
+    def _reconcile_records(self, records: list[entries.LedgerRecord]) -> None:
+        """Repeat or undo each of the ledger's records that no receipt carries."""
+        positions = {record.position for record in records}
+        valid_changes: list[tuple[entries.LedgerRecord, bytes]] = []
+        stale_changes: list[tuple[entries.LedgerRecord, bytes]] = []
+        for record in records:
+            entry, position = record.entry, record.position
+            if isinstance(entry, entries.HoldEntry):
+                self._debits.discard_partial(position)
+            elif isinstance(entry, entries.DecisionEntry):
+                if self._is_recovered_after(get_data_owner_subject(entry.data_owner), position):
+                    self._governance.annul_approval(entry, position)
+            elif nonce := self._changes.find_nonce(position):
+                is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
+                (stale_changes if is_stale else valid_changes).append((record, nonce))
+                # Its policy has the backup's values in the fields that it did not set.
+                self._ledger.exclude_from_receipts(position)
+        for record, nonce in reversed(stale_changes):
+            self._undo_change(record)
+            self._changes.cancel_change(nonce)
+        for record, nonce in valid_changes:
+            self._repeat_change(record, nonce)
+
+    def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
+        """Tell whether a recovered record changed the listing of its author, or followed its start.
+
+        Receipts carry a prefix of the ledger. So a change whose start they lack started after all
+        recovered changes, and any other may have timed out before one of them.
+        """
+        entry, position = change.entry, change.position
+        if isinstance(entry, entries.DataOwnerEntry):
+            subject = get_data_owner_subject(entry.name)
+        else:
+            assert isinstance(entry, entries.PolicyEntry)
+            if self._is_recovered_after(get_data_owner_subject(entry.author), position):
+                return True
+            subject = get_policy_subject(entry.dataset)
+        return not started_after_receipts and self._is_recovered_after(subject, position)
+
+    def _undo_change(self, record: entries.LedgerRecord) -> None:
+        """Restore the fields that a change set, unless a recovered policy has replaced them."""
+        entry = record.entry
+        if isinstance(entry, entries.PolicyEntry) and not self._is_recovered_after(
+            get_policy_subject(entry.dataset), record.position
+        ):
+            earlier = self._ledger.find_earlier_policy(entry.dataset, record.position)
+            assert earlier is not None
+            policy = earlier.policy
+            previous_position = self._ledger.position
+            with self._append_as_recovered(record):
+                self._budgets.repeat_change(replace(entry, author="recovery", policy=policy))
+            if self._ledger.position > previous_position:
+                self._ledger.exclude_from_receipts(self._ledger.position)
+
+    def _repeat_change(self, record: entries.LedgerRecord, nonce: bytes) -> None:
+        previous_position = self._ledger.position
+        with self._append_as_recovered(record):
+            if isinstance(record.entry, entries.PolicyEntry):
+                self._budgets.repeat_change(record.entry)
+            elif isinstance(record.entry, entries.DataOwnerEntry):
+                self._governance.set_data_owner(record.entry)
+        if self._ledger.position > previous_position:
+            self._changes.move_change(nonce, self._ledger.position)
+        else:
+            self._changes.cancel_change(nonce)
+
+    def _mark_seen(self, record_hash: bytes) -> bool:
+        """Remember a record, and tell whether it is new."""
+        query = "INSERT OR IGNORE INTO recovered_records VALUES (?)"
+        return self._execute(query, (record_hash,)).rowcount == 1
+
+    @contextlib.contextmanager
+    def _append_as_recovered(self, original: entries.LedgerRecord) -> Iterator[None]:
+        ledger, recorded_at = self._ledger, self._ledger.recorded_at
+        ledger.is_recovering, ledger.recorded_at = True, original.recorded_at
+        try:
+            yield
+        finally:
+            ledger.is_recovering, ledger.recorded_at = False, recorded_at
+
+    def _recover_entry(self, entry: entries.LedgerEntry) -> None:
+        match entry:
+            case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
+                self._restore_accountant(entry)
+                self._debits.add_debit(entry, None, b"")
+            case entries.DecisionEntry():
+                self._governance.record_decision(entry)
+            case entries.YearEntry():
+                self._budgets.open_year(entry.year)
+            case entries.PolicyEntry():
+                # An earlier recovery may have forfeited the allowance that this entry replaces.
+                if budget := self._budgets.find_budget(entry.dataset, self._budgets.year):
+                    self._budgets.forfeit_escrow(entry.dataset, budget.policy)
+                self._budgets.record_policy(entry)
+                self._mark_recovered(get_policy_subject(entry.dataset))
+                if entry.year < self._budgets.year:
+                    # The backup held an uncommitted OpenYear, which the lost history applied later.
+                    fields = entries.Policy.__struct_fields__
+                    self._budgets.repeat_change(replace(entry, changed_fields=fields))
+                    self._mark_recovered(get_policy_subject(entry.dataset))
+            case entries.DataOwnerEntry():
+                self._governance.set_data_owner(entry)
+                self._mark_recovered(get_data_owner_subject(entry.name))
+
+    def _mark_recovered(self, subject: str) -> None:
+        # A receipt that ended with an early copy would undo the later changes in the next recovery.
+        self._ledger.exclude_from_receipts(self._ledger.position)
+        self._changes.mark_changed(subject)
+        self._store.set_setting(f"recovered_at/{subject}", self._ledger.position)
+
+    def _is_recovered_after(self, subject: str, position: int) -> bool:
+        return self._store.get_setting(f"recovered_at/{subject}") > position
+
+    def _restore_accountant(self, hold: entries.HoldEntry) -> None:
+        """Undo a change of accountant that was possible only because the restore hid this debit."""
+        policy = self._budgets.get_budget(hold.dataset, hold.year).policy
+        if compute_cost(policy.accountant, hold.epsilon) != hold.cost:
+            policy = replace(policy, accountant="zcdp" if policy.accountant == "basic" else "basic")
+            self._budgets.record_policy(
+                entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
+            )
+            self._ledger.exclude_from_receipts(self._ledger.position)

@@ -1,0 +1,1 @@
+"""Domains, bounds and checks of a plan."""

@@ -1,0 +1,87 @@
+"""Checks that no pattern or format can fail, or take unbounded time, on any data."""
+
+import itertools
+from collections.abc import Iterable
+
+from riverbend.model.expressions import (
+    TEXT,
+    Call,
+    Constant,
+    Expression,
+    Operation,
+    Value,
+)
+from riverbend.query import limits
+from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.functions import SIGNATURES
+from riverbend.query.refusals import RefusalError
+from riverbend.query.render.evaluation import evaluate_constants
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
+
+# The binder itself supplies the public arguments of these.
+_TRUSTED_FUNCTIONS = ("date_part", "date_trunc", "date_sub", "decimal_to_text")
+
+
+class PatternCheck:
+    """Tries each public argument of a function with every value that it can take."""
+
+    def __init__(self, inference: DomainInference) -> None:
+        self._inference = inference
+        self._checked_calls: set[Call] = set()
+
+    def check_arguments(self, expression: Expression) -> None:
+        """Refuse `expression` if it has a pattern, format or width that may be invalid."""
+        if isinstance(expression, Operation) and expression.operator == "like":
+            _check_like_patterns(_list_values(expression.arguments[1], self._inference))
+        if not isinstance(expression, Call) or expression.function in _TRUSTED_FUNCTIONS:
+            return
+        public_indexes = SIGNATURES[expression.function].public_indexes
+        if not public_indexes:
+            return
+        options = [
+            _list_values(argument, self._inference) if index in public_indexes else (None,)
+            for index, argument in enumerate(expression.arguments)
+        ]
+        if expression.function in ("like_escape", "ilike_escape"):
+            _check_like_patterns(options[1])
+        rows = itertools.islice(itertools.product(*options), limits.MAX_PATTERNS + 1)
+        calls = dict.fromkeys(_make_sample_call(expression, row) for row in rows)
+        new_calls = [call for call in calls if call not in self._checked_calls]
+        self._checked_calls.update(new_calls)
+        if len(self._checked_calls) > limits.MAX_PATTERNS:
+            raise RefusalError(
+                f"a statistic may have at most {limits.MAX_PATTERNS} regular expressions and "
+                "formats, counting each value of a parameter; use LIKE or IN"
+            )
+        try:
+            results = evaluate_constants(new_calls, {}) if new_calls else []
+        except InvalidRequestError as error:
+            raise RefusalError(f"its pattern or format is invalid ({error}); correct it") from None
+        if None in results and expression.function != "strptime":
+            raise RefusalError("its pattern, format or width is invalid; correct it")
+
+
+def _make_sample_call(call: Call, values: tuple[Value, ...]) -> Call:
+    """Return `call` on `values`, with a valid sample in place of each None."""
+    arguments = []
+    for argument, value in zip(call.arguments, values, strict=True):
+        sample: Value = "1" if argument.type == TEXT else 1
+        arguments.append(Constant(sample if value is None else value, argument.type))
+    return Call(call.function, tuple(arguments), call.type)
+
+
+def _list_values(argument: Expression, inference: DomainInference) -> tuple[Value, ...]:
+    values = inference.infer_domain(argument, None).list_values(argument.type)
+    if values is None:
+        raise RefusalError("a parameter used in a pattern, format or width must list its values")
+    return values
+
+
+def _check_like_patterns(patterns: Iterable[Value]) -> None:
+    for pattern in patterns:
+        if str(pattern).count("%") > limits.MAX_LIKE_WILDCARDS:
+            raise RefusalError(
+                f"the pattern {quote_value(pattern)} has more than {limits.MAX_LIKE_WILDCARDS} "
+                "% wildcards; use regexp_matches"
+            )

@@ -1,0 +1,240 @@
+"""Lowers the SQL aggregates of one patient's rows, or of cells, to the plan's few aggregates."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from riverbend.model.expressions import (
+    BOOLEAN,
+    DOUBLE,
+    INTEGER,
+    Column,
+    Expression,
+    ValueType,
+)
+from riverbend.model.relations import Aggregate, SortKey, WindowFunction
+from riverbend.query import builders as build
+from riverbend.query.binder.aggregate_calls import AggregateCall
+from riverbend.query.binder.scopes import Block
+from riverbend.query.refusals import RefusalError
+
+# A floating-point sum depends on the order of its terms, and so on how an executor batches other
+# patients' rows. One patient's doubles are therefore summed in fixed point.
+_FIXED_POINT = ValueType("decimal", 6)
+
+
+class AggregateLowering:
+    """Collects in `aggregates` what is needed to compute calls over the rows of `block`.
+
+    `keys` are the keys of the groups, or None where the groups are not a partition of the rows, as
+    in a window frame or a correlated subquery.
+    """
+
+    def __init__(self, block: Block, keys: list[Expression] | None) -> None:
+        self.aggregates: list[Aggregate] = []
+        self._block = block
+        self._keys = keys
+        self._outputs: dict[Aggregate, Column] = {}
+
+    def add_aggregate(self, function: Any, argument: Expression | None, **options: Any) -> Column:
+        """Add one of the plan's aggregates unless it is already there, and return its column."""
+        is_count = argument is None or function == "count_distinct"
+        value_type = INTEGER if is_count or argument is None else argument.type
+        template = Aggregate(Column("", value_type), function, argument, **options)
+        if template not in self._outputs:
+            output = self._block.compilation.create_column(function, value_type)
+            self._outputs[template] = output
+            self.aggregates.append(Aggregate(output, function, argument, **options))
+        return self._outputs[template]
+
+    def add_existence_test(self, condition: Expression | None = None) -> Expression:
+        """Add a count, and return the test that any row meets `condition`."""
+        count = self.add_aggregate("count", None, condition=condition)
+        return build.make_comparison("greater", count, build.ZERO)
+
+    def lower_call(self, call: AggregateCall) -> Expression:
+        """Return the value of `call` in terms of the columns of `aggregates`."""
+        name, condition = call.name, call.condition
+        if name == "count":
+            return self._lower_count(call)
+        value = call.arguments[0]
+        if name in ("min", "max", "bool_or", "bool_and"):
+            value = build.coerce_value(value, BOOLEAN) if name.startswith("bool") else value
+            function = {"bool_or": "max", "bool_and": "min"}.get(name, name)
+            return self.add_aggregate(function, value, condition=condition)
+        if name in ("first", "last", "any_value", "mode") or name.startswith("arg_"):
+            return self._lower_selection(call)
+        if call.is_distinct:
+            values = list(call.arguments)
+            condition = mark_first_rows(self._block, self._require_keys(), values, condition)
+        if len(call.arguments) == 2:
+            return self._lower_regression(replace(call, condition=condition))
+        if name == "quantile_disc":
+            return self.add_aggregate(name, value, condition=condition, fraction=call.fraction)
+        value = build.coerce_value(value, BOOLEAN) if name == "count_if" else value
+        return self._lower_numeric(replace(call, condition=condition), build.require_number(value))
+
+    def _require_keys(self) -> list[Expression]:
+        if self._keys is None:
+            raise RefusalError(
+                "this aggregate is not supported in a window or a correlated subquery; "
+                "compute it with GROUP BY in a CTE"
+            )
+        return self._keys
+
+    def _count_values(self, value: Expression, condition: Expression | None) -> Column:
+        condition = build.make_condition(condition, self._block.make_presence_test(value))
+        return self.add_aggregate("count", None, condition=condition)
+
+    def _lower_count(self, call: AggregateCall) -> Expression:
+        condition = call.condition
+        if len(call.arguments) > 1:
+            keys = self._require_keys()
+            condition = mark_first_rows(self._block, keys, list(call.arguments), condition)
+        elif call.is_distinct:
+            return self.add_aggregate("count_distinct", call.arguments[0], condition=condition)
+        elif call.arguments:
+            return self._count_values(call.arguments[0], condition)
+        return self.add_aggregate("count", None, condition=condition)
+
+    def _lower_selection(self, call: AggregateCall) -> Expression:
+        """Lower an aggregate that returns the value of one row."""
+        name, condition, order_by = call.name, call.condition, call.order_by
+        value, *ranks = call.arguments
+        tested = ranks if len(ranks) == 1 else []
+        if call.ignores_nulls or name in ("any_value", "mode", "arg_min", "arg_max"):
+            tested = [value, *tested]
+        condition = build.make_condition(condition, *map(self._block.make_presence_test, tested))
+        if ranks:
+            is_max = "max" in name
+            order_by = (*(SortKey(rank, is_max, nulls_first=is_max) for rank in ranks), *order_by)
+        elif name == "last":
+            if not order_by:
+                raise RefusalError("rows have no order of their own; write last(x ORDER BY ...)")
+            order_by = tuple(
+                SortKey(key.expression, not key.descending, not key.nulls_first) for key in order_by
+            )
+        elif name == "mode":
+            output = self._block.compilation.create_column("frequency", INTEGER)
+            function = WindowFunction(output, "count", condition=condition)
+            frequency = self._block.add_window(function, [*self._require_keys(), value])
+            order_by = (SortKey(frequency, descending=True), *order_by)
+        return self.add_aggregate("first", value, condition=condition, order_by=order_by)
+
+    def _add_sum(self, value: Expression, condition: Expression | None) -> Expression:
+        if value.type != DOUBLE or self._block.level != "patient":
+            return self.add_aggregate("sum", value, condition=condition)
+        total = self.add_aggregate("sum", build.make_cast(value, _FIXED_POINT), condition=condition)
+        return build.make_cast(total, DOUBLE)
+
+    def _lower_numeric(self, call: AggregateCall, value: Expression) -> Expression:
+        name, condition = call.name, call.condition
+        if name == "quantile_cont":
+            value = build.make_cast(value, DOUBLE)
+            return self.add_aggregate(name, value, condition=condition, fraction=call.fraction)
+        if name == "product":
+            if self._block.level == "patient":
+                raise RefusalError("for one patient's rows, write exp(sum(ln(value)))")
+            return self.add_aggregate(name, build.make_cast(value, DOUBLE), condition=condition)
+        total = self._add_sum(value, condition)
+        if name in ("sum", "count_if"):
+            return total
+        count = self._count_values(value, condition)
+        if name == "avg":
+            mean = build.make_divide(total, count)
+            self._record_range(mean, call, value, lambda low, high: (low, high))
+            return mean
+        variance = self._lower_covariance(name, value, value, condition)
+        self._record_range(
+            variance, call, value, lambda low, high: (0, (high - low) * (high - low) / 2)
+        )
+        return (
+            variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
+        )
+
+    def _record_range(
+        self,
+        result: Expression,
+        call: AggregateCall,
+        value: Expression,
+        derive_range: Callable[[float, float], tuple[float, float]],
+    ) -> None:
+        """Tell the inference how the range of `result` follows from that of the rows' `value`."""
+        inference, relation = self._block.compilation.inference, self._block.relation
+
+        def infer_range() -> tuple[float, float]:
+            domain, unit = (
+                inference.infer_domain(value, relation, call.condition),
+                10**value.type.scale,
+            )
+            return derive_range(domain.low / unit, domain.high / unit)
+
+        inference.known_ranges[result] = infer_range
+
+    def _lower_covariance(
+        self, name: str, first: Expression, second: Expression, condition: Expression | None
+    ) -> Expression:
+        count = self._count_values(first, condition)
+        # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
+        # Decimals enter it as their integer representations, so that equal values give exactly 0.
+        product = build.make_multiply(first, second)
+        sums = [self._add_sum(value, condition) for value in (first, second, product)]
+        first_sum, second_sum, product_sum = (
+            _remove_scale(total) if product.type.scale else build.make_cast(total, DOUBLE)
+            for total in sums
+        )
+        numerator = build.make_subtract(
+            build.make_multiply(count, product_sum), build.make_multiply(first_sum, second_sum)
+        )
+        if first == second:
+            numerator = build.make_operation(
+                "abs", DOUBLE, numerator
+            )  # Rounding can make it negative.
+        degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
+        divisor = build.make_multiply(count, degrees)
+        if product.type.scale:
+            divisor = build.make_multiply(divisor, build.make_constant(10.0**product.type.scale))
+        return build.make_divide(numerator, divisor)
+
+    def _lower_regression(self, call: AggregateCall) -> Expression:
+        y, x = map(build.require_number, call.arguments)
+        tests = map(self._block.make_presence_test, (x, y))
+        condition = build.make_condition(call.condition, *tests)
+        covariance = self._lower_covariance(call.name, y, x, condition)
+        if call.name.startswith("covar"):
+            return covariance
+        x_variance = self._lower_covariance(call.name, x, x, condition)
+        if call.name == "corr":
+            product = build.make_multiply(
+                x_variance, self._lower_covariance("corr", y, y, condition)
+            )
+            return build.make_divide(covariance, build.make_operation("sqrt", DOUBLE, product))
+        slope = build.make_divide(covariance, x_variance)
+        if call.name == "regr_slope":
+            return slope
+        mean = replace(call, name="avg", condition=condition)
+        x_mean, y_mean = self._lower_numeric(mean, x), self._lower_numeric(mean, y)
+        return build.make_subtract(y_mean, build.make_multiply(slope, x_mean))
+
+
+def _remove_scale(value: Expression) -> Expression:
+    """Return the integer representation of an integer or a decimal, as a double."""
+    scaled = build.make_multiply(value, build.make_constant(10.0**value.type.scale))
+    return build.make_operation("round", DOUBLE, scaled)
+
+
+def add_row_number(
+    block: Block, partition_by: list[Expression], order_by: tuple[SortKey, ...] = ()
+) -> Column:
+    """Add a row_number column to `block`, and return it."""
+    output = block.compilation.create_column("row_number", INTEGER)
+    return block.add_window(WindowFunction(output, "row_number"), partition_by, order_by)
+
+
+def mark_first_rows(
+    block: Block, keys: list[Expression], values: list[Expression], condition: Expression | None
+) -> Expression:
+    """Return a test for one row of each distinct `values`, per group, that meets `condition`."""
+    partition_by = [*keys, *values, *([] if condition is None else [condition])]
+    is_first = build.make_comparison("equal", add_row_number(block, partition_by), build.ONE)
+    return build.make_and(condition, is_first)

@@ -1,0 +1,342 @@
+"""Builds one aggregation across patients: its public keys, components and measures."""
+
+import math
+from collections.abc import Sequence
+from fractions import Fraction
+from typing import Any, NamedTuple
+
+import msgspec
+from sqlglot import exp
+
+from riverbend.model.expressions import (
+    BOOLEAN,
+    DOUBLE,
+    INTEGER,
+    Column,
+    Expression,
+    Value,
+    ValueType,
+    decode_value,
+    encode_value,
+)
+from riverbend.model.relations import Scan
+from riverbend.model.release import (
+    MAX_BOUND_MAGNITUDE,
+    MAX_COMPONENTS,
+    MAX_SENSITIVITY,
+    CellTable,
+    Component,
+    Key,
+    Measure,
+)
+from riverbend.model.scalars import Scalar, ScalarType, count_decimal_places, parse_scalar
+from riverbend.model.statistic import MAX_CELLS, KeyDomain, expand_key_domain
+from riverbend.query import builders as build
+from riverbend.query import limits
+from riverbend.query.analysis.domains import Domain, make_listed_domain
+from riverbend.query.binder.aggregate_calls import AggregateCall
+from riverbend.query.binder.aggregates import mark_first_rows
+from riverbend.query.binder.scopes import Block
+from riverbend.query.plan import Aggregation, Contribution
+from riverbend.query.refusals import RefusalError, format_node, locate_refusals
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
+
+_DOUBLE_SCALE = 6
+_SCALAR_TYPES: dict[str, ScalarType] = {
+    "integer": "decimal",
+    "decimal": "decimal",
+    "double": "decimal",
+    "date": "date",
+    "text": "text",
+    "boolean": "boolean",
+}
+_ONE_PATIENT_ADVICE = (
+    "across patients it would reveal one patient's value; use a quantile such as "
+    "quantile_cont(x, 0.99), count with FILTER, or compute it per patient with GROUP BY {unit}"
+)
+
+
+class GroupKey(NamedTuple):
+    """A key of GROUP BY, and the names of the output columns that show it."""
+
+    expression: Expression
+    node: exp.Expr
+    column_names: Sequence[str]
+
+
+class _ClampedValue(NamedTuple):
+    """A value in units of 10**-scale, which the executor clamps from lower to upper."""
+
+    value: Expression
+    lower: int
+    upper: int
+    scale: int
+
+
+class CellTableBuilder:
+    """Turns the aggregates over the rows of `block` into the components that owners release."""
+
+    def __init__(self, block: Block, group_keys: Sequence[GroupKey]) -> None:
+        self.key_columns: list[Column] = []
+        self._block = block
+        self._compilation = block.compilation
+        self._key_expressions = [key.expression for key in group_keys]
+        self._keys: list[Key] = []
+        self._names: set[str] = set()
+        self._components: dict[tuple[Contribution, Component], Component] = {}
+        self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
+        for group_key in group_keys:
+            with locate_refusals(group_key.node):
+                self._add_key(group_key)
+        self._cell_count = math.prod(len(key.values) for key in self._keys)
+        if self._cell_count > MAX_CELLS:
+            sizes = " x ".join(f"{len(key.values)} ({key.name})" for key in self._keys)
+            raise RefusalError(
+                f"it has {sizes} cells, over the limit of {MAX_CELLS}; declare fewer values "
+                "under [keys], or use coarser groups"
+            )
+        row_bound = self._compilation.cardinalities.get_cardinality(block.relation).row_count
+        self._max_rows = min(self._compilation.declarations.max_rows_per_patient, row_bound)
+        self._max_cells = min(self._max_rows, self._cell_count)
+
+    def _create_name(self, name: str) -> str:
+        while name in self._names:
+            name += "'"
+        self._names.add(name)
+        return name
+
+    def _add_key(self, key: GroupKey) -> None:
+        value_type = key.expression.type
+        name = key.column_names[0] if key.column_names else format_node(key.node)
+        if value_type.kind == "identifier":
+            raise RefusalError("an identifier cannot be a key of the result; count it instead")
+        declared = self._compilation.declarations.keys.find_entry(key.column_names, key.node)
+        declared = declared or KeyDomain()
+        listed = expand_key_domain(declared, f"keys.{name}")
+        has_null = declared.includes_null
+        if listed is not None:
+            values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
+        else:
+            domain = self._infer_domain(key.expression, None)
+            inferred = domain.list_values(value_type)
+            values, has_null = list(inferred or ()), has_null or domain.is_nullable
+            if inferred == () and not has_null:
+                raise RefusalError("the filters leave this key no value; check their literals")
+            if inferred is None:
+                example = '["a", "b"]' if value_type.kind == "text" else "[...]"
+                raise RefusalError(
+                    "group keys cannot come from the data, and this key's values do not follow "
+                    f'from the schema and the filters; add under [keys]: "{name}" = '
+                    f"{{ values = {example} }} or {{ min = ..., max = ..., step = ... }}"
+                )
+        distinct_values = tuple(dict.fromkeys([*values, *([None] if has_null else [])]))
+        self._keys.append(Key(self._create_name(name), value_type, distinct_values))
+        self.key_columns.append(self._compilation.create_column(name, value_type))
+
+    def _infer_domain(self, expression: Expression, condition: Expression | None) -> Domain:
+        return self._compilation.inference.infer_domain(expression, self._block.relation, condition)
+
+    def add_call(
+        self, call: AggregateCall, node: exp.Expr, name: str, column_names: Sequence[str]
+    ) -> Expression:
+        """Return the value of `call` over the table's columns.
+
+        `name` is its output column if it is a whole one. [bounds] may name `column_names`.
+        """
+        label = format_node(node)
+        if call.name in ("count", "count_if"):
+            return self._add_measure(
+                name or label, "count", [self._add_count(call, label)], INTEGER
+            )
+        if len(call.arguments) == 2 and not call.name.startswith("arg_"):
+            raise RefusalError(
+                "across patients, derive it from AVG(x), AVG(y), AVG(x * y) and VAR_POP"
+            )
+        if call.is_distinct or not call.name.startswith(("sum", "avg", "var", "std", "quantile")):
+            unit = self._compilation.schema.privacy_unit
+            raise RefusalError(_ONE_PATIENT_ADVICE.format(unit=unit))
+        argument = build.require_number(call.arguments[0])
+        clamped = self._clamp_value(argument, call, column_names)
+        if call.name == "sum":
+            indexes = [self._add_value_component("sum", label, clamped, call)]
+            return self._add_measure(name or label, "sum", indexes, argument.type)
+        argument_label = format_node(call.argument_nodes[0])
+        if isinstance(node, exp.Filter):
+            argument_label += f" {format_node(node.expression)}"
+        if call.name.startswith("quantile"):
+            indexes = [self._add_value_component("histogram", argument_label, clamped, call)]
+            return self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
+        condition = build.make_condition(call.condition, self._test_presence(clamped.value, call))
+        count = Component("count", f"COUNT({argument_label})", self._max_rows)
+        indexes = [self._add_component(count, Contribution(condition, None))]
+        indexes.append(self._add_value_component("centered_sum", argument_label, clamped, call))
+        if call.name == "avg":
+            return self._add_measure(name or label, "mean", indexes, DOUBLE)
+        indexes.append(self._add_value_component("centered_square", argument_label, clamped, call))
+        function = "var_pop" if call.name.endswith("pop") else "var_samp"
+        if call.name.startswith("var"):
+            return self._add_measure(name or label, function, indexes, DOUBLE)
+        variance = self._add_measure(f"{function}({argument_label})", function, indexes, DOUBLE)
+        return build.make_operation("sqrt", DOUBLE, variance)
+
+    def _test_presence(self, value: Expression, call: AggregateCall) -> Expression | None:
+        is_nullable = self._infer_domain(value, call.condition).is_nullable
+        return build.make_is_present(value) if is_nullable else None
+
+    def _add_count(self, call: AggregateCall, label: str) -> int:
+        condition, values = call.condition, list(call.arguments)
+        if call.name == "count_if":
+            condition = build.make_and(condition, build.coerce_value(values[0], BOOLEAN))
+        elif len(values) == 1:
+            condition = build.make_and(condition, self._test_presence(values[0], call))
+        condition = build.make_condition(condition)
+        if call.is_distinct:
+            if [value.type for value in values] == [self._compilation.patient_type]:
+                component = Component("patient_count", label, self._max_cells)
+                return self._add_component(component, Contribution(condition, None))
+            if len(values) > 1 or not self._compilation.is_patient_key(values[0].type):
+                self._block.require_per_patient(
+                    values,
+                    "across patients, DISTINCT applies only to {unit} or to a row such as "
+                    "({unit}, x); count the distinct values per patient in a CTE, then SUM them",
+                )
+            condition = mark_first_rows(self._block, self._key_expressions, values, condition)
+        component = Component("count", label, self._max_rows)
+        return self._add_component(component, Contribution(condition, None))
+
+    def _clamp_value(
+        self, argument: Expression, call: AggregateCall, column_names: Sequence[str]
+    ) -> _ClampedValue:
+        node = call.argument_nodes[0]
+        domain = self._infer_domain(argument, call.condition)
+        scale = _DOUBLE_SCALE if argument.type == DOUBLE else argument.type.scale
+        if argument.type == DOUBLE and domain.is_integral:
+            scale = 0
+        bounds = self._compilation.declarations.bounds.find_entry(column_names, node)
+        if bounds is not None:
+            low, high = Fraction(bounds.low), Fraction(bounds.high)
+            scale = max(scale, count_decimal_places(bounds.low), count_decimal_places(bounds.high))
+        elif domain.low > domain.high:
+            low, high = Fraction(0), Fraction(1)
+        elif domain.is_bounded:
+            low, high = (
+                Fraction(end) / 10**argument.type.scale for end in (domain.low, domain.high)
+            )
+        else:
+            name = node.name if isinstance(node, exp.Column) else format_node(node)
+            raise RefusalError(
+                "its argument has no known range, so one patient could change it without limit; "
+                f'add under [bounds]: "{name}" = [low, high]'
+            )
+        if low == high:
+            low, high = min(low, Fraction(0)), max(high, Fraction(0)) + (low == 0)
+        largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
+        if max(-low, high) > 10**15:
+            raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
+        while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
+            scale -= 1
+        unit = Fraction(10) ** -scale
+        lower, upper = math.floor(low / unit), math.ceil(high / unit)
+        return _ClampedValue(_convert_units(argument, domain, scale), lower, upper, scale)
+
+    def _add_value_component(
+        self, kind: Any, label: str, clamped: _ClampedValue, call: AggregateCall
+    ) -> int:
+        width, divisor = clamped.upper - clamped.lower, 1
+        if kind == "histogram":
+            steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
+            divisor = next(step for step in steps if width // step < limits.MAX_HISTOGRAM_BINS)
+        elif kind == "centered_square":
+            divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
+        component = Component(kind, label, self._max_rows, *clamped[1:], divisor)
+        return self._add_component(component, Contribution(call.condition, clamped.value))
+
+    def _add_component(self, component: Component, contribution: Contribution) -> int:
+        """Add `component` unless one differs from it only in its label; return its index."""
+        key = (contribution, msgspec.structs.replace(component, label=""))
+        self._components.setdefault(key, component)
+        if len(self._components) > MAX_COMPONENTS:
+            raise RefusalError(f"a statistic has at most {MAX_COMPONENTS} components; split it")
+        return list(self._components).index(key)
+
+    def _add_measure(
+        self,
+        name: str,
+        function: Any,
+        indexes: list[int],
+        value_type: ValueType,
+        fraction: float = 0.0,
+    ) -> Column:
+        key = (function, *indexes, value_type, fraction)
+        if key not in self._measures:
+            measure = Measure(
+                self._create_name(name), function, tuple(indexes), value_type, fraction
+            )
+            column = self._compilation.create_column(name, value_type)
+            self._compilation.noised_names.add(column.name)
+            self._measures[key] = (measure, column)
+        return self._measures[key][1]
+
+    def register_table(self, select: exp.Expr) -> Scan:
+        """Add the aggregation of `select` to the statistic, and return the scan of its cells."""
+        if not self._measures:
+            raise RefusalError(
+                "it would list values that occur in the data; add an aggregate such as COUNT(*), "
+                f"or add {self._compilation.schema.privacy_unit} to GROUP BY"
+            )
+        measures, measure_columns = zip(*self._measures.values(), strict=True)
+        table = CellTable(tuple(self._keys), tuple(self._components.values()), measures)
+        aggregation = Aggregation(
+            table=table,
+            input=self._block.relation,
+            keys=tuple(self._key_expressions),
+            contributions=tuple(contribution for contribution, _ in self._components),
+            max_rows=self._max_rows,
+            max_cells=self._max_cells,
+        )
+        aggregations = self._compilation.aggregations
+        aggregations.setdefault(id(select), (select, aggregation))
+        key_names = frozenset(column.name for column in self.key_columns)
+        for key, column in zip(self._keys, self.key_columns, strict=True):
+            self._compilation.inference.scan_domains[column.name] = make_listed_domain(key.values)
+        for measure, column in self._measures.values():
+            is_nullable = measure.function not in ("count", "sum")
+            self._compilation.inference.scan_domains[column.name] = Domain(is_nullable=is_nullable)
+        columns = (*self.key_columns, *measure_columns)
+        for column in columns:
+            self._compilation.cardinalities.cell_scans[column.name] = (self._cell_count, key_names)
+        sources = (*(key.name for key in self._keys), *(measure.name for measure in measures))
+        return Scan(columns, sources, list(aggregations).index(id(select)))
+
+
+def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
+    if value_type.kind == "text" and not isinstance(value, str):
+        raise InvalidRequestError(f"{label} is a text key; list its values in quotes")
+    converted = parse_scalar(_SCALAR_TYPES[value_type.kind], value, label)
+    encoded = encode_value(converted, value_type)
+    is_exact = value_type == DOUBLE or decode_value(encoded, value_type) == converted
+    if not is_exact or (isinstance(encoded, int) and abs(encoded) > build.MAX_INTEGER):
+        raise InvalidRequestError(
+            f"{label} has the value {quote_value(value)}, which the key's type "
+            f"({value_type.kind} with {value_type.scale} decimal places) cannot hold"
+        )
+    return encoded
+
+
+def _convert_units(value: Expression, domain: Domain, scale: int) -> Expression:
+    """Return `value` as an integer or a decimal whose representation counts units of 10**-scale."""
+    if value.type != DOUBLE and value.type.scale == scale:
+        return value
+    # Saturate first, so that a huge value is clamped instead of overflowing to NULL.
+    limit = build.make_constant(math.ceil(4 * MAX_BOUND_MAGNITUDE / 10**scale))
+    if max(-domain.low, domain.high) / 10**value.type.scale > 4 * MAX_BOUND_MAGNITUDE / 10**scale:
+        lowest = build.make_negation(limit)
+        value = build.make_case(
+            *(build.make_comparison("greater", value, limit), limit),
+            *(build.make_comparison("less", value, lowest), lowest),
+            value,
+        )
+    if scale < 0:
+        value, scale = build.make_divide(value, build.make_constant(10**-scale)), 0
+    return build.make_cast(value, ValueType("decimal", scale))

@@ -1,0 +1,154 @@
+"""Binds scalar syntax to typed expressions, lowering SQL's sugar to the core operations."""
+
+from collections.abc import Callable
+from decimal import Decimal
+
+from sqlglot import exp
+
+from riverbend.model.expressions import (
+    BOOLEAN,
+    DATE,
+    DOUBLE,
+    INTEGER,
+    TEXT,
+    Constant,
+    Expression,
+    Operator,
+    ValueType,
+)
+from riverbend.model.schema import MAX_SCALE
+from riverbend.query import builders as build
+from riverbend.query.binder import dates as date_binder
+from riverbend.query.binder import functions as function_binder
+from riverbend.query.binder import predicates as predicate_binder
+from riverbend.query.binder import subqueries
+from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.windows import bind_window
+from riverbend.query.refusals import RefusalError, locate_refusals
+from riverbend.query.syntax.parsing import unwrap_parentheses
+
+_BINARY_BUILDERS: dict[type, Callable[[Expression, Expression], Expression]] = {
+    exp.Div: build.make_divide,
+    exp.IntDiv: build.make_integer_divide,
+    exp.Mod: build.make_modulo,
+    exp.Pow: lambda base, exponent: build.make_operation("power", DOUBLE, base, exponent),
+    exp.DPipe: function_binder.make_concatenation,
+    exp.StartsWith: function_binder.make_starts_with,
+}
+_CAST_TYPES = {
+    **dict.fromkeys(("TINYINT", "SMALLINT", "INT", "BIGINT", "INT128"), INTEGER),
+    **dict.fromkeys(("FLOAT", "DOUBLE"), DOUBLE),
+    **dict.fromkeys(("TEXT", "VARCHAR", "CHAR", "NVARCHAR", "BPCHAR"), TEXT),
+    **dict.fromkeys(("DATE", "TIMESTAMP", "TIMESTAMPNTZ", "DATETIME"), DATE),
+    "BOOLEAN": BOOLEAN,
+}
+_MAX_LITERAL_LENGTH = 60
+
+
+def bind_expression(block: Block, node: exp.Expr) -> Expression:
+    """Return the expression for `node`. Binding may add joins and windows to `block`."""
+    with locate_refusals(node):
+        expression = _bind_node(block, node)
+        block.compilation.checks.check_expression(expression)
+    return expression
+
+
+def _bind_node(block: Block, node: exp.Expr) -> Expression:
+    if type(node) in _BINARY_BUILDERS:
+        return _BINARY_BUILDERS[type(node)](block.bind(node.this), block.bind(node.expression))
+    if isinstance(node, predicate_binder.PREDICATE_NODES):
+        return predicate_binder.bind_predicate(block, node)
+    match node:
+        case exp.Paren():
+            return block.bind(node.this)
+        case exp.Column() if isinstance(node.this, exp.Identifier):
+            return block.resolve_column(node.name, node.table)
+        case exp.PositionalColumn() if 1 <= int(node.name) <= len(block.fields):
+            return block.fields[int(node.name) - 1].expression
+        case exp.Literal() | exp.Boolean() | exp.Null():
+            return _bind_literal(node)
+        case exp.Placeholder():
+            return _bind_parameter(block, node)
+        case exp.And() | exp.Or():
+            operator: Operator = "and" if isinstance(node, exp.And) else "or"
+            return build.make_connective(operator, map(block.bind, node.flatten(unnest=False)))
+        case exp.Not():
+            return build.make_not(block.bind(node.this))
+        case exp.Add() | exp.Sub() | exp.Mul() | exp.Neg() | exp.Interval():
+            return date_binder.bind_arithmetic(block, node)
+        case exp.Case() | exp.If():
+            return _bind_case(block, node)
+        case exp.Cast():
+            return _bind_cast(block, node)
+        case exp.Extract():
+            return date_binder.bind_date_part(block, node.name, node.expression)
+        case exp.Substring() | exp.Trim() | exp.StrPosition() | exp.Bracket():
+            return function_binder.bind_text_syntax(block, node)
+        case exp.Anonymous():
+            return function_binder.bind_function(block, node)
+        case exp.Filter() | exp.WithinGroup() | exp.IgnoreNulls():
+            raise RefusalError(function_binder.MISPLACED_AGGREGATE)
+        case exp.Window():
+            return bind_window(block, node)
+        case exp.Subquery() | exp.Select():
+            return subqueries.bind_scalar_subquery(block, node)
+    raise RefusalError(
+        "a single value is expected here; a row value can only be compared, a list can only "
+        "follow IN, and * can only be a whole item of SELECT or the argument of COUNT"
+    )
+
+
+def _bind_literal(node: exp.Expr) -> Expression:
+    if isinstance(node, exp.Null):
+        return build.NULL
+    if isinstance(node, exp.Boolean) or node.is_string:
+        return build.make_constant(node.this)
+    text = node.name.lower()
+    try:
+        if len(text) > _MAX_LITERAL_LENGTH:
+            raise ValueError(text)
+        number = float(text) if "e" in text else Decimal(text) if "." in text else int(text)
+    except (ValueError, ArithmeticError):
+        raise RefusalError(f"write a number of at most {_MAX_LITERAL_LENGTH} digits") from None
+    return build.make_constant(number)
+
+
+def _bind_parameter(block: Block, node: exp.Placeholder) -> Expression:
+    parameter = block.compilation.declarations.get_parameter(node.name)
+    if parameter.is_list:
+        raise RefusalError(f"it is a list; use it as `value IN ${parameter.name}`")
+    return parameter
+
+
+def _bind_case(block: Block, node: exp.Expr) -> Expression:
+    is_if = isinstance(node, exp.If)
+    subject = None if is_if or node.this is None else block.bind(node.this)
+    arguments = []
+    for branch in [node] if is_if else node.args["ifs"]:
+        test = block.bind(branch.this)
+        arguments.append(test if subject is None else build.make_comparison("equal", subject, test))
+        arguments.append(block.bind(branch.args["true"]))
+    default = node.args.get("false" if is_if else "default")
+    if not arguments:
+        raise RefusalError("CASE needs at least one WHEN")
+    return build.make_case(*arguments, build.NULL if default is None else block.bind(default))
+
+
+def _bind_cast(block: Block, node: exp.Cast) -> Expression:
+    if date_binder.is_interval(node):
+        return date_binder.bind_arithmetic(block, node)
+    name = getattr(node.to.this, "name", "")
+    target = _CAST_TYPES.get(name)
+    if name == "DECIMAL":
+        scale = node.to.expressions[1].name if node.to.expressions[1:] else "0"
+        if not scale.isdecimal() or len(scale) > 2:
+            raise RefusalError("write the type as DECIMAL(precision, scale)")
+        target = ValueType("decimal", int(scale)) if int(scale) <= MAX_SCALE else DOUBLE
+    if target is None:
+        raise RefusalError("cast to INTEGER, BIGINT, DECIMAL, DOUBLE, BOOLEAN, DATE or VARCHAR")
+    value = block.bind(node.this)
+    if target == DATE and name != "DATE" and value.type == TEXT:
+        time_of_day = unwrap_parentheses(node.this).name[10:]
+        if not isinstance(value, Constant) or time_of_day.strip(" T0:."):
+            raise RefusalError("the data has dates without a time of day; use a DATE")
+    return build.make_cast(value, target)

@@ -1,0 +1,156 @@
+"""Binds a SELECT: its output columns, HAVING, QUALIFY, DISTINCT, ORDER BY and LIMIT."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from sqlglot import exp
+
+from riverbend.model.expressions import Expression, get_column_names
+from riverbend.model.relations import Definition, Group, SortKey
+from riverbend.query import builders as build
+from riverbend.query.binder.aggregate_calls import make_sort_key
+from riverbend.query.binder.aggregates import add_row_number
+from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
+from riverbend.query.binder.joins import bind_rows
+from riverbend.query.binder.scopes import Block, BoundQuery, Environment, Field
+from riverbend.query.binder.windows import require_public_count
+from riverbend.query.refusals import RefusalError, locate_refusals
+from riverbend.query.syntax.parsing import get_row_items
+
+
+def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
+    """Return the rows of `select`."""
+    block, items = bind_rows(select, environment)
+    apply_grouping(block, select, items)
+    block.add_filter(bind_having(block, select))
+    block.allows_windows = True
+    fields = bind_fields(block, items)
+    qualify = select.args.get("qualify")
+    is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
+    block.order_by = bind_order_by(block, select, items, fields) or block.order_by
+    with locate_refusals(qualify or select):
+        block.add_filter(is_qualified)
+    if distinct := select.args.get("distinct"):
+        with locate_refusals(select):
+            fields = _apply_distinct(block, distinct, items, fields)
+    apply_limit(block, select)
+    if block.level == "patient" and block.has_outer_reference and not block.links.is_correlated:
+        unit = block.compilation.schema.privacy_unit
+        raise RefusalError(f"it reads other patients' rows; match the outer row on {unit}", select)
+    return finish_query(block, fields)
+
+
+def finish_query(block: Block, fields: Sequence[Field]) -> BoundQuery:
+    """Return the rows of `block` with the output columns `fields`."""
+    projected = block.project_fields(fields, keeps_constants=True)
+    is_correlated = block.level == "patient" and block.links.is_correlated
+    return BoundQuery(block.relation, block.level, projected, is_correlated, block.order_by)
+
+
+def bind_having(block: Block, select: exp.Expr) -> Expression:
+    """Return the condition of HAVING, or TRUE."""
+    having = select.args.get("having")
+    if having is None:
+        return build.TRUE
+    block.prefers_aliases = True
+    with locate_refusals(having):
+        condition = build.make_and(block.bind_final(having.this))
+    block.prefers_aliases = False
+    return condition
+
+
+def bind_fields(block: Block, items: Sequence[SelectItem]) -> tuple[Field, ...]:
+    """Return the output columns `items`."""
+    return tuple(
+        Field(item.name, block.apply_keys(block.bind_alias(item.name, item.node), item.node))
+        for item in items
+    )
+
+
+def _bind_output_reference(
+    block: Block, node: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
+) -> Expression:
+    """Bind a term of ORDER BY or DISTINCT ON, in which output columns take precedence."""
+    item = find_item(items, node) or next((item for item in items if item.node == node), None)
+    return block.bind_final(node) if item is None else fields[items.index(item)].expression
+
+
+def bind_order_by(
+    block: Block, query: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
+) -> tuple[SortKey, ...]:
+    """Return the sort keys of the ORDER BY of `query`."""
+    order = query.args.get("order")
+    keys = []
+    for term in order.expressions if order else ():
+        if isinstance(term.this, exp.Var) and term.this.name.upper() == "ALL":
+            values = [item.expression for item in fields]
+        else:
+            nodes = get_row_items(term.this)
+            values = [_bind_output_reference(block, node, items, fields) for node in nodes]
+        keys += [make_sort_key(term, value) for value in values if get_column_names(value)]
+    return tuple(keys)
+
+
+def _apply_distinct(
+    block: Block, distinct: exp.Expr, items: Sequence[SelectItem], fields: tuple[Field, ...]
+) -> tuple[Field, ...]:
+    if not distinct.args.get("on"):
+        return remove_duplicates(block, fields)
+    nodes = get_row_items(distinct.args["on"])
+    keys = [_bind_output_reference(block, node, items, fields) for node in nodes]
+    block.require_per_patient(keys, "add {unit} to DISTINCT ON")
+    row_number = add_row_number(block, keys, block.order_by)
+    block.add_filter(build.make_comparison("equal", row_number, build.ONE))
+    return fields
+
+
+def remove_duplicates(block: Block, fields: Sequence[Field]) -> tuple[Field, ...]:
+    """Keep one row of `block` for each distinct value of `fields`, and return their columns."""
+    block.require_per_patient(
+        (item.expression for item in fields),
+        "select {unit} too; to list values, GROUP BY them with COUNT(*) and declare [keys]",
+    )
+    outputs = {
+        item.expression: block.compilation.create_column(item.name, item.expression.type)
+        for item in fields
+    }
+    keys = tuple(Definition(output, expression) for expression, output in outputs.items())
+    replace_rows(block, Group(block.relation, keys, ()), dict(outputs.items()), {})
+    sorted_values = (
+        build.substitute_expressions(key.expression, outputs) for key in block.order_by
+    )
+    block.order_by = tuple(
+        SortKey(value, key.descending, key.nulls_first)
+        for key, value in zip(block.order_by, sorted_values, strict=True)
+        if block.ungrouped_names.isdisjoint(get_column_names(value))
+    )
+    return tuple(replace(item, expression=outputs[item.expression]) for item in fields)
+
+
+def get_limit(query: exp.Expr) -> exp.Expr | None:
+    """Return the row count of LIMIT or FETCH FIRST."""
+    limit = query.args.get("limit")
+    if isinstance(limit, exp.Fetch):
+        return limit.args.get("count") or exp.Literal.number(1)
+    return limit.expression if limit else None
+
+
+def apply_limit(block: Block, query: exp.Expr) -> None:
+    """Keep the rows that LIMIT and OFFSET select."""
+    limit, offset = get_limit(query), query.args.get("offset")
+    if limit is None and offset is None:
+        return
+    with locate_refusals(query.args.get("limit") or query.args["offset"]):
+        block.require_per_patient(
+            [],
+            "put LIMIT after the aggregation, or keep each patient's first rows with "
+            "QUALIFY ROW_NUMBER() OVER (PARTITION BY {unit} ORDER BY ...) <= n",
+        )
+        position: Expression = add_row_number(block, [], block.order_by)
+        if offset is not None:
+            skipped_count = require_public_count(block, block.bind(offset.expression), "OFFSET")
+            block.add_filter(build.make_comparison("greater", position, skipped_count))
+        if limit is not None:
+            last = require_public_count(block, block.bind(limit), "LIMIT")
+            last = last if offset is None else build.make_add(last, skipped_count)
+            block.add_filter(build.make_comparison("less_equal", position, last))

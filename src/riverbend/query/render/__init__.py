@@ -1,0 +1,1 @@
+"""Expressions as DuckDB SQL, and their evaluation."""

@@ -1,0 +1,125 @@
+"""Evaluates expressions over lists of values with DuckDB, which defines the rarer functions."""
+
+import contextlib
+import contextvars
+import functools
+import json
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from riverbend.model.expressions import TEXT, Column, Expression, Value, walk_expression
+from riverbend.query.render.expression_sql import (
+    EPOCH_SQL,
+    SQL_TYPES,
+    Parameters,
+    render_expression,
+    render_representation,
+    render_value,
+)
+from riverbend.system.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    import duckdb
+
+Rows = list[tuple[Value, ...]]
+
+
+def connect_duckdb(database_path: str | None = None) -> "duckdb.DuckDBPyConnection":
+    """Open a single-threaded database with no access to other files or to the network.
+
+    The database is in memory, or else the read-only file at `database_path`.
+    """
+    import duckdb
+
+    connection = duckdb.connect(
+        database_path or ":memory:",
+        read_only=database_path is not None,
+        config={
+            "threads": 1,
+            # The default starts four threads per core, for file access that is disabled here.
+            "async_threads": 0,
+            "temp_directory": "",
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+        },
+    )
+    # DuckDB refuses temp_directory once this is set, so it cannot be part of config.
+    return connection.execute("SET enable_external_access = false")
+
+
+@functools.cache
+def get_memory_database(process_id: int) -> "duckdb.DuckDBPyConnection":
+    """Return the empty in-memory database of one process; a forked child opens its own."""
+    return connect_duckdb()
+
+
+def evaluate_expression(
+    expression: Expression, columns: Mapping[str, Sequence[Value]], parameters: Parameters
+) -> list[Value]:
+    """Return the value of `expression` for each row of `columns`, or once if there are none.
+
+    Arguments and results are in the representation of their types. The lists in `columns` have
+    one length, and `parameters` holds Python values.
+    """
+    row_count = max(map(len, columns.values()), default=1)
+    read_columns = dict.fromkeys(
+        node for node in walk_expression(expression) if isinstance(node, Column)
+    )
+    if not read_columns:
+        return evaluate_constants([expression], parameters) * row_count
+    inputs = ", ".join(_render_input(column, columns[column.name]) for column in read_columns)
+    result = render_representation(render_expression(expression, parameters), expression.type)
+    return [row[0] for row in _query_executor.get()(f"SELECT {result} FROM (SELECT {inputs})")]
+
+
+def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters) -> list[Value]:
+    """Return the value of each of `expressions`, which read no column."""
+    results = (
+        render_representation(render_expression(expression, parameters), expression.type)
+        for expression in expressions
+    )
+    return list(_query_executor.get()(f"SELECT {', '.join(results)}")[0])
+
+
+def _render_input(column: Column, values: Sequence[Value]) -> str:
+    # One JSON literal is far cheaper to parse than a list of literals, and needs no Arrow import.
+    kind = column.type.kind
+    if kind != "text":
+        convert = {"boolean": bool, "double": float}.get(kind, int)
+        values = [None if value is None else convert(value) for value in values]
+    element_type = "INTEGER" if kind == "date" else SQL_TYPES[kind]
+    sql = (
+        f"unnest(from_json({render_value(json.dumps(list(values)), TEXT)}, '[\"{element_type}\"]'))"
+    )
+    name = render_expression(column, {})
+    return f"{EPOCH_SQL} + {sql} AS {name}" if kind == "date" else f"{sql} AS {name}"
+
+
+def execute_query(sql: str) -> Rows:
+    """Return the rows of a query that reads no table, from this process's DuckDB."""
+    import duckdb
+
+    with get_memory_database(os.getpid()).cursor() as cursor:
+        try:
+            return cursor.execute(sql).fetchall()
+        except duckdb.Error as error:
+            raise InvalidRequestError(str(error).splitlines()[0][:300]) from None
+        except UnicodeDecodeError:
+            # DuckDB's error message quoted one byte of a multi-byte character.
+            raise InvalidRequestError("an argument has an unexpected character") from None
+
+
+_query_executor: contextvars.ContextVar[Callable[[str], Rows]] = contextvars.ContextVar(
+    "query_executor", default=execute_query
+)
+
+
+@contextlib.contextmanager
+def delegate_queries(executor: Callable[[str], Rows]) -> Iterator[None]:
+    """Call executor in place of execute_query in the block, so that DuckDB need not be loaded."""
+    token = _query_executor.set(executor)
+    try:
+        yield
+    finally:
+        _query_executor.reset(token)

@@ -1,0 +1,162 @@
+"""Renders expressions as DuckDB SQL that never raises an error on any row.
+
+Integers, decimals (in their scaled representation) and identifiers are BIGINT.
+"""
+
+from collections.abc import Mapping
+from decimal import Decimal
+
+from riverbend.model.expressions import (
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    PythonValue,
+    Value,
+    ValueType,
+    decode_value,
+    encode_value,
+)
+from riverbend.query.functions import SIGNATURES
+
+Parameters = Mapping[str, PythonValue | tuple[PythonValue, ...]]
+
+SQL_TYPES = {
+    "boolean": "BOOLEAN",
+    "integer": "BIGINT",
+    "decimal": "BIGINT",
+    "identifier": "BIGINT",
+    "double": "DOUBLE",
+    "date": "DATE",
+    "text": "VARCHAR",
+}
+EPOCH_SQL = "DATE '1970-01-01'"
+
+# Longer SQL is bound to a lambda variable instead of being repeated, so that nested checks do not
+# grow exponentially.
+_MAX_REPEATED_LENGTH = 300
+
+_INFIX_OPERATORS = {
+    "and": "AND",
+    "or": "OR",
+    "equal": "=",
+    "not_equal": "<>",
+    "less": "<",
+    "less_equal": "<=",
+    "greater": ">",
+    "greater_equal": ">=",
+    "like": "LIKE",
+}
+_TOTAL_FUNCTIONS = {
+    "coalesce",
+    "least",
+    "greatest",
+    "floor",
+    "ceil",
+    "round",
+    "year",
+    "month",
+    "day",
+}
+_PARTIAL_TEMPLATES = {
+    "add": "{0} + {1}",
+    "subtract": "{0} - {1}",
+    "multiply": "{0} * {1}",
+    "divide": "{0} / {1}",
+    "integer_divide": "{0} // {1}",
+    "modulo": "{0} % {1}",
+    "abs": "abs({0})",
+    "sqrt": "sqrt({0})",
+    "ln": "ln({0})",
+    "exp": "exp({0})",
+    "power": "pow({0}, {1})",
+    "add_months": "({0} + to_months(({1})::INTEGER))::DATE",
+}
+_RANGE_CHECKS = {
+    "double": "isfinite({0})",
+    "date": "{0} BETWEEN DATE '0001-01-01' AND DATE '9999-12-31'",
+}
+
+
+def render_value(value: Value, value_type: ValueType) -> str:
+    """Return a SQL literal for `value`, which is in the representation of `value_type`."""
+    if value is None:
+        return f"NULL::{SQL_TYPES[value_type.kind]}"
+    text = str(decode_value(value, value_type) if value_type.kind == "date" else value)
+    quoted = "'" + text.replace("'", "''") + "'"
+    return f"{quoted}::{SQL_TYPES[value_type.kind]}"
+
+
+def render_expression(expression: Expression, parameters: Parameters) -> str:
+    """Return SQL for `expression`, with the values of `parameters` as literals."""
+    match expression:
+        case Column():
+            return '"' + expression.name.replace('"', '""') + '"'
+        case Constant():
+            return render_value(expression.value, expression.type)
+        case Parameter():
+            value = parameters[expression.name]
+            items = value if isinstance(value, tuple) else (value,)
+            encoded_items = (encode_value(item, expression.type) for item in items)
+            return ", ".join(render_value(item, expression.type) for item in encoded_items)
+    arguments = [render_expression(argument, parameters) for argument in expression.arguments]
+    if isinstance(expression, Call):
+        sql = SIGNATURES[expression.function].template.format(*arguments)
+        return _make_total(sql, expression.type)
+    return _render_operation(expression, arguments)
+
+
+def render_representation(sql: str, value_type: ValueType) -> str:
+    """Return SQL whose fetched Python value is the representation of the value of `sql`."""
+    return f"({sql} - {EPOCH_SQL})" if value_type.kind == "date" else sql
+
+
+def _render_operation(operation: Operation, arguments: list[str]) -> str:
+    operator = operation.operator
+    if operator in _INFIX_OPERATORS:
+        return "(" + f" {_INFIX_OPERATORS[operator]} ".join(arguments) + ")"
+    if operator in _TOTAL_FUNCTIONS:
+        return f"{operator}({', '.join(arguments)})"
+    match operator:
+        case "not":
+            return f"(NOT {arguments[0]})"
+        case "is_null":
+            return f"({arguments[0]} IS NULL)"
+        case "in":
+            return f"({arguments[0]} IN ({', '.join(arguments[1:])}))"
+        case "case":
+            branches = zip(arguments[:-1:2], arguments[1::2], strict=True)
+            tests = " ".join(f"WHEN {condition} THEN {result}" for condition, result in branches)
+            return f"(CASE {tests} ELSE {arguments[-1]} END)"
+        case "cast":
+            return _render_cast(arguments[0], operation.arguments[0].type, operation.type)
+    if operation.type.kind == "date" and operator != "add_months":
+        arguments[1] = f"({arguments[1]})::INTEGER"
+    return _make_total(_PARTIAL_TEMPLATES[operator].format(*arguments), operation.type)
+
+
+def _make_total(sql: str, value_type: ValueType) -> str:
+    """Return SQL that is NULL wherever `sql` raises an error or leaves the type's range."""
+    check = _RANGE_CHECKS.get(value_type.kind)
+    if check is None:
+        return f"TRY({sql})"
+    template = "(CASE WHEN " + check + " THEN {0} END)"
+    if len(sql) <= _MAX_REPEATED_LENGTH:
+        return template.format(f"TRY({sql})")
+    return f"list_transform([TRY({sql})], lambda _value: {template.format('_value')})[1]"
+
+
+def _render_cast(sql: str, source: ValueType, target: ValueType) -> str:
+    if target.kind == "double":
+        return f"(({sql})::DOUBLE / 1e{source.scale})" if source.scale else f"({sql})::DOUBLE"
+    if source.kind == "double":
+        rounded = f"round({sql} * 1e{target.scale})" if target.kind == "decimal" else sql
+        return f"TRY(({rounded})::BIGINT)"
+    if target.scale == source.scale:
+        return f"({sql})::BIGINT"
+    if target.scale > source.scale:
+        return f"TRY({sql} * {10 ** (target.scale - source.scale)})"
+    factor = Decimal(1).scaleb(target.scale - source.scale)
+    return f"round(({sql})::DECIMAL(19, 0) * {factor:f})::BIGINT"

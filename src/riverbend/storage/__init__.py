@@ -1,0 +1,1 @@
+"""Snapshots: their format, writer, reader and validation."""

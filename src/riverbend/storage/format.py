@@ -1,0 +1,178 @@
+"""The stored form of a snapshot: `manifest.json` and one file of arrays per segment.
+
+A segment holds whole patients in ascending order of their row count (snapshot_clustering.py breaks
+the ties), and all row and patient numbers are local to it. A patient's rows are adjacent, in
+`_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers, then by
+the remaining columns. Every value is stored as an order-preserving code.
+
+Arrays are little-endian. Each starts at a multiple of ARRAY_ALIGNMENT, and each file ends with
+FILE_PADDING zero bytes, so that kernels can load whole registers. Bit i of a bitmap is bit i % 8 of
+byte i // 8. A segment's arrays are:
+
+    offsets       32 bits, per patient and one more: the patient's first row
+    seeds         16 bits, per patient: a hash of that patient's own data (see `_seed`)
+    ranks         32 bits, per 64 rows: the number of patients that start before those rows
+    starts        bitmap, per row: set on each patient's first row
+    NAME          8 to 64 bits, per row: the codes of a column whose plane_count is 0
+    NAME#B        bitmap, per row: bit B of the codes of any other column
+    NAME#valid    bitmap, per row: set where the code is not NULL, if the column has_validity
+
+An identifier's array is left out of a segment in which each code equals the row's `_ordinal`.
+An array NAME of codes in which one default code is frequent can be stored sparsely instead:
+
+    NAME#present  bitmap, per row: set where the code is not the default. If that is NULL, it shares
+                  the bytes of NAME#valid.
+    NAME#ranks    32 bits, per 64 rows: the number of bits that are set before those rows
+    NAME#values   8 to 64 bits: the codes of the rows in NAME#present, and then the default
+
+Or, if the range of its codes fits half of its width:
+
+    NAME#base         16 to 64 bits, once: the least code
+    NAME#differences  8 to 32 bits, per row: the code less NAME#base
+
+A column can also have a wavelet tree, whose arrays storage/trees.py lists.
+
+A projection copies rows, ordered by (partition, row number). For the projection on column P:
+
+    P/offsets     32 bits, per partition and one more: the partition's first entry
+    P/rows        32 bits, per entry: its row number
+    P/starts      bitmap, per entry: set on a patient's first entry within the partition
+    P/NAME        and P/NAME#..., per entry: as above, for each of the projection's columns
+    P/patients#N  bitmap, per patient: who has an entry in partition N; only for the largest
+"""
+
+import hashlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from riverbend.model.schema import Schema
+from riverbend.system.cores import count_cores
+from riverbend.system.files import hash_file
+
+FORMAT_VERSION = 1
+MANIFEST_NAME = "manifest.json"
+ARRAY_ALIGNMENT = 64
+FILE_PADDING = 512
+MAX_PLANE_COUNT = 3
+# The name suffix of the derived column that holds order_column as months since January 1970.
+MONTH_SUFFIX = ".month"
+_MAX_HASHING_THREADS = 32
+VALIDITY_SUFFIX = "#valid"
+SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
+NARROW_SUFFIXES = ("#base", "#differences")
+LEAVES_SUFFIX = "#leaves"
+# In the order of the arguments of the kernel match_tree.
+TREE_SUFFIXES = ("#tree", "#tree_ranks", "#nodes", LEAVES_SUFFIX)
+
+
+class SnapshotError(Exception):
+    """A snapshot is missing, damaged or of an unknown format version."""
+
+
+class StoredColumn(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The encoding of one column, which is the same in all segments and projections.
+
+    Codes from 0 to value_count - 1 are values, and the code value_count is NULL. A text's code is
+    its index in dictionary. An identifier's is its dense rank within its patient. Any other
+    value's is its stored value less minimum. The privacy unit is not stored.
+    """
+
+    name: str
+    value_count: int
+    has_nulls: bool
+    minimum: int = 0
+    # Sorted by code point.
+    dictionary: tuple[str, ...] = ()
+    # The number of bitmaps that hold the codes, or 0 for an array of get_bit_width(value_count).
+    plane_count: int = 0
+    has_validity: bool = False
+    # Identifiers only: never NULL, and strictly increasing over each patient's rows.
+    is_increasing: bool = False
+    # Identifiers only: never NULL, and never repeated within a patient.
+    is_unique: bool = False
+
+
+class Projection(msgspec.Struct, frozen=True):
+    """A copy of some rows and columns, partitioned by the codes of one text column."""
+
+    column: str
+    # Ascending, disjoint and half-open ranges of codes. Rows with any other code are left out.
+    partitions: tuple[tuple[int, int], ...]
+    # Other columns are read through the row numbers. With none, this is a posting list.
+    columns: tuple[str, ...]
+
+
+class StoredArray(msgspec.Struct, frozen=True, array_like=True):
+    """Where an array lies in its segment's file."""
+
+    byte_offset: int
+    length: int
+    bit_width: int
+
+
+class Segment(msgspec.Struct, frozen=True):
+    """One file of whole patients. It has at least one row."""
+
+    file_name: str
+    size: int
+    sha256: str
+    row_count: int
+    patient_count: int
+    arrays: dict[str, StoredArray]
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The content of `manifest.json`, whose SHA-256 is the snapshot's id."""
+
+    format_version: int
+    schema: Schema
+    max_patient_row_count: int
+    columns: tuple[StoredColumn, ...]
+    projections: tuple[Projection, ...]
+    segments: tuple[Segment, ...]
+
+
+def get_bit_width(value_count: int) -> int:
+    """Return the least of 8, 16, 32 and 64 bits that holds value_count values and the NULL code."""
+    if value_count < 1 << 16:
+        return 8 if value_count < 1 << 8 else 16
+    return 32 if value_count < 1 << 32 else 64
+
+
+def get_plane_count(value_count: int, nullable: bool) -> int:
+    """Return how many bitmaps store a column, or 0 if it is stored as an array."""
+    plane_count = max(1, (value_count - 1 + nullable).bit_length())
+    return plane_count if plane_count <= MAX_PLANE_COUNT else 0
+
+
+class _Version(msgspec.Struct):
+    format_version: int
+
+
+def parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
+    """Return the manifest of snapshot_id, or raise ValueError if content is not that."""
+    if hashlib.sha256(content).hexdigest() != snapshot_id:
+        raise ValueError("the manifest's SHA-256 is not the snapshot id, its directory's name")
+    try:
+        version = msgspec.json.decode(content, type=_Version).format_version
+        if version != FORMAT_VERSION:
+            raise ValueError(
+                f"the manifest has format version {version}, expected {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(content, type=Manifest)
+    except (RecursionError, msgspec.MsgspecError) as error:
+        raise ValueError(str(error)) from None
+
+
+def verify_segment_hashes(directory: Path, manifest: Manifest) -> None:
+    """Raise SnapshotError unless each segment file in directory has its SHA-256.
+
+    The files are hashed in parallel: one core needs over 3 s for 150 million rows.
+    """
+    paths = [directory / segment.file_name for segment in manifest.segments]
+    with ThreadPoolExecutor(min(count_cores(), _MAX_HASHING_THREADS)) as pool:
+        for segment, digest in zip(manifest.segments, pool.map(hash_file, paths), strict=True):
+            if digest != segment.sha256:
+                raise SnapshotError(f"the SHA-256 of {segment.file_name} is wrong")

@@ -1,0 +1,271 @@
+"""Checks that a snapshot is consistent with itself. Its hashes show only that it is unchanged."""
+
+import itertools
+import re
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.scalars.arrays import to_months
+from riverbend.model.schema import Column, validate_schema
+from riverbend.storage.format import (
+    ARRAY_ALIGNMENT,
+    LEAVES_SUFFIX,
+    MONTH_SUFFIX,
+    NARROW_SUFFIXES,
+    SPARSE_SUFFIXES,
+    TREE_SUFFIXES,
+    VALIDITY_SUFFIX,
+    Manifest,
+    Projection,
+    Segment,
+    SnapshotError,
+    StoredColumn,
+    get_bit_width,
+    get_plane_count,
+)
+from riverbend.storage.trees import (
+    RANK_WORD_COUNT,
+    build_tree,
+    compute_ranks,
+    find_coarse_leaves,
+)
+from riverbend.system.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    from riverbend.storage.snapshot import MappedSegment
+
+_FILE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,99}")
+_MAX_COUNT = 2**31 - 1
+
+
+def validate_manifest(manifest: Manifest) -> None:
+    """Raise SnapshotError unless the encodings fit the schema and the arrays fit the encodings."""
+    schema = manifest.schema
+    try:
+        validate_schema(schema)
+    except InvalidRequestError as error:
+        raise SnapshotError(f"the snapshot's schema is invalid: {error}") from None
+    columns = {column.name: column for column in manifest.columns}
+    declared = {c.name: c for c in schema.columns if c.name != schema.privacy_unit}
+    stored_names = columns.keys() - {schema.order_column + MONTH_SUFFIX}
+    _require(stored_names == declared.keys(), "the stored columns are not the schema's")
+    for name, stored in columns.items():
+        _require(_is_valid_encoding(stored, declared.get(name)), f"{name} has an invalid encoding")
+    for projection in manifest.projections:
+        is_known = columns.keys() >= {projection.column, *projection.columns}
+        _require(is_known, "a projection names an unknown column")
+        bounds = [0, *itertools.chain(*projection.partitions)]
+        bounds.append(len(columns[projection.column].dictionary))
+        _require(bounds == sorted(bounds), "a projection has invalid partitions")
+    file_names = {segment.file_name for segment in manifest.segments}
+    _require(len(file_names) == len(manifest.segments), "two segments share a file")
+    for segment in manifest.segments:
+        _require(bool(_FILE_NAME_PATTERN.fullmatch(segment.file_name)), "a file name is invalid")
+        has_valid_counts = 0 < segment.patient_count <= segment.row_count <= _MAX_COUNT
+        _require(has_valid_counts, f"{segment.file_name} has invalid row and patient counts")
+        shapes = {name: (array.length, array.bit_width) for name, array in segment.arrays.items()}
+        _require(
+            shapes == dict(_list_array_shapes(manifest, segment))
+            and not any(array.byte_offset % ARRAY_ALIGNMENT for array in segment.arrays.values()),
+            f"{segment.file_name} does not have the arrays that its columns need",
+        )
+
+
+def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
+    """Raise SnapshotError unless each offset, row number and code of segment is in range."""
+    row_count, file_name = segment.description.row_count, segment.description.file_name
+    offsets = segment.read_array("offsets").astype(np.int64)
+    _require(
+        _spans_range(offsets, row_count)
+        and np.diff(offsets).max() <= manifest.max_patient_row_count
+        and bool((np.diff(offsets, 2) >= 0).all())
+        and np.array_equal(np.flatnonzero(segment.read_array("starts")), offsets[:-1])
+        and np.array_equal(segment.read_array("ranks"), compute_ranks(offsets, row_count)),
+        f"{file_name} has inconsistent patient boundaries",
+    )
+    for column in manifest.columns:
+        codes = segment.read_codes(column)
+        if column.has_validity:
+            is_valid = segment.read_array(column.name + VALIDITY_SUFFIX)
+            is_equal = np.array_equal(is_valid, codes < column.value_count)
+            _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
+        is_in_range = codes.max() < column.value_count + column.has_nulls
+        _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
+    _validate_months(manifest, segment)
+    _validate_search_structures(manifest, segment)
+    for projection in manifest.projections:
+        prefix = f"{projection.column}/"
+        rows = segment.read_array(prefix + "rows")
+        _require(
+            _spans_range(segment.read_array(prefix + "offsets"), len(rows))
+            and (rows < row_count).all()
+            and all(
+                np.array_equal(segment.read_array(prefix + name), segment.read_array(name)[rows])
+                for column in manifest.columns
+                if column.name in projection.columns
+                for name, _ in _list_code_arrays(column)
+            ),
+            f"the projection on {projection.column} in {file_name} does not match its rows",
+        )
+        _validate_entry_patients(projection, segment, np.searchsorted(offsets, rows, "right") - 1)
+
+
+def _validate_entry_patients(
+    projection: Projection, segment: "MappedSegment", patients: NDArray[Any]
+) -> None:
+    """Raise SnapshotError unless the projection's bitmaps fit `patients`, which is by entry."""
+    description, prefix = segment.description, f"{projection.column}/"
+    offsets = segment.read_array(prefix + "offsets")
+    starts = np.diff(patients, prepend=-1) != 0
+    starts[offsets[offsets < len(patients)]] = True
+    expected = {prefix + "starts": starts}
+    for name, partition in _list_patient_bitmaps(projection, description):
+        members = patients[offsets[partition] : offsets[partition + 1]]
+        expected[name] = np.bincount(members, minlength=description.patient_count) > 0
+    for name, bits in expected.items():
+        is_equal = np.array_equal(segment.read_array(name), bits)
+        _require(is_equal, f"{name} in {description.file_name} does not match the entries")
+
+
+def _validate_months(manifest: Manifest, segment: "MappedSegment") -> None:
+    columns, name = {item.name: item for item in manifest.columns}, manifest.schema.order_column
+    if (date := columns.get(name)) and (month := columns.get(name + MONTH_SUFFIX)):
+        days = segment.read_codes(date)
+        months = to_months(days + date.minimum) - month.minimum
+        expected = np.where(days < date.value_count, months, month.value_count)
+        is_equal = np.array_equal(segment.read_codes(month), expected)
+        _require(is_equal, f"{month.name} in {segment.description.file_name} does not match {name}")
+
+
+def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") -> None:
+    """Raise SnapshotError unless the trees, and the ranks of sparse arrays, fit their codes."""
+    names, expected = segment.description.arrays.keys(), {}
+    columns = {column.name: column for column in manifest.columns}
+    present_suffix, ranks_suffix, _ = SPARSE_SUFFIXES
+    for name in names:
+        if name.endswith(present_suffix):
+            present = segment.read_array(name)
+            ranks = compute_ranks(np.flatnonzero(present), len(present))
+            expected[name.removesuffix(present_suffix) + ranks_suffix] = ranks
+    for column in _list_tree_columns(manifest, segment.description):
+        codes = segment.read_codes(column).astype(np.uint16)
+        month = column.name + MONTH_SUFFIX
+        expected |= {column.name + key: values for key, values in build_tree(codes).items()}
+        if month + LEAVES_SUFFIX in names:
+            expected[month + LEAVES_SUFFIX] = find_coarse_leaves(
+                codes, segment.read_codes(columns[month])
+            )
+    for name, values in expected.items():
+        is_equal = np.array_equal(segment.read_array(name), values)
+        _require(is_equal, f"{name} in {segment.description.file_name} does not match its column")
+
+
+def _require(condition: bool | np.bool_, problem: str) -> None:
+    if not condition:
+        raise SnapshotError(f"the snapshot is inconsistent: {problem}")
+
+
+def _spans_range(offsets: NDArray[Any], end: int) -> bool:
+    return bool(offsets[0] == 0 and offsets[-1] == end and (offsets[1:] >= offsets[:-1]).all())
+
+
+def _is_valid_encoding(stored: StoredColumn, column: Column | None) -> bool:
+    """column is None for the derived month."""
+    if stored.plane_count not in (0, get_plane_count(stored.value_count, stored.has_nulls)):
+        return False
+    if column is None or column.type == "identifier":
+        return 0 < stored.value_count <= _MAX_COUNT and abs(stored.minimum) <= _MAX_COUNT
+    if stored.has_nulls and not column.nullable:
+        return False
+    if column.type == "text":
+        is_sorted = all(left < right for left, right in itertools.pairwise(stored.dictionary))
+        is_declared = not column.values or set(stored.dictionary) <= set(column.values)
+        is_dense = (stored.minimum, stored.value_count) == (0, len(stored.dictionary))
+        return is_sorted and is_declared and is_dense
+    # Sensitivities are inferred from the public range, so no code may decode to a value beyond it.
+    maximum = stored.minimum + stored.value_count - 1
+    return column.minimum <= stored.minimum <= maximum <= column.maximum
+
+
+def _list_code_arrays(column: StoredColumn) -> list[tuple[str, int]]:
+    """Return the name and bit width of each array that holds column's codes."""
+    planes = [(f"{column.name}#{bit}", 1) for bit in range(column.plane_count)]
+    validity = [(column.name + VALIDITY_SUFFIX, 1)] if column.has_validity else []
+    return (planes or [(column.name, get_bit_width(column.value_count))]) + validity
+
+
+def _list_patient_bitmaps(projection: Projection, segment: Segment) -> list[tuple[str, int]]:
+    """Return the name and the partition of each bitmap of patients that segment has."""
+    names = (f"{projection.column}/patients#{index}" for index in range(len(projection.partitions)))
+    return [(name, index) for index, name in enumerate(names) if name in segment.arrays]
+
+
+def _list_tree_columns(manifest: Manifest, segment: Segment) -> list[StoredColumn]:
+    """Return the columns that can have a wavelet tree, and have one in segment."""
+    return [
+        column
+        for column in manifest.columns
+        if column.name + TREE_SUFFIXES[0] in segment.arrays
+        and not (column.plane_count or column.name.endswith(MONTH_SUFFIX))
+        and get_bit_width(column.value_count) <= 16
+    ]
+
+
+def _get_length(segment: Segment, name: str) -> int:
+    return segment.arrays[name].length if name in segment.arrays else 0
+
+
+def _list_tree_shapes(
+    manifest: Manifest, segment: Segment
+) -> Iterator[tuple[str, tuple[int, int]]]:
+    for column in _list_tree_columns(manifest, segment):
+        words, ranks, nodes, leaves = (column.name + suffix for suffix in TREE_SUFFIXES)
+        word_count, leaf_count = _get_length(segment, words), max(_get_length(segment, leaves), 1)
+        yield words, (word_count, 64)
+        yield ranks, (word_count // RANK_WORD_COUNT + 1, 32)
+        yield nodes, (3 * leaf_count, 32)
+        yield leaves, (leaf_count, 32)
+        if any(item.name == column.name + MONTH_SUFFIX for item in manifest.columns):
+            yield column.name + MONTH_SUFFIX + LEAVES_SUFFIX, (leaf_count, 32)
+
+
+def _list_array_shapes(
+    manifest: Manifest, segment: Segment
+) -> Iterator[tuple[str, tuple[int, int]]]:
+    """Yield the name, length and bit width of each array that segment must have."""
+    yield "offsets", (segment.patient_count + 1, 32)
+    yield "seeds", (segment.patient_count, 16)
+    yield "ranks", (-(-segment.row_count // 64), 32)
+    yield from _list_tree_shapes(manifest, segment)
+    identifiers = {column.name for column in manifest.schema.columns if column.type == "identifier"}
+    omitted = identifiers - {name.partition("#")[0] for name in segment.arrays}
+    stored = tuple(
+        column for column in manifest.columns if column.name not in omitted or column.has_nulls
+    )
+    tables = [("", segment.row_count, stored)]
+    for projection in manifest.projections:
+        prefix = f"{projection.column}/"
+        entry_count = _get_length(segment, prefix + "rows")
+        yield prefix + "offsets", (len(projection.partitions) + 1, 32)
+        yield prefix + "rows", (entry_count, 32)
+        for name, _ in _list_patient_bitmaps(projection, segment):
+            yield name, (segment.patient_count, 1)
+        columns = tuple(column for column in manifest.columns if column.name in projection.columns)
+        tables.append((prefix, entry_count, columns))
+    for prefix, length, columns in tables:
+        yield prefix + "starts", (length, 1)
+        for name, bit_width in itertools.chain(*map(_list_code_arrays, columns)):
+            present, ranks, values = (prefix + name + suffix for suffix in SPARSE_SUFFIXES)
+            base, differences = (prefix + name + suffix for suffix in NARROW_SUFFIXES)
+            if bit_width > 1 and present in segment.arrays:
+                yield present, (length, 1)
+                yield ranks, (-(-length // 64), 32)
+                yield values, (max(_get_length(segment, values), 1), bit_width)
+            elif bit_width > 8 and base in segment.arrays:
+                yield base, (1, bit_width)
+                yield differences, (length, bit_width // 2)
+            else:
+                yield prefix + name, (length, bit_width)

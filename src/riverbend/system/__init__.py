@@ -1,0 +1,1 @@
+"""Errors, files, cores, configuration and monitoring."""

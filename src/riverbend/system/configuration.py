@@ -1,0 +1,139 @@
+"""Node configuration and user profile files.
+
+Relative paths in either file are resolved against the file's own directory.
+"""
+
+import os
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.toml_files import read_toml_file
+
+HUB_GROUP = "hub"
+
+
+def get_node_role(group: str) -> Literal["hub", "owner"]:
+    """Return the role in the certificates of a group's nodes."""
+    return "hub" if group == HUB_GROUP else "owner"
+
+
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One replica. address serves the API and peer_address serves consensus, both host:port."""
+
+    name: str
+    address: str
+    peer_address: str
+
+
+class IdentityFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The PEM files that make up an identity."""
+
+    format_version: Literal[1] = 1
+    ca_certificate: str
+    certificate: str
+    private_key: str
+
+
+class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The configuration of one hub or owner replica."""
+
+    name: str
+    group: str
+    # The founding members. The replicated log overrides them after a membership change.
+    members: list[Member]
+    # True for a replica that waits for `group add`. members then also lists the replica itself.
+    joining: bool = False
+    # The host to bind. Empty means the host of this replica's own addresses.
+    listen_host: str = ""
+    data_directory: str
+    # On tmpfs, so that the witness is lost with the page cache.
+    witness_directory: str
+    hub_addresses: list[str] = []
+    # HTTP CONNECT proxies, as http://[user:password@]host:port, for the hub and for peers.
+    proxy: str = ""
+    peer_proxy: str = ""
+    # Query workers of an owner, or gateways of the hub. 0 derives the count from the CPU count.
+    worker_count: int = 0
+    # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
+    metrics_address: str = ""
+    # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
+    # It refuses earlier if an owner's measured speed would make the run late.
+    max_open_runs_per_owner: int = 2000
+    max_open_runs_per_researcher: int = 1000
+
+    @property
+    def consensus_directory(self) -> Path:
+        """The directory of the log and the applied state."""
+        return Path(self.data_directory, "consensus")
+
+    @property
+    def snapshot_directory(self) -> Path:
+        """The directory that holds one subdirectory per snapshot id."""
+        return Path(self.data_directory, "snapshots")
+
+    @property
+    def lock_path(self) -> Path:
+        """The file that a running node locks."""
+        return Path(self.data_directory, "lock")
+
+    def get_own_member(self) -> Member:
+        """Return the entry of members that describes this replica."""
+        for member in self.members:
+            if member.name == self.name:
+                return member
+        raise InvalidRequestError(f"members does not list this node, {self.name!r}")
+
+
+class Profile(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A user's identity and the addresses that it calls. The certificate gives name and role."""
+
+    hub_addresses: list[str]
+    # The replicas of a data owner's or an operator's hospital.
+    owner_addresses: list[str] = []
+    # A researcher's X25519 private key, which opens partials.
+    partial_key: str = ""
+    proxy: str = ""
+
+
+_PATH_FIELDS = (
+    "ca_certificate",
+    "certificate",
+    "private_key",
+    "partial_key",
+    "data_directory",
+    "witness_directory",
+)
+ConfigType = TypeVar("ConfigType", NodeConfig, Profile)
+
+
+def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> ConfigType:
+    """Read a TOML file as config_type, with every path made absolute."""
+    file_path = Path(path).expanduser().absolute()
+    description = "profile" if config_type is Profile else "node configuration"
+    config = read_toml_file(file_path, config_type, description)
+    absolute_paths = {
+        field: os.path.normpath(file_path.parent / getattr(config, field))
+        for field in _PATH_FIELDS
+        if getattr(config, field, "")
+    }
+    return msgspec.structs.replace(config, **absolute_paths)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Return the host and port of a host:port address."""
+    host, _, port = address.rpartition(":")
+    host = host.strip("[]")
+    if not _is_valid_host(host) or not port.isdecimal() or len(port) > 5 or int(port) > 65535:
+        raise InvalidRequestError(f"address {address[:300]!r} is not of the form host:port")
+    return host, int(port)
+
+
+def _is_valid_host(host: str) -> bool:
+    """The resolver raises UnicodeError, not OSError, for an empty or overlong label."""
+    try:
+        return 0 < len(host) <= 253 and host.isprintable() and b" " not in host.encode("idna")
+    except UnicodeError:
+        return False

@@ -1,0 +1,123 @@
+"""Structured logs, Prometheus metrics and the health endpoint of a node.
+
+aiohttp and prometheus_client are imported only when the endpoints are enabled, because they
+would otherwise add to the start-up time and memory of every node.
+"""
+
+import datetime
+import logging
+import sys
+from collections.abc import Awaitable, Callable, Iterator
+from typing import TYPE_CHECKING, Literal
+
+import msgspec
+
+from riverbend.system.configuration import split_address
+
+if TYPE_CHECKING:
+    import prometheus_client
+
+_STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+class Sample(msgspec.Struct, frozen=True):
+    """One value of a metric. suffix is "_bucket", "_count" or "_sum" in a histogram."""
+
+    value: float
+    labels: dict[str, str] = {}
+    suffix: str = ""
+
+
+class Metric(msgspec.Struct, frozen=True):
+    """A metric family. It is exposed as riverbend_<name>, with "_total" after a counter's name."""
+
+    name: str
+    help: str
+    kind: Literal["gauge", "counter", "histogram"]
+    samples: list[Sample]
+
+
+class _JsonFormatter(logging.Formatter):
+    def __init__(self, node_name: str) -> None:
+        super().__init__()
+        self._node_name = node_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        created = datetime.datetime.fromtimestamp(record.created, datetime.UTC)
+        fields: dict[str, object] = {
+            "time": created.isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "node": self._node_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        for name, value in vars(record).items():
+            if name not in _STANDARD_RECORD_FIELDS:
+                fields.setdefault(name, value)
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(fields, enc_hook=str).decode()
+
+
+def configure_logging(node_name: str) -> None:
+    """Write log records and warnings to stderr as JSON lines, keeping their `extra` fields."""
+    handler = logging.StreamHandler(sys.stderr)
+    handler.setFormatter(_JsonFormatter(node_name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    logging.captureWarnings(True)
+
+
+class _Collector:
+    """Adapts collect_metrics to the collector interface of prometheus_client."""
+
+    def __init__(self, collect_metrics: Callable[[], list[Metric]]) -> None:
+        self._collect_metrics = collect_metrics
+
+    def collect(self) -> Iterator["prometheus_client.Metric"]:
+        import prometheus_client
+
+        for metric in self._collect_metrics():
+            family = prometheus_client.Metric(f"riverbend_{metric.name}", metric.help, metric.kind)
+            for sample in metric.samples:
+                suffix = "_total" if metric.kind == "counter" else sample.suffix
+                family.add_sample(family.name + suffix, sample.labels, sample.value)
+            yield family
+
+
+async def start_monitoring(
+    address: str,
+    collect_metrics: Callable[[], list[Metric]],
+    get_problems: Callable[[], list[str]],
+) -> Callable[[], Awaitable[None]] | None:
+    """Serve /metrics and /health at address, and return the coroutine function that stops them.
+
+    Both callbacks run on the event loop, so a blocked loop also fails the health check.
+    An empty address starts nothing and returns None.
+    """
+    if not address:
+        return None
+    import prometheus_client
+    from aiohttp import web
+
+    registry = prometheus_client.CollectorRegistry()
+    registry.register(_Collector(collect_metrics))
+    prometheus_client.ProcessCollector(registry=registry)
+
+    async def get_metrics(_: web.Request) -> web.Response:
+        return web.Response(
+            body=prometheus_client.generate_latest(registry),
+            headers={"Content-Type": prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},
+        )
+
+    async def get_health(_: web.Request) -> web.Response:
+        problems = get_problems()
+        return web.json_response(
+            {"healthy": not problems, "problems": problems}, status=503 if problems else 200
+        )
+
+    application = web.Application()
+    application.add_routes([web.get("/metrics", get_metrics), web.get("/health", get_health)])
+    runner = web.AppRunner(application, access_log=None)
+    await runner.setup()
+    await web.TCPSite(runner, *split_address(address)).start()
+    return runner.cleanup

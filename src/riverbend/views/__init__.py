@@ -1,0 +1,1 @@
+"""Tables, charts and HTML for notebooks, the console and the terminal."""
