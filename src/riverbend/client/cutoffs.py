@@ -38,7 +38,7 @@ def count_cutoffs(
 
     def execute_count(aggregation: Aggregation) -> int:
         release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
-        count_plan = Plan((aggregation,), release, plan.columns_read)
+        count_plan = Plan((aggregation,), release, plan.columns_read, plan.cost_class)
         return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
 
     cutoffs = []

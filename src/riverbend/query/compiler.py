@@ -18,6 +18,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import list_coefficients
+from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.memory import MemoryAnalysis
 from riverbend.query.analysis.noise_flow import find_noised_names
 from riverbend.query.binder.declarations import Declarations
@@ -63,7 +64,8 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     inputs = [aggregation.input for aggregation in aggregations]
     sources = {source for scan in _list_scans(inputs) for source in scan.sources}
     columns_read = tuple(column.name for column in schema.columns if column.name in sources)
-    return Plan(tuple(aggregations), _build_release(query, compilation), columns_read)
+    cost_class = CostAnalysis(schema, compilation.cardinalities).find_cost_class(aggregations)
+    return Plan(tuple(aggregations), _build_release(query, compilation), columns_read, cost_class)
 
 
 def _list_scans(relations: Iterable[Relation]) -> list[Scan]:

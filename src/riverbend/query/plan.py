@@ -5,6 +5,7 @@ compiler pushes filters down to the scans and removes unused columns; it leaves 
 """
 
 from collections.abc import Iterator
+from typing import Literal, get_args
 
 import msgspec
 
@@ -12,6 +13,15 @@ from riverbend.model.expressions import Expression
 from riverbend.model.relations import Relation
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
+
+# How the work for a patient with n rows grows, in ascending order:
+#   single_pass       n, in one pass over the stored rows
+#   linear            n or n log n, with groups, windows or joins
+#   enumerated_pairs  n squared
+#   sorted_pairs      n squared, and the pairs are sorted
+#   duckdb            any of those, in DuckDB instead of the kernels
+CostClass = Literal["single_pass", "linear", "enumerated_pairs", "sorted_pairs", "duckdb"]
+COST_CLASSES: tuple[CostClass, ...] = get_args(CostClass)
 
 
 class Contribution(msgspec.Struct, frozen=True):
@@ -68,6 +78,7 @@ class Plan(msgspec.Struct, frozen=True):
     aggregations: tuple[Aggregation, ...]
     release: ReleaseSpec
     columns_read: tuple[str, ...]
+    cost_class: CostClass
 
 
 def walk_plan(plan: Plan) -> Iterator[object]:
