@@ -77,6 +77,10 @@ class ReplicaAdapter:
     def is_active(self):
         return self._replica.is_active
 
+    @property
+    def epoch(self):
+        return self._replica.node.core.epoch
+
     def get_status(self):
         return SimpleNamespace(leader=self._replica.node.core.leader, members=self.members)
 

@@ -27,9 +27,10 @@ from riverbend.consensus.records import (
 )
 from riverbend.system.configuration import Member
 
-# Vouching may start a history that conflicts with a lost one. The term jumps by a random multiple
-# of this number, so that an index and a term still identify one entry.
-_VOUCH_TERM_STEP = 1_000_000
+# An election without an active majority starts the next epoch. Vouching may start a history that
+# conflicts with a lost one, so it skips a random number of epochs: an index and a term then still
+# identify one entry.
+_TERMS_PER_EPOCH = 1_000_000
 
 
 class DivergedError(Exception):
@@ -210,6 +211,11 @@ class RaftCore:
 
     # Recovery
 
+    @property
+    def epoch(self) -> int:
+        """A number that rises whenever a majority of the disks may have been rolled back."""
+        return self.term // _TERMS_PER_EPOCH
+
     def activate(self) -> None:
         """End the recovery. The replica may have voted in this term before it lost its disk."""
         if self._next_disk_status is not DiskStatus.ACTIVE:
@@ -219,7 +225,7 @@ class RaftCore:
 
     def vouch(self) -> None:
         """Become active on an operator's word that the disk is current."""
-        self._enter_term(self.term + _VOUCH_TERM_STEP * (1 + int(self._draw_random() * 1000)))
+        self._enter_term(self.term + _TERMS_PER_EPOCH * (1 + int(self._draw_random() * 1000)))
         self.activate()
         self._run_after_sync(self._expedite_campaign)
 
@@ -287,8 +293,8 @@ class RaftCore:
         if self.name in self.member_names:
             self._count_own_vote(self._request_votes(is_pre_vote=True))
 
-    def _start_election(self, prior_nonces: dict[str, int]) -> None:
-        self._enter_term(self.term + 1)
+    def _start_election(self, prior_nonces: dict[str, int], starts_epoch: bool = False) -> None:
+        self._enter_term(self.term + (_TERMS_PER_EPOCH if starts_epoch else 1))
         self._vote = self.name
         self._restart_election_timer()
         # The requests need not wait for the disk, because no later process has this election id.
@@ -317,7 +323,7 @@ class RaftCore:
         if not has_active_majority and not election.is_unanimous():
             return
         if election.is_pre_vote:
-            self._start_election(election.get_nonces())
+            self._start_election(election.get_nonces(), starts_epoch=not has_active_majority)
             return
         self.election = None
         self.leader = self.name

@@ -170,6 +170,14 @@ class Replica:
         return self._is_running and self._node.is_active
 
     @property
+    def epoch(self) -> int:
+        """Rises with each unanimous election or vouch, after which entries may have been lost.
+
+        It is current after a read barrier.
+        """
+        return self._node.core.epoch
+
+    @property
     def members(self) -> list[Member]:
         """The current members. A joining replica knows none until it has been added."""
         return list(self._node.core.members)

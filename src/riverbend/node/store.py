@@ -8,7 +8,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 
 
 class Command(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -22,16 +22,23 @@ class StoreRevocations(Command, frozen=True):
 
 
 class Store:
-    """A state machine's database."""
+    """A state machine's database.
 
-    def __init__(self, database: sqlite3.Connection, table_definitions: str) -> None:
+    table_definitions creates the tables of version 1, and migration brings them to version 2. A
+    new database runs both scripts.
+    """
+
+    def __init__(
+        self, database: sqlite3.Connection, table_definitions: str, migration: str = ""
+    ) -> None:
         self.execute = database.execute
         self.execute_many = database.executemany
         self.execute("CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value)")
         version = self.get_setting("format_version")
-        if version == 0:
+        if version in (0, 1):
+            script = migration if version else f"{table_definitions};{migration}"
             # executescript would commit the driver's transaction.
-            for statement in table_definitions.split(";"):
+            for statement in script.split(";"):
                 self.execute(statement)
             self.set_setting("format_version", STATE_FORMAT_VERSION)
         elif version != STATE_FORMAT_VERSION:
