@@ -323,7 +323,7 @@ class RaftCore:
         if not has_active_majority and not election.is_unanimous():
             return
         if election.is_pre_vote:
-            self._start_election(election.get_nonces(), starts_epoch=not has_active_majority)
+            self._start_election(election.get_nonces(), election.may_lack_entries())
             return
         self.election = None
         self.leader = self.name

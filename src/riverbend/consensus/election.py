@@ -35,7 +35,11 @@ class Election:
         own_grant = self.grants.get(self.candidate_name)
         if own_grant is None or own_grant[1] is not DiskStatus.ACTIVE:
             return False
-        return self._count_grants(DiskStatus.ACTIVE) >= get_majority(len(self.member_names))
+        return not self.may_lack_entries()
+
+    def may_lack_entries(self) -> bool:
+        """Return whether too few voters are active to prove that no committed entry is lost."""
+        return self._count_grants(DiskStatus.ACTIVE) < get_majority(len(self.member_names))
 
     def is_unanimous(self) -> bool:
         """Return whether the candidate may lead although no majority is active.
