@@ -148,6 +148,29 @@ def test_a_strict_claim_whose_value_is_gone_ends_the_run_and_stays_charged(hub):
     assert (hub.get_status(run).state, hub.get_status(run).answers) == ("failed", 2 * ["lost"])
 
 
+def test_a_query_changes_nothing(hub):
+    run = hub.admit_run()
+    assert hub.answer("a", run, is_query=True) == Outcome.OPEN
+    assert hub.get_status(run).answers == ["pending", "pending"]
+    hub.answer("a", run)
+    assert hub.answer("a", run, is_query=True) == Outcome.OPEN
+    hub.answer("a", run, partial=b"value")
+    hub.apply(commands.CloseRun(run.id))
+    outcomes = [hub.answer(owner, run, is_query=True) for owner in "ab"]
+    assert outcomes == [Outcome.ACCEPTED, Outcome.REFUSED]
+
+
+def test_a_removed_hospital_learns_that_its_undelivered_claim_is_refused(hub):
+    run = hub.admit_run()
+    assert hub.answer("a", run) == Outcome.ACCEPTED
+    hub.apply(commands.SetOwnerRemoved("a", True, refuses_deliveries=True))
+    query, delivery = Answer(run.id, is_query=True), Answer(run.id, partial=b"value")
+    assert hub.apply(commands.ApplyReport("a", Report(0, answers=[query]))) == [Outcome.REFUSED]
+    refusal = hub.apply(commands.ApplyReport("a", Report(0, answers=[delivery])))
+    assert isinstance(refusal, ConflictError)
+    assert hub.get_status(run).answers == ["removed", "pending"]
+
+
 def test_an_older_session_changes_nothing(hub):
     run, old_session = hub.admit_run(), hub.sessions["a"]
     hub.open_session("a")

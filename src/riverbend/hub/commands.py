@@ -52,6 +52,8 @@ class SetOwnerRemoved(Command, frozen=True):
 
     owner: Name
     is_removed: bool
+    # False in the commands of release 0.1, which left accepted, undelivered claims charged.
+    refuses_deliveries: bool = False
 
 
 HubCommand = (

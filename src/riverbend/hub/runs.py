@@ -186,6 +186,8 @@ class RunTable:
         index = run.owner_indexes.get(owner) if run else None
         if run is None or index is None:
             return Outcome.UNKNOWN_RUN
+        if answer.is_query and run.answers[index] in (_PENDING, _ACCEPTED):
+            return Outcome.OPEN
         if run.answers[index] == _PENDING:
             if answer.decline_reason:
                 is_reserved = answer.decline_reason in (_PENDING, *_CHARGED_STATES)
@@ -199,13 +201,14 @@ class RunTable:
             self._record_answer(run, owner, _LOST, None)
         return Outcome.ACCEPTED if run.answers[index] in _CHARGED_STATES else Outcome.REFUSED
 
-    def exclude_owner(self, owner: str, reason: str) -> None:
+    def exclude_owner(self, owner: str, reason: str, refuses_deliveries: bool) -> None:
         """Stop waiting for an owner that has left the network."""
         for run in list(self._unfinished.values()):
             if owner in run.owner_indexes:
                 answer = run.answers[run.owner_indexes[owner]]
                 if answer in (_PENDING, _ACCEPTED):
-                    self._record_answer(run, owner, reason if answer == _PENDING else _LOST, None)
+                    is_refused = answer == _PENDING or refuses_deliveries
+                    self._record_answer(run, owner, reason if is_refused else _LOST, None)
         self._write_answers()
 
     def close_run(self, run_id: str) -> None:

@@ -82,7 +82,7 @@ class HubState:
             case commands.OpenSession():
                 return self._open_session(index, command)
             case commands.SetOwnerRemoved():
-                self._set_owner_removed(command.owner, command.is_removed)
+                self._set_owner_removed(command)
             case StoreRevocations():
                 self.store.store_revocations(command)
         return None
@@ -145,6 +145,9 @@ class HubState:
         return Session(number, *receipts[0][::-1]) if receipts else Session(number, None, 0)
 
     def _apply_report(self, owner: str, report: Report) -> list[Outcome]:
+        is_inquiry = owner in self._removed_owners and not report.session
+        if is_inquiry and all(answer.is_query for answer in report.answers):
+            return self.runs.apply_answers(owner, report.answers)
         if self._sessions.get(owner) != report.session or owner in self._removed_owners:
             raise ConflictError(f"session {report.session} is not the latest of {owner}")
         if not self.has_progress(owner, report.session, report.confirmed_position):
@@ -180,11 +183,12 @@ class HubState:
         self.answer_counts[owner] += open_run_count - len(inbox)
         return outcomes
 
-    def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
-        if is_removed:
+    def _set_owner_removed(self, command: commands.SetOwnerRemoved) -> None:
+        owner = command.owner
+        if command.is_removed:
             self._removed_owners[owner] = "removed"
             self.store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
-            self.runs.exclude_owner(owner, "removed")
+            self.runs.exclude_owner(owner, "removed", command.refuses_deliveries)
             self.store.execute("UPDATE owners SET session = 0 WHERE name = ?", (owner,))
             if owner in self._sessions:
                 self._sessions[owner] = 0

@@ -220,4 +220,5 @@ class UserApi:
         await self._read_barrier()
         if not self._node.state.has_owner(call.owner):
             raise NotFoundError(f"no hospital {quote_value(call.owner)} has joined the network")
-        await self._node.commit_command(commands.SetOwnerRemoved(call.owner, call.is_removed))
+        command = commands.SetOwnerRemoved(call.owner, call.is_removed, refuses_deliveries=True)
+        await self._node.commit_command(command)

@@ -282,11 +282,15 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     """An owner's answer to a run: a decline if it has a reason, and otherwise a claim.
 
     partial is the encoded, signed PartialDocument. Strict release first claims without it.
+    A query only asks for the verdict, and changes nothing.
     """
 
     run_id: Name
     decline_reason: Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{0,40}\Z")] = ""
     partial: bytes = b""
+    is_query: bool = False
+    # Whether an earlier message may have carried the envelope.
+    may_have_left: bool = False
 
 
 class Outcome(enum.IntEnum):
@@ -295,12 +299,17 @@ class Outcome(enum.IntEnum):
     ACCEPTED = 1
     REFUSED = 2
     UNKNOWN_RUN = 3
+    # For a query: the run awaits the owner's answer or delivery.
+    OPEN = 4
+    # The hub cannot tell yet. The owner sends no envelope, and asks again.
+    UNDECIDED = 5
 
 
 class Report(Call[list[Outcome]], frozen=True):
     """Everything that an owner has to tell the hub. The reply is parallel to answers.
 
-    A session that is not the owner's latest gets ConflictError, and nothing is applied.
+    A session that is not the owner's latest gets ConflictError, and nothing is applied. A removed
+    hospital has no session, and may send only queries, with session 0.
     """
 
     session: Count
@@ -313,3 +322,5 @@ class Report(Call[list[Outcome]], frozen=True):
     # The position of this session's last receipt that the hub has confirmed, or 0. A hub that has
     # lost that receipt raises ConflictError.
     confirmed_position: Count = 0
+    # Counts a session's reports from 1.
+    number: Count = 0
