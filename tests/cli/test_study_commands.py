@@ -109,7 +109,7 @@ def test_study_from_request_to_ledger(cli, study, monkeypatch):
     totals = [sum(values) for values in zip(*result["partials"].values(), strict=True)]
     assert [row["visits"] for row in result["rows"]] == totals
     output = cli.run("run", "show", result["id"][:8], study.rika, "--format=csv")
-    assert [list(row.values()) for row in csv.DictReader(io.StringIO(output.stdout))] == [
+    assert [list(row.values())[:4] for row in csv.DictReader(io.StringIO(output.stdout))] == [
         [row["sex"], *map(str, (row["visits"], *interval["visits"]))]
         for row, interval in zip(result["rows"], result["intervals"], strict=True)
     ]

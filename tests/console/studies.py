@@ -1,7 +1,11 @@
 """Requests for the tests of the console and of audits."""
 
+import asyncio
 import itertools
 
+import aiohttp
+
+from riverbend.console.server import serve_console
 from tests.deploy.waiting import wait_until
 
 _REVISIONS = itertools.count(1)
@@ -41,3 +45,15 @@ def run_study(cluster, request, **arguments):
 def wait_for_settlement(cluster, hospital):
     with cluster.connect(f"{hospital}-owner-1") as data_owner:
         wait_until(lambda: data_owner.get_budget(f"{hospital}/visits").held == 0)
+
+
+def fetch_pages(cluster, profile, paths):
+    async def fetch_all():
+        texts = []
+        async with serve_console(cluster.get_profile_path(profile)) as url:
+            for path in paths:
+                async with aiohttp.request("GET", url + path, raise_for_status=True) as response:
+                    texts.append(await response.text())
+        return texts
+
+    return asyncio.run(fetch_all())

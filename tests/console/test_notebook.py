@@ -48,7 +48,7 @@ def test_models_display_as_escaped_tables(cluster):
         release = owner.get_release(dataset, debits[0].position)
         for item, expected_text in (
             (result, "hospital-02 (revoked)"),
-            (result, MARKUP + " 95% interval"),
+            (result, MARKUP + " 95% noise interval"),
             (result.run, result.run.id),
             (rika.get_request(request.id), request.sql),
             (rika.check_request(fields), MARKUP + ": ±"),

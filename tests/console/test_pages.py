@@ -1,31 +1,16 @@
 """Pages of every example, and of states that last too briefly for a browser to catch."""
 
-import asyncio
 import tomllib
 from pathlib import Path
 
-import aiohttp
 from msgspec.structs import replace
 
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.client.asynchronous import AsyncClient
-from riverbend.console.server import serve_console
-from tests.console.studies import approve_study, run_study, submit_study
+from tests.console.studies import approve_study, fetch_pages, run_study, submit_study
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
-
-
-def fetch_pages(cluster, profile, paths):
-    async def fetch_all():
-        texts = []
-        async with serve_console(cluster.get_profile_path(profile)) as url:
-            for path in paths:
-                async with aiohttp.request("GET", url + path, raise_for_status=True) as response:
-                    texts.append(await response.text())
-        return texts
-
-    return asyncio.run(fetch_all())
 
 
 def choose_parameters(request):
@@ -70,8 +55,8 @@ def test_delivering_run_offers_a_provisional_answer(cluster, monkeypatch):
     monkeypatch.setattr(AsyncClient, "call_hub", withhold_last_partial)
     paths = [f"runs/{run_id}", f"runs/{run_id}?provisional=yes"]
     waiting, provisional = fetch_pages(cluster, "rika", paths)
-    assert "hospital-03: delivering" in waiting and "95% interval" not in waiting
-    assert "This answer is provisional" in provisional and "95% interval" in provisional
+    assert "hospital-03: delivering" in waiting and "95% noise interval" not in waiting
+    assert "This answer is provisional" in provisional and "95% noise interval" in provisional
 
 
 def test_debit_without_values_says_why(cluster, monkeypatch):

@@ -11,7 +11,8 @@ from riverbend.cli.output import (
     print_table,
     print_text,
 )
-from riverbend.views.formatting import Rows, describe_exclusion, tabulate_estimates
+from riverbend.views.formatting import Rows
+from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, tabulate_estimates
 
 if TYPE_CHECKING:
     from riverbend.client.result import Result
@@ -24,12 +25,15 @@ def print_result(result: "Result", output_format: OutputFormat) -> None:
         fields = ("state", "columns", "rows", "intervals", "contributors", "excluded", "partials")
         print_json(
             {"id": run.id, "request_id": run.request_id}
-            | {"parameters": run.parameters, "epsilon": run.epsilon}
+            | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
             | {name: getattr(result, name) for name in fields}
         )
         return
-    if result.contributors:
+    if result.contributors and output_format == "csv":
+        print(result.to_csv(), end="", flush=True)
+    elif result.contributors:
         print_estimates(result.columns, result.rows, result.intervals, output_format)
+        print_text(f"\n{INTERVAL_NOTE}")
     print_line = print_text if output_format == "table" else print_note
     print_line(
         f"\nRun {run.id} is {result.state}: {len(result.contributors)} of {len(run.datasets)} "
@@ -37,14 +41,14 @@ def print_result(result: "Result", output_format: OutputFormat) -> None:
     )
     if result.contributors:
         print_line(f"Contributors: {', '.join(result.contributors)}")
-    for owner, reason in result.excluded.items():
-        print_line(f"Excluded: {owner} ({reason}). {describe_exclusion(reason)}")
+    for line in (*result.caveats.list_exclusions(), *result.caveats.cutoff_notices):
+        print_line(line)
 
 
 def print_estimates(
     columns: Sequence[str], rows: Rows, intervals: Rows, output_format: OutputFormat
 ) -> None:
-    """Print rows as CSV or as a table, with the 95% interval beside each noised value."""
+    """Print rows as CSV or as a table, with the noise interval beside each noised value."""
     output_rows, headers = tabulate_estimates(
         columns, rows, intervals, is_csv=output_format == "csv"
     )

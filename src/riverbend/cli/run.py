@@ -36,6 +36,7 @@ from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import RiverbendError
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
+from riverbend.views.results import format_exclusions
 
 # The client is imported after the combiner's child has been forked, so that their imports overlap.
 if TYPE_CHECKING:
@@ -100,13 +101,17 @@ def submit_run(
         run = None
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
-            if reuse or (reuse is None and idempotency_key is None):
+            if reuse is not False:
                 run = client.find_earlier_run(request_id, parameters, names, epsilon)
-        if run is None or not _offer_earlier_run(run, reuse):
+        is_keyed = reuse is None and idempotency_key is not None
+        if run is None or is_keyed or not _offer_earlier_run(run, reuse):
+            earlier_run = run
             with show_progress("Submitting the run"):
                 run = client.submit_run(
                     request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
                 )
+            if is_keyed and earlier_run and earlier_run.id != run.id:
+                _note_earlier_run(earlier_run)
         if wait:
             _print_outcome(wait_for_result(client, run.id), output_format)
         else:
@@ -123,12 +128,21 @@ def _connect_for_result(profile: Path) -> Iterator["Client"]:
             yield client
 
 
-def _offer_earlier_run(run: "Run", reuse: bool | None) -> bool:
-    """Return whether the stored result of run is taken in place of a new run."""
+def _note_earlier_run(run: "Run") -> None:
     print_note(
         f"Run {run.id[:SHORT_ID_LENGTH]} of {format_value(run.submitted_at)} asked the same "
         "question, and its stored result is free."
     )
+    if exclusions := run.get_exclusions():
+        print_note(
+            f"It excluded {format_exclusions(exclusions)}. A new run charges the other hospitals "
+            "again, unless --dataset leaves them out."
+        )
+
+
+def _offer_earlier_run(run: "Run", reuse: bool | None) -> bool:
+    """Return whether the stored result of run is taken in place of a new run."""
+    _note_earlier_run(run)
     if reuse is None and is_interactive():
         question = f"Use it, instead of spending epsilon {run.epsilon:f} again?"
         return click.confirm(question, default=True, err=True)

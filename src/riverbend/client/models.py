@@ -126,6 +126,11 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # exclusion. list_runs leaves it empty.
     owners: dict[str, str] = {}
 
+    def get_exclusions(self) -> dict[str, str]:
+        """Return the reason for each excluded owner."""
+        progress = ("pending", "accepted", "delivered")
+        return {name: answer for name, answer in self.owners.items() if answer not in progress}
+
     def list_awaited_owners(self) -> list[str]:
         """Return the owners that have neither delivered nor been excluded."""
         return [name for name, answer in self.owners.items() if answer in ("pending", "accepted")]

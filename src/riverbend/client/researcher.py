@@ -5,11 +5,12 @@ import functools
 import numbers
 import os
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
@@ -42,6 +43,7 @@ if TYPE_CHECKING:
 
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
+_RUN_PAGE_SIZE = 500
 
 
 class ResearcherClient(BaseClient):
@@ -237,11 +239,41 @@ class ResearcherClient(BaseClient):
         datasets: Sequence[str] | None = None,
         epsilon: Epsilon | None = None,
     ) -> models.Run | None:
-        """Return one's latest complete or unfinished run of this question. Its result is free."""
-        document = await self._build_run(request_id, parameters, datasets, epsilon)
-        call = hub_calls.ListRuns(None, document.compute_fingerprint(), None, 100)
-        runs = await self._list_runs(call)
-        return next((run for run in runs if run.state not in ("failed", "incomplete")), None)
+        """Return one's latest run of this question that has not failed. Its result is free.
+
+        An incomplete run is returned only if there is no other. A run of more datasets counts if
+        exactly the given ones contributed to it.
+        """
+        question = await self._build_run(request_id, parameters, datasets, epsilon)
+        owners = set(map(documents.get_owner, question.datasets))
+        incomplete_ids = []
+        async for row, earlier in self._scan_similar_runs(question):
+            if earlier.datasets == question.datasets and row.state == "incomplete":
+                incomplete_ids.append(row.id)
+            elif earlier.datasets == question.datasets and row.state != "failed":
+                return models.build_run(row.id, earlier, row)
+            elif row.state == "incomplete" and set(earlier.datasets) > set(question.datasets):
+                run = await self.get_run(row.id)
+                if run.owners.keys() - run.get_exclusions().keys() == owners:
+                    return run
+        return await self.get_run(incomplete_ids[0]) if incomplete_ids else None
+
+    async def _scan_similar_runs(
+        self, question: RunDocument
+    ) -> AsyncIterator[tuple[hub_calls.RunRow, RunDocument]]:
+        """Yield one's runs that differ from question in their datasets at most, newest first."""
+        fingerprint, before = question.compute_fingerprint(), None
+        while True:
+            call = hub_calls.ListRuns(question.request_id, None, before, _RUN_PAGE_SIZE)
+            rows = await self.call_hub(call)
+            for row in rows:
+                earlier = decode(row.run, RunDocument)
+                comparable = msgspec.structs.replace(earlier, datasets=question.datasets)
+                if comparable.compute_fingerprint() == fingerprint:
+                    yield row, earlier
+            if len(rows) < _RUN_PAGE_SIZE:
+                return
+            before = rows[-1].id
 
     async def list_runs(
         self, *, request_id: str | None = None, before: str | None = None, limit: int = 1000
@@ -249,10 +281,7 @@ class ResearcherClient(BaseClient):
         """Return one's runs, newest first. before is the last id of the previous page."""
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         request_id = request_id and await self.resolve_id("request", request_id)
-        return await self._list_runs(hub_calls.ListRuns(request_id, None, before, limit))
-
-    async def _list_runs(self, call: hub_calls.ListRuns) -> list[models.Run]:
-        rows = await self.call_hub(call)
+        rows = await self.call_hub(hub_calls.ListRuns(request_id, None, before, limit))
         return models.ModelList(
             models.build_run(row.id, decode(row.run, RunDocument), row) for row in rows
         )

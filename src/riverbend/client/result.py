@@ -15,7 +15,8 @@ from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
 from riverbend.views import display
-from riverbend.views.formatting import format_csv, tabulate_estimates
+from riverbend.views.formatting import Table
+from riverbend.views.results import Caveats, append_constant_columns, format_result_csv
 
 if TYPE_CHECKING:
     import pandas
@@ -82,19 +83,30 @@ class Result:
             for name, values in self.partials.items()
         }
 
+    @property
+    def caveats(self) -> Caveats:
+        """What every display and export of this result states beside its rows."""
+        return Caveats(len(self.run.datasets), self.excluded)
+
     def to_pandas(self) -> "pandas.DataFrame":
-        """Return the rows as a data frame. This needs the notebook extra."""
+        """Return the rows as a data frame. This needs the notebook extra.
+
+        An exclusion or a detected cut-off adds a column, which pandas' own exports keep.
+        """
         try:
             import pandas
         except ImportError as error:
             message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
             raise ImportError(message) from error
-        return pandas.DataFrame(self.rows, columns=self.columns)
+        cells = self.caveats.get_warning_cells()
+        table = append_constant_columns(Table(self.rows, self.columns), cells)
+        frame = pandas.DataFrame(table.rows, columns=table.columns)
+        frame.attrs.update(self.caveats.get_cells())
+        return frame
 
     def to_csv(self) -> str:
-        """Return the rows as CSV, with NAME_low and NAME_high for each noised column."""
-        table = tabulate_estimates(self.columns, self.rows, self.intervals, is_csv=True)
-        return format_csv(*table)
+        """Return the rows as CSV, with each noise interval as NAME_low and NAME_high."""
+        return format_result_csv(self.columns, self.rows, self.intervals, self.caveats)
 
     def plot(self, *columns: str) -> "Figure":
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""

@@ -19,7 +19,8 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.views.drawing import draw_spending
-from riverbend.views.formatting import SHORT_ID_LENGTH, format_csv, tabulate_estimates
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_csv
+from riverbend.views.results import tabulate_estimates
 
 routes = web.RouteTableDef()
 

@@ -16,7 +16,8 @@ from markupsafe import Markup, escape
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.system import errors
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
-from riverbend.views.formatting import describe_exclusion, format_value, is_number
+from riverbend.views.formatting import format_value, is_number
+from riverbend.views.results import describe_exclusion
 
 T = TypeVar("T")
 

@@ -24,7 +24,8 @@ from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.views.charts import build_chart, list_chart_columns
 from riverbend.views.drawing import draw_chart
-from riverbend.views.formatting import SHORT_ID_LENGTH, Rows, tabulate_estimates
+from riverbend.views.formatting import SHORT_ID_LENGTH, Rows
+from riverbend.views.results import tabulate_estimates
 
 routes = web.RouteTableDef()
 
@@ -142,7 +143,8 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     question = (request_id, parameters, None, form.get("epsilon") or None)
     if "repeat" not in form and (run := await page.client.find_earlier_run(*question)):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
-        return page.build_redirect(f"runs/{run.id}", Notice("warning", text))
+        remedy = "To ask again, tick “Run again”. That charges each contributing hospital again."
+        return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
     # The form has a nonce, so sending the same form again returns the same run.

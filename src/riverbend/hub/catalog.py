@@ -100,7 +100,8 @@ class Catalog:
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._state.store.execute(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
-            " approval_count, submitted_at, own.dataset, own.state FROM requests"
+            " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
+            " submitted_at, own.dataset, own.state FROM requests"
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
             f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
             " AND (:state IS NULL OR requests.state = :state)"

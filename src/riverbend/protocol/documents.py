@@ -82,8 +82,15 @@ class RunDocument(Document, frozen=True, kw_only=True):
         return hashlib.sha256(encode(fields)).hexdigest()[:32]
 
     def compute_fingerprint(self) -> bytes:
-        """Return a digest that is equal for runs that ask the same question."""
-        fields = (self.request_id, self.parameters, self.datasets, self.epsilon, self.partial_key)
+        """Return a digest that is equal for runs that ask the same question.
+
+        No SQL can observe the order of a list parameter's items, or their repetition.
+        """
+        parameters = {
+            name: value if isinstance(value, str) else sorted(set(value))
+            for name, value in sorted(self.parameters.items())
+        }
+        fields = (self.request_id, parameters, self.datasets, self.epsilon, self.partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
 
 

@@ -9,11 +9,10 @@ from riverbend.system.text import escape_for_terminal
 from riverbend.views.formatting import (
     SHORT_ID_LENGTH,
     Rows,
-    describe_exclusion,
     format_value,
     is_number,
-    tabulate_estimates,
 )
+from riverbend.views.results import INTERVAL_NOTE, tabulate_estimates
 
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
@@ -28,18 +27,16 @@ _MAX_LIST_ITEMS = 8
 def render_result(result: "Result") -> str:
     """Return a result's table, and who contributed and who did not."""
     run = result.run
-    exclusions = [
-        f"{name} ({reason}): {describe_exclusion(reason)}"
-        for name, reason in result.excluded.items()
-    ]
     return _join_parts(
         _render_text(result.request.draft.title, "h4"),
         _render_text(
             f"Run {run.id[:SHORT_ID_LENGTH]} is {result.state}: {len(result.contributors)} of "
             f"{len(run.datasets)} hospitals contributed, each at epsilon {run.epsilon:f}."
         ),
-        _render_section("Excluded", exclusions),
+        *map(_render_text, result.caveats.list_exclusions()),
+        _render_section("Cut off", result.caveats.cutoff_notices),
         _render_table(*tabulate_estimates(result.columns, result.rows, result.intervals)),
+        _render_text(INTERVAL_NOTE),
         _render_fields({"parameters": run.parameters, "contributors": result.contributors}),
     )
 

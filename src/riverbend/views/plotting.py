@@ -2,6 +2,7 @@
 
 import io
 import math
+import textwrap
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -15,6 +16,7 @@ from riverbend.views.charts import (
     list_chart_columns,
     split_segments,
 )
+from riverbend.views.results import INTERVAL_NOTE
 
 try:
     import matplotlib
@@ -52,14 +54,19 @@ def plot_result(result: "Result", columns: Sequence[str]) -> Figure:
             )
     charts = [build_chart(column, result.rows, result.intervals) for column in columns or available]
     heights = [0.6 + 2.8 * math.ceil(len(chart.panels) / _PANELS_PER_ROW) for chart in charts]
+    notes = [*result.caveats.get_cells().values(), INTERVAL_NOTE]
+    lines = [line for note in notes for line in textwrap.wrap(escape_for_terminal(note), 140)]
     # Users' text is not TeX, even between two dollar signs.
     with matplotlib.rc_context({"text.parse_math": False, "text.usetex": False}):
-        figure = ResultFigure(figsize=(10, 0.6 + sum(heights)), layout="constrained")
+        figure = ResultFigure(
+            figsize=(10, 0.6 + sum(heights) + 0.15 * len(lines)), layout="constrained"
+        )
         figure.suptitle(
             f"{escape_for_terminal(result.request.draft.title)}\n{len(result.contributors)} of "
             f"{len(result.run.datasets)} hospitals, with 95% noise intervals",
             wrap=False,
         )
+        figure.supxlabel("\n".join(lines), fontsize="small")
         regions = figure.subfigures(len(charts), 1, height_ratios=heights, squeeze=False)
         for chart, region in zip(charts, regions.flat, strict=True):
             _draw_chart(region, chart)

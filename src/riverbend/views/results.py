@@ -1,0 +1,151 @@
+"""A result's table, and the caveats that accompany it wherever it is shown or exported."""
+
+import math
+from collections.abc import Container, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from riverbend.views.formatting import FormattedNumber, Rows, Table, format_csv, is_number
+
+INTERVAL_NAME = "95% noise interval"
+INTERVAL_NOTE = (
+    f"A {INTERVAL_NAME} covers the added privacy noise. It is not a confidence interval: it leaves "
+    "out sampling error, so it cannot show that a difference is significant."
+)
+_MAX_DECIMAL_PLACES = 9
+_EXCLUSION_DESCRIPTIONS = {
+    "deadline": "It did not answer before the deadline.",
+    "budget_exhausted": "Its privacy budget for this year is too small for the run.",
+    "request_cap": "The run would pass its spending cap for one request.",
+    "researcher_cap": "The run would pass its spending cap for one researcher.",
+    "revoked": "Its data owner has revoked the approval.",
+    "removed": "It has left the network.",
+    "not_integrated": "It could not verify the request and its approvals.",
+    "invalid_run": "Its own check of the run failed.",
+    "unknown_dataset": "It no longer has the dataset.",
+    "max_runs": "It has already answered the request's maximum number of runs.",
+    "already_answered": "It has an earlier debit for this run, and never answers twice.",
+    "restored": "It was restored from a backup, and no longer has this run's values.",
+    "lost": "It was restored or removed before it delivered, and it stays charged.",
+    "failed": "It could not execute the query.",
+    "delivering": "It was accepted, but has not yet delivered its values.",
+}
+
+
+class Caveats(NamedTuple):
+    """The known sources of error that no interval includes."""
+
+    hospital_count: int
+    # The reason, by hospital.
+    excluded: Mapping[str, str]
+    cutoff_notices: Sequence[str] = ()
+    is_cutoff_detected: bool = False
+
+    def list_exclusions(self) -> list[str]:
+        """Return one line for each excluded hospital."""
+        return [
+            f"Excluded: {name} ({reason}). {describe_exclusion(reason)}"
+            for name, reason in self.excluded.items()
+        ]
+
+    def get_cells(self) -> dict[str, str]:
+        """Return the text that an export repeats in each row, by header."""
+        names = format_exclusions(self.excluded)
+        share = f"{len(self.excluded)} of {self.hospital_count} hospitals excluded"
+        return {
+            "excluded_hospitals": names and f"{share}: {names}",
+            "cutoffs": " ".join(self.cutoff_notices),
+        }
+
+    def get_warning_cells(self) -> dict[str, str]:
+        """Return those of get_cells that report an exclusion or a detected cut-off."""
+        is_warning = {"excluded_hospitals": bool(self.excluded), "cutoffs": self.is_cutoff_detected}
+        return {header: text for header, text in self.get_cells().items() if is_warning[header]}
+
+
+def describe_exclusion(reason: str) -> str:
+    """Return a sentence about a hospital that a run excluded for reason."""
+    return _EXCLUSION_DESCRIPTIONS.get(reason, "It declined the run.")
+
+
+def format_exclusions(excluded: Mapping[str, str]) -> str:
+    """Return the excluded hospitals with their reasons, on one line."""
+    return ", ".join(f"{name} ({reason})" for name, reason in excluded.items())
+
+
+def format_result_csv(columns: Sequence[str], rows: Rows, intervals: Rows, caveats: Caveats) -> str:
+    """Return a result as CSV. Each row has the caveats, so no sort or filter removes them."""
+    table = tabulate_estimates(columns, rows, intervals, is_csv=True)
+    cells = {"interval_kind": f"{INTERVAL_NAME} (no sampling error)"} | caveats.get_cells()
+    return format_csv(*append_constant_columns(table, cells))
+
+
+def append_constant_columns(table: Table, cells: Mapping[str, str]) -> Table:
+    """Return table with cells after each row. A table without rows has them in its headers."""
+    if not table.rows:
+        cells = {f"{header}: {text}" if text else header: text for header, text in cells.items()}
+    cells = {_make_unique(header, table.columns): text for header, text in cells.items()}
+    return Table([{**row, **cells} for row in table.rows], [*table.columns, *cells])
+
+
+def tabulate_estimates(
+    columns: Sequence[str], rows: Rows, intervals: Rows, *, is_csv: bool = False
+) -> Table:
+    """Return a table with the 95% noise interval beside each noised value.
+
+    With is_csv, each end of an interval has its own column, and nothing is rounded.
+    """
+    cells_by_header: dict[str, Sequence[object]] = {}
+
+    def add_column(header: str, cells: Sequence[object]) -> None:
+        cells_by_header[_make_unique(header, {*columns, *cells_by_header})] = cells
+
+    for name in columns:
+        values = cells_by_header[name] = [row[name] for row in rows]
+        if not any(name in row for row in intervals):
+            continue
+        ranges = [row.get(name) or (None, None) for row in intervals]
+        if is_csv:
+            add_column(f"{name}_low", [low for low, _ in ranges])
+            add_column(f"{name}_high", [high for _, high in ranges])
+            continue
+        places = _choose_decimal_places(values, ranges)
+        cells_by_header[name] = [_format_number(value, places) for value in values]
+        add_column(f"{name} {INTERVAL_NAME}", [_format_range(item, places) for item in ranges])
+    headers = list(cells_by_header)
+    output_rows = [
+        dict(zip(headers, cells, strict=True))
+        for cells in zip(*cells_by_header.values(), strict=True)
+    ]
+    return Table(output_rows, headers)
+
+
+def _make_unique(header: str, existing_headers: Container[str]) -> str:
+    while header in existing_headers:
+        header += "_"
+    return header
+
+
+def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any, Any]]) -> int:
+    """Return the places that show two digits of the narrowest interval. More would be noise."""
+    if all(value is None or isinstance(value, int) for value in values):
+        return 0
+    widths = [high - low for low, high in ranges if low is not None and high is not None]
+    narrowest = min((width for width in widths if 0 < width < math.inf), default=0.01)
+    return min(max(1 - math.floor(math.log10(narrowest)), 0), _MAX_DECIMAL_PLACES)
+
+
+def _format_number(value: Any, places: int) -> object:
+    return FormattedNumber(_format_estimate(value, places)) if is_number(value) else value
+
+
+def _format_estimate(value: Any, places: int) -> str:
+    if type(value) is int:
+        return f"{value:,}"
+    return f"{value:z,.{places}f}" if is_number(value) else str(value)
+
+
+def _format_range(interval: tuple[Any, Any], places: int) -> object:
+    if None in interval:
+        return None
+    low, high = interval
+    return FormattedNumber(f"{_format_estimate(low, places)} to {_format_estimate(high, places)}")
