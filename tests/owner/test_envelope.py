@@ -8,7 +8,9 @@ from riverbend.protocol.envelope import open_envelope, read_values, seal_values
 
 def test_an_envelope_opens_only_with_its_key_run_and_owner():
     key = X25519PrivateKey.generate()
-    partial, _ = seal_values([7, -1], b"run", key.public_key().public_bytes_raw(), "hospital-01")
+    partial, _ = seal_values(
+        [7, -1], bytes(16), b"run", key.public_key().public_bytes_raw(), "hospital-01"
+    )
     assert read_values(open_envelope(partial, key), partial.commitment) == [7, -1]
     for other_partial, other_key in [
         (partial, X25519PrivateKey.generate()),

@@ -61,7 +61,12 @@ class Study:
         runs = [rika.sign("run", encode(run))]
         self.key = (request_id, snapshot_path.name)
         self.task = tasks.ComputePartials(
-            request_id, DATASET, snapshot_path.name, runs, estimated_seconds=0.1
+            request_id,
+            DATASET,
+            snapshot_path.name,
+            runs,
+            estimated_seconds=0.1,
+            noise_secret=bytes(32),
         )
 
     async def compute_values(self, pool):

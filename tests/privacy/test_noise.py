@@ -1,30 +1,28 @@
-"""The noise and its scale. False-alarm rates are 5e-6 for duplicates, and else 1e-8 or less."""
+"""The noise and its scale. False-alarm rates are 1e-8 or less."""
 
-import inspect
-import itertools
 import math
-import multiprocessing
+import os
 import random
-import sys
-from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 
 import msgspec
 import numpy as np
 import pytest
+from opendp import prelude as opendp
 from scipy import stats
 
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.release import MAX_PATIENT_COUNT, MAX_SENSITIVITY, Component
-from riverbend.privacy import noise
-from riverbend.privacy.noise import add_noise
+from riverbend.privacy import noise, sampler
 from riverbend.privacy.sensitivity import compute_noise_scales, compute_sensitivity
 from riverbend.system.errors import InvalidRequestError
 from tests.privacy.releases import COUNT, build_release
 
 FALSE_ALARM_RATE = 1e-9
-# Scale 2e11 at the least epsilon, so it uses the reserve. Two magnitudes are equal once in 4e11.
-WIDE_RELEASE = build_release([Component("count", "wide", max_contributions=200)])
+
+
+def add_noise(release, exact_values, epsilon):
+    return noise.add_noise(release, exact_values, epsilon, os.urandom(32))
 
 
 def compute_laplace_p_value(samples, scale):
@@ -50,10 +48,10 @@ def test_noise_is_discrete_laplace(epsilon, cell_count):
     assert abs(correlation) < stats.norm.isf(FALSE_ALARM_RATE) / math.sqrt(len(samples))
 
 
-@pytest.mark.parametrize("scale", [2**37, 2**39], ids=["reduced", "direct"])
+@pytest.mark.parametrize("scale", [2**43, 2**45], ids=["64-bit words", "128-bit words"])
 def test_wide_noise_is_discrete_laplace(scale):
-    release = build_release([Component("count", "wide", scale // 2**10)], cell_count=10_000)
-    units = parse_epsilon("0.000976562")
+    release = build_release([Component("count", "wide", scale // 2**20)], cell_count=10_000)
+    units = parse_epsilon("0.000000954")
     samples = np.ravel([add_noise(release, [0] * 10_000, units) for _ in range(8)])
     assert compute_laplace_p_value(samples, scale) > FALSE_ALARM_RATE
     assert compute_laplace_p_value(samples, scale * 0.9) < FALSE_ALARM_RATE
@@ -143,69 +141,59 @@ def test_output_is_integers_within_64_bits():
     assert max(outputs) == 2**63 - 1
 
 
-def draw_wide_samples(sample_count):
-    """Return magnitudes, so that a sample that is reused with the other sign is also equal."""
-    return [abs(add_noise(WIDE_RELEASE, [0], 1)[0]) for _ in range(sample_count)]
+@pytest.mark.parametrize("scale", [0.7, 33.3, 2.0**50])
+def test_samples_have_the_distribution_of_opendp(scale):
+    opendp.enable_features("contrib")
+    space = opendp.vector_domain(opendp.atom_domain(T="i64")), opendp.l1_distance(T="i64")
+    expected = np.abs(opendp.m.make_laplace(*space, scale)([0] * 60_000))
+
+    def compute_p_value(sampled_scale):
+        samples = sampler.sample_laplace(os.urandom(32), [sampled_scale], [60_000])
+        return stats.ks_2samp(np.abs(samples.astype(np.int64)), expected).pvalue
+
+    assert compute_p_value(scale) > FALSE_ALARM_RATE > compute_p_value(scale * 0.85)
 
 
-def test_no_sample_is_used_twice_across_threads():
-    with ThreadPoolExecutor(4) as pool:
-        samples = [value for part in pool.map(draw_wide_samples, [500] * 4) for value in part]
-    assert len(set(samples)) == 2_000
+def test_tails_are_exact_to_one_in_a_million():
+    samples = sampler.sample_laplace(os.urandom(32), [1.0], [10_000_000])
+    edges = np.arange(-14, 14)
+    probabilities = np.diff([0, *stats.dlaplace(1).cdf(edges), 1])
+    observed = np.bincount(np.searchsorted(edges, samples), minlength=len(probabilities))
+    assert stats.power_divergence(observed, probabilities * len(samples), lambda_=0).pvalue > 1e-9
 
 
-def test_each_drawn_sample_perturbs_exactly_one_value(monkeypatch):
-    """Number the samples, so that reuse shows whatever the cell, component, scale or thread."""
-    numbers = itertools.count(1)
-
-    def build_measurement(scale):
-        assert scale == 2**54
-        return lambda zeros: [(-1) ** n * (n * 2**34 + 1) for n in [next(numbers) for _ in zeros]]
-
-    monkeypatch.setattr(noise, "_build_measurement", build_measurement)
-    monkeypatch.setattr(noise, "_reserve", noise._reserve[:0])
-    components = [Component("count", "a", 2**19), Component("count", "b", 2**20)]
-
-    def recover_numbers(cell_count):
-        # At epsilon 1 or 1/2, each scale is 2**20 times a factor, and so is each sample's number.
-        release, recovered = build_release(components, cell_count=cell_count), []
-        for units, factor in [(10**9, 1), (10**9 // 2, 2)] * (5_000 // cell_count):
-            noise.refill_reserve(100)
-            values = np.abs(add_noise(release, [0] * 2 * cell_count, units))
-            recovered += (values // np.repeat([factor, 2 * factor], cell_count)).tolist()
-        return recovered
-
-    interval_seconds = sys.getswitchinterval()
-    sys.setswitchinterval(1e-6)
-    try:
-        with ThreadPoolExecutor(4) as pool:
-            used = list(itertools.chain(*pool.map(recover_numbers, [1, 1, 7, 500])))
-    finally:
-        sys.setswitchinterval(interval_seconds)
-    unused = [abs(sample) // 2**34 for sample in noise._reserve]
-    assert sorted(used + unused) == list(range(1, next(numbers)))
+def test_a_word_beyond_the_last_multiple_of_the_bound_is_rejected(monkeypatch):
+    words = iter([[2**64 - 1, 0], [2**64 - 1], [2**63]])
+    monkeypatch.setattr(sampler._Sampler, "_draw_words", lambda *_: np.uint64(next(words)))
+    assert sampler._Sampler(bytes(32), 64).draw_uniform(3, 2).tolist() == [1, 0]
 
 
-@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_forked_children_share_no_samples_with_their_parent():
-    samples = []
-    for _ in range(2):
-        while noise.refill_reserve(100):
-            pass
-        reserve_count = len(noise._reserve)
-        samples += draw_wide_samples(1)
-        assert len(noise._reserve) == reserve_count - 1
-        with multiprocessing.get_context("fork").Pool(1) as pool:
-            samples += pool.apply(draw_wide_samples, [40])
-    samples += draw_wide_samples(40)
-    assert len(set(samples)) == len(samples)
+def test_no_two_values_of_a_partial_share_a_sample():
+    samples = sampler.sample_laplace(bytes(32), [2.0**44] * 3, [5_000] * 3)
+    assert len(set(np.abs(samples))) == 15_000
 
 
-def test_noise_has_no_seed():
-    assert list(inspect.signature(add_noise).parameters) == ["release", "exact_values", "epsilon"]
-    draws = []
-    for _ in range(2):
-        random.seed(0)
-        np.random.seed(0)
-        draws.append(add_noise(build_release(cell_count=100), [0] * 100, 1))
-    assert draws[0] != draws[1]
+def test_noise_repeats_only_while_every_input_is_unchanged():
+    inputs = [bytes(32), b"rows", b"engine", b"run"]
+
+    def draw_partial(arguments):
+        key, salt = noise.derive_randomness(*arguments)
+        return salt, noise.add_noise(build_release(cell_count=20), [0] * 20, 1, key)
+
+    salt, values = draw_partial(inputs)
+    assert draw_partial(inputs) == (salt, values)
+    for index in range(len(inputs)):
+        other_salt, other_values = draw_partial([*inputs[:index], b"x" * 32, *inputs[index + 1 :]])
+        assert other_salt != salt
+        assert not set(other_values) & set(values)
+    assert draw_partial([bytes(32), b"row", b"sengine", b"run"])[0] != salt
+
+
+def test_noise_does_not_depend_on_the_exact_values():
+    first, second = (noise.add_noise(build_release(), [n], 10**6, bytes(32)) for n in (0, 77))
+    assert second[0] - first[0] == 77
+
+
+def test_a_missing_secret_is_refused():
+    with pytest.raises(ValueError, match="noise_secret has 0 bytes"):
+        noise.derive_randomness(b"", b"rows", b"engine", b"run")

@@ -248,6 +248,7 @@ def install_fakes(simulation):
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,
         "node.base.time": clock,
+        "owner.api.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "owner.api.time": clock,
         "owner.node.SnapshotStore": FakeSnapshotStore,
         "owner.node.WorkerPool": FakeWorkerPool,

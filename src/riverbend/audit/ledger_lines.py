@@ -12,6 +12,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.ChangeStartEntry: "change_start",
     ledger.DataOwnerEntry: "data_owner",
     ledger.DatasetEntry: "dataset",
+    ledger.SaltedDatasetEntry: "salted_dataset",
     ledger.PolicyEntry: "policy",
     ledger.YearEntry: "year",
     ledger.DecisionEntry: "decision",

@@ -94,6 +94,7 @@ class LedgerRules:
                 self._data_owners[entry.name] = entry
             case ledger.DatasetEntry():
                 self._snapshots.add((entry.dataset, entry.snapshot_id))
+                self._snapshots.add((entry.dataset, entry.compute_publication_id()))
             case ledger.YearEntry():
                 require_condition(
                     self._year in (0, entry.year - 1), f"{entry.year} does not follow {self._year}"

@@ -1,8 +1,8 @@
 """What a request would cost and return, worked out locally without spending any budget."""
 
+import os
 import tempfile
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,6 @@ from riverbend.model.statistic import (
     decode_parameters,
     encode_parameters,
 )
-from riverbend.system.cores import count_cores
 from riverbend.views import display
 
 DEFAULT_DRY_RUN_ROWS = 200_000
@@ -104,6 +103,7 @@ def dry_run_draft(
     from riverbend.engine.executor import prepare_statistic
     from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise
+    from riverbend.privacy.sampler import KEY_BYTES
     from riverbend.query.compiler import compile_statistic
     from riverbend.storage.snapshot import open_snapshot
 
@@ -116,13 +116,10 @@ def dry_run_draft(
         snapshot = open_snapshot(Path(directory, snapshot_id))
         exact_values = prepare_statistic(plan, snapshot).execute(decoded)
         cutoffs = count_cutoffs(plan, snapshot, decoded)
-    # OpenDP takes 20 microseconds per value and dataset, and releases the GIL meanwhile.
-    with ThreadPoolExecutor(count_cores()) as executor:
-        partials = list(
-            executor.map(
-                lambda _: add_noise(plan.release, exact_values, draft.epsilon), draft.datasets
-            )
-        )
+    partials = [
+        add_noise(plan.release, exact_values, draft.epsilon, os.urandom(KEY_BYTES))
+        for _ in draft.datasets
+    ]
     table = combine_partials(plan.release, partials, draft.epsilon, decoded)
     return DryRun(
         row_count=row_count,

@@ -1,6 +1,7 @@
 """The calls that a hospital's data owners, operators and other replicas make."""
 
 import asyncio
+import os
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
@@ -17,7 +18,7 @@ from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, DatasetEntry
+from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, SaltedDatasetEntry
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -225,7 +226,9 @@ class OwnerApi:
             raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
         schema = node.snapshots.get_manifest(call.snapshot_id).schema
         validate_schema(schema)
-        entry = DatasetEntry(caller.name, call.dataset, call.snapshot_id, schema)
+        entry = SaltedDatasetEntry(
+            caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
+        )
         await node.commit_command(
             commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
         )

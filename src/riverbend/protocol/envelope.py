@@ -1,7 +1,6 @@
 """Sealing a partial to a run's key with HPKE, and opening it."""
 
 import hashlib
-import os
 from collections.abc import Sequence
 
 from cryptography.exceptions import InvalidTag
@@ -21,10 +20,10 @@ def _build_info(run_digest: bytes, owner: str) -> bytes:
 
 
 def seal_values(
-    values: Sequence[int], run_payload: bytes, partial_key: bytes, owner: str
+    values: Sequence[int], salt: bytes, run_payload: bytes, partial_key: bytes, owner: str
 ) -> tuple[PartialDocument, bytes]:
     """Return the unsigned partial of noised values, and its plaintext."""
-    plaintext = os.urandom(SALT_BYTES) + pack_values(values)
+    plaintext = salt + pack_values(values)
     run_digest = hashlib.sha256(run_payload).digest()
     try:
         public_key = X25519PublicKey.from_public_bytes(partial_key)

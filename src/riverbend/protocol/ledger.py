@@ -59,6 +59,22 @@ class DatasetEntry(_Entry, frozen=True):
     snapshot_id: Name
     schema: Schema
 
+    def compute_publication_id(self) -> str:
+        """Return the name by which debits refer to this entry. It is independent of the rows."""
+        return "unsalted"
+
+
+class SaltedDatasetEntry(DatasetEntry, frozen=True):
+    """The form of every new DatasetEntry. salt is random, and in no receipt.
+
+    Without it, the next record's previous_hash would let the hub test a guess of snapshot_id.
+    """
+
+    salt: bytes
+
+    def compute_publication_id(self) -> str:
+        return hashlib.sha256(b"riverbend/2/publication\0" + self.salt).hexdigest()[:16]
+
 
 class PolicyEntry(_Entry, frozen=True):
     """The policy of a dataset from year onward."""
@@ -103,6 +119,7 @@ class HoldEntry(_Entry, frozen=True):
     epsilon: Count
     cost: Count
     is_escrow: bool
+    # The publication id of the DatasetEntry. Records of release 0.1 have the snapshot's own id.
     snapshot_id: Name
     commitment: bytes
 
@@ -130,6 +147,7 @@ LedgerEntry = (
     ChangeStartEntry
     | DataOwnerEntry
     | DatasetEntry
+    | SaltedDatasetEntry
     | PolicyEntry
     | YearEntry
     | DecisionEntry

@@ -1,12 +1,15 @@
 """Opens a snapshot as read-only memory mappings, and decodes its rows."""
 
 import contextlib
+import functools
+import hashlib
 import mmap
 import os
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -108,6 +111,12 @@ class Snapshot:
         self.segments = [MappedSegment(directory, segment) for segment in manifest.segments]
         self.row_count = sum(segment.row_count for segment in manifest.segments)
         self.patient_count = sum(segment.patient_count for segment in manifest.segments)
+
+    @functools.cached_property
+    def row_digest(self) -> bytes:
+        """A digest of all rows, for deriving noise. The id does not reveal it; never store it."""
+        content = msgspec.json.encode(self.manifest, order="deterministic")
+        return hashlib.sha256(b"riverbend/2/rows\0" + content).digest()
 
     def verify(self) -> None:
         """Raise SnapshotError unless every file has its SHA-256 and is consistent with itself."""

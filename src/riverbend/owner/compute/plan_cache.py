@@ -21,6 +21,7 @@ class Statistic:
 
     limits: RunLimits
     prepared: PreparedStatistic
+    row_digest: bytes
 
 
 class PlanCache:
@@ -60,7 +61,9 @@ class PlanCache:
             plan = self.planner.compile_request(request, snapshot.schema)
             with delegate_queries(self.planner.execute_query):
                 prepared = prepare_statistic(plan, snapshot)
-            self._statistics[task.key] = Statistic(RunLimits(request), prepared)
+            self._statistics[task.key] = Statistic(
+                RunLimits(request), prepared, snapshot.row_digest
+            )
             self.value_count += request.release.value_count
         except RiverbendError as error:
             self._statistics[task.key] = error.with_traceback(None)

@@ -70,6 +70,7 @@ class ComputePartials(Call[Computed], frozen=True):
     part_count: Count = 1
     exact_parts: list[bytes] = []
     estimated_seconds: float = 0.0
+    noise_secret: bytes = b""
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

@@ -19,12 +19,13 @@ from numpy.typing import NDArray
 from riverbend.engine.executor import PreparedStatistic
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.vectors import UnsupportedError
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.node.children import load_template_config, run_template
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.plan_cache import PlanCache
+from riverbend.owner.compute.plan_cache import PlanCache, Statistic
 from riverbend.owner.compute.priority import CoreDelay, lower_priority
 from riverbend.owner.state.commands import Candidate
-from riverbend.privacy.noise import add_noise, load_sampler, refill_reserve
+from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.protocol.documents import RunDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
@@ -46,15 +47,7 @@ _TASK = (
     | tasks.ReloadCertificate
 )
 _MAX_REPLY_DELAY_SECONDS = 0.01
-# After this long without a task, a worker draws noise for this many runs of each statistic.
 _IDLE_SECONDS = 1.0
-_RESERVED_RUN_COUNT = 8
-_MIN_RESERVE, _MAX_RESERVE = 2048, 65_536
-# After waiting this long for a core, a worker pauses its drawing: other processes need the CPU.
-_MAX_REFILL_DELAY_SECONDS = 0.001
-_REFILL_PAUSE_SECONDS = 0.2
-# Without a sleep between batches, a worker would keep its core for a whole time slice.
-_REFILL_INTERVAL_SECONDS = 0.001
 
 
 @dataclass(slots=True)
@@ -93,7 +86,6 @@ class _Worker:
         self._plans = plans
         self._last_task_time = self._last_flush_time = 0.0
         self._is_idle_work_scheduled = False
-        self._reserve_count = _MIN_RESERVE
         self._core_delay = CoreDelay()
         node.on_message = self._handle_task
 
@@ -119,27 +111,13 @@ class _Worker:
             self._release_memory()
 
     def _release_memory(self) -> None:
-        """Wait until the worker is idle, free memory, and then refill the noise reserve."""
+        """Wait until the worker is idle, and then free memory."""
         now = time.monotonic()
         if (delay_seconds := self._last_task_time + _IDLE_SECONDS - now) > 0:
             asyncio.get_running_loop().call_later(delay_seconds, self._release_memory)
             return
         self._plans.release_memory()
-        added_count = _RESERVED_RUN_COUNT * self._plans.value_count
-        self._reserve_count = min(_MIN_RESERVE + added_count, _MAX_RESERVE)
-        self._refill_noise()
-
-    def _refill_noise(self) -> None:
-        """Draw one short batch per timer, while no other process needs this core."""
-        loop = asyncio.get_running_loop()
-        if time.monotonic() < self._last_task_time + _IDLE_SECONDS:
-            self._release_memory()
-        elif self._core_delay.measure_seconds() > _MAX_REFILL_DELAY_SECONDS:
-            loop.call_later(_REFILL_PAUSE_SECONDS, self._refill_noise)
-        elif refill_reserve(self._reserve_count):
-            loop.call_later(_REFILL_INTERVAL_SECONDS, self._refill_noise)
-        else:
-            self._is_idle_work_scheduled = False
+        self._is_idle_work_scheduled = False
 
     def _run_task(self, task: object) -> object:
         match task:
@@ -171,7 +149,7 @@ class _Worker:
             exact_part = np.concatenate(exact_values).tobytes()
         else:
             candidates = [
-                self._create_candidate(run, add_noise(release, values, run.document.epsilon))
+                self._create_candidate(statistic, run, values, task.noise_secret)
                 for run, values in zip(runs, exact_values, strict=True)
             ]
         other_seconds = time.thread_time() - started_at - scan_seconds
@@ -186,16 +164,21 @@ class _Worker:
             raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
         return _CheckedRun(signed.payload, run, signer.serial_number, limits.check_run(run))
 
-    def _create_candidate(self, run: _CheckedRun, noised_values: list[int]) -> Candidate:
+    def _create_candidate(
+        self, statistic: Statistic, run: _CheckedRun, exact_values: NDArray[np.int64], secret: bytes
+    ) -> Candidate:
+        key, salt = derive_randomness(secret, statistic.row_digest, ENGINE_VERSION, run.payload)
+        release = statistic.limits.request.release
+        noised_values = add_noise(release, exact_values, run.document.epsilon, key)
         document, plaintext = seal_values(
-            noised_values, run.payload, run.document.partial_key, self._config.group
+            noised_values, salt, run.payload, run.document.partial_key, self._config.group
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
         return Candidate(run.signer_serial_number, plaintext, document.commitment, partial)
 
 
 def main() -> None:
-    """Run the template. It never draws noise, so no two workers share a generator's state."""
+    """Run the template."""
     template_config = load_template_config()
     plans = PlanCache(template_config.snapshot_directory)
     if template_config.worker_count == 1:
@@ -211,7 +194,6 @@ def main() -> None:
     def load_plans(state: bytes) -> None:
         plans.replace_statistics(decode(state, list[tasks.PrepareStatistic]))
 
-    load_sampler()
     lower_priority()
     run_template(start_worker, load_plans)
 

@@ -106,10 +106,20 @@ class Scheduler:
             obstacle = node.state.release.find_obstacle(terms)
         if obstacle:
             return None if obstacle == release.NOT_READY else obstacle
-        task = tasks.ComputePartials(terms.request_id, terms.dataset, dataset.snapshot_id, [signed])
+        task = tasks.ComputePartials(
+            terms.request_id,
+            terms.dataset,
+            dataset.snapshot_id,
+            [signed],
+            noise_secret=node.state.noise_secret,
+        )
         candidate = await node.dispatcher.compute_partial(task, terms.researcher)
         hold = commands.Hold(
-            get_unix_milliseconds(), terms, run.parameters, dataset.snapshot_id, candidate
+            get_unix_milliseconds(),
+            terms,
+            run.parameters,
+            dataset.compute_publication_id(),
+            candidate,
         )
         result = await self._session.holds.submit_hold(hold, received_at, deadline)
         return None if result == release.NOT_READY else result

@@ -82,6 +82,8 @@ class HubSession:
         """Open the session and serve it."""
         node = self.node
         await node.replica.read_barrier()
+        if not node.state.noise_secret:
+            await node.commit_command(commands.CreateNoiseSecret(os.urandom(32)))
         session = await self.call_hub(hub_calls.OpenSession(os.urandom(16)))
         # Whatever an earlier session reported was committed before this barrier.
         await node.replica.read_barrier()

@@ -3,6 +3,8 @@
 recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
 """
 
+from typing import Annotated
+
 import msgspec
 
 from riverbend.model.statistic import EncodedParameters
@@ -14,6 +16,7 @@ from riverbend.protocol.ledger import (
     DataOwnerEntry,
     DatasetEntry,
     IntegrationEntry,
+    SaltedDatasetEntry,
 )
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 
@@ -22,6 +25,12 @@ class RecordedCommand(Command, frozen=True):
     """A command that may append to the ledger."""
 
     recorded_at: Count
+
+
+class CreateNoiseSecret(Command, frozen=True):
+    """Store the random secret from which all of the hospital's noise derives, unless it has one."""
+
+    secret: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
 
 class StartChange(RecordedCommand, frozen=True):
@@ -62,7 +71,7 @@ class SetDataOwner(Change, frozen=True):
 class PublishDataset(Change, frozen=True):
     """Point a dataset at a snapshot. budget applies if the dataset is new."""
 
-    entry: DatasetEntry
+    entry: DatasetEntry | SaltedDatasetEntry
     budget: Count
 
     def get_subject(self) -> str:
@@ -167,6 +176,7 @@ OwnerCommand = (
     | Settle
     | RecoverRecords
     | FinishRecovery
+    | CreateNoiseSecret
     | StoreRevocations
 )
 _DEBIT_TAGS = tuple(encode(command.__struct_config__.tag) for command in (Hold, Settle))

@@ -36,6 +36,9 @@ class OwnerState:
         self.restoration = restoration.Restoration(self.store, *parts, self.changes)
         # The hub has committed every reported record up to this position.
         self.reported_position = self.store.get_setting("reported_position")
+        query = "SELECT value FROM settings WHERE name = 'noise_secret'"
+        # It is in no ledger record, and empty until the first hub session.
+        self.noise_secret: bytes = (self.store.execute(query).fetchone() or [b""])[0]
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
@@ -47,6 +50,10 @@ class OwnerState:
     def _apply_command(self, command: commands.OwnerCommand) -> object:
         if isinstance(command, StoreRevocations):
             self.store.store_revocations(command)
+            return None
+        if isinstance(command, commands.CreateNoiseSecret):
+            self.noise_secret = self.noise_secret or command.secret
+            self.store.set_setting("noise_secret", self.noise_secret)
             return None
         self.ledger.recorded_at = command.recorded_at
         match command:
