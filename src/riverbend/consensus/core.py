@@ -33,6 +33,11 @@ from riverbend.system.configuration import Member
 _TERMS_PER_EPOCH = 1_000_000
 
 
+def get_epoch(term: int) -> int:
+    """Return the epoch that term belongs to."""
+    return term // _TERMS_PER_EPOCH
+
+
 class DivergedError(Exception):
     """This replica has committed entries that its leader lacks."""
 
@@ -214,7 +219,7 @@ class RaftCore:
     @property
     def epoch(self) -> int:
         """A number that rises whenever a majority of the disks may have been rolled back."""
-        return self.term // _TERMS_PER_EPOCH
+        return get_epoch(self.term)
 
     def activate(self) -> None:
         """End the recovery. The replica may have voted in this term before it lost its disk."""

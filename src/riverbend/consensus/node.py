@@ -8,10 +8,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.consensus import messages
-from riverbend.consensus.core import RaftCore, StoredState
+from riverbend.consensus.core import RaftCore, StoredState, get_epoch
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
-from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.state_machine import EpochObserver, StateMachine
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import HEARTBEAT_SECONDS, SUBSCRIPTION_RENEWAL_SECONDS, Clock
 from riverbend.system.configuration import Member
@@ -211,6 +211,9 @@ class ConsensusNode:
         """Apply one entry, while applied_index is below core.commit_index. Return its size."""
         entry = self.core.log.get_entry(self.applied_index + 1)
         result = None
+        is_new_epoch = get_epoch(entry.term) != get_epoch(self._applied_term)
+        if is_new_epoch and isinstance(self._state_machine, EpochObserver):
+            self._state_machine.begin_epoch()
         if entry.command is not None:
             result = self._state_machine.apply(entry.index, entry.command)
         self.applied_index = entry.index

@@ -1,7 +1,7 @@
 """The interface between the replicated log and the application."""
 
 import sqlite3
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 
 class StateMachine(Protocol):
@@ -24,3 +24,11 @@ class StateMachine(Protocol):
         A command can appear in the log more than once, so it must be idempotent. Indexes increase
         but have gaps. An exception ends the process: report a refusal through the result.
         """
+
+
+@runtime_checkable
+class EpochObserver(Protocol):
+    """A state machine that must know where its log may have lost committed entries."""
+
+    def begin_epoch(self) -> None:
+        """Called, like apply, before the first entry after a unanimous election or a vouch."""
