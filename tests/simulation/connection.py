@@ -5,6 +5,8 @@ Unlike TCP, frames are reordered and duplicated, and they outlive their sender, 
 hedged call waits in another replica.
 """
 
+from types import SimpleNamespace
+
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 _MEAN_RETRANSMISSION_SECONDS = 0.4
@@ -22,6 +24,17 @@ class SimulatedConnection:
         self._futures = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
+
+    @property
+    def peer(self):
+        return SimpleNamespace(name=self._server.name, serial_number=self._server.name)
+
+    def has_calls(self):
+        return bool(self._futures)
+
+    def ping(self, body):
+        """The reply is empty: owners get the revocation list from their pulls."""
+        return self.call(None)
 
     def call(self, body):
         future = self._client.create_future()
@@ -55,7 +68,12 @@ class SimulatedConnection:
         self._client.call_later(self._simulation.random.random() ** 4, self.close)
 
     def _send_call(self, call_id, body):
-        if not self._client.is_closed():
+        if self._client.is_closed():
+            return
+        if body is None:
+            reply = (self._server, self._client, self._complete_call, call_id, b"")
+            self._transmit(self._client, self._server, self._transmit, *reply)
+        else:
             self._client.observe_call(body)
             self._transmit(self._client, self._server, self._dispatch_call, call_id, body)
 

@@ -53,6 +53,9 @@ class FakeCredentials:
         self.verifier = FakeVerifier()
         self.revocations = RevocationList()
 
+    def adopt_revocations(self, revocations):
+        self.revocations = revocations
+
     def sign(self, kind, payload):
         return Signed(payload, self.certificate, b"")
 
@@ -256,7 +259,7 @@ def install_fakes(simulation):
         "owner.node.listen": _listen,
         "owner.peers.time": clock,
         "owner.leader.session.os": SimpleNamespace(urandom=simulation.random.randbytes),
-        "transport.group.dial": _dial,
+        "transport.endpoint.dial": _dial,
         "transport.group.random": simulation.random,
     }
     logger = logging.getLogger("riverbend")

@@ -12,7 +12,7 @@ from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.calls import Vouch
 from riverbend.protocol.encoding import encode
-from riverbend.transport import sockets
+from riverbend.transport import endpoint, group, sockets
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 
@@ -44,9 +44,10 @@ def identities(tmp_path):
 
 
 @pytest.fixture
-def start_group(identities):
+def start_group(identities, monkeypatch):
     """Yield a client, the replica that it is connected to, and the other replica."""
     server, user = identities
+    monkeypatch.setattr(endpoint, "PING_TIMEOUT_SECONDS", 600)
 
     @contextlib.asynccontextmanager
     async def start():
@@ -86,6 +87,7 @@ def test_progress_notices_postpone_the_hedge_until_they_stop(start_group):
 def test_a_preferred_address_is_used_once_connected_and_not_after_it_was_silent(start_group):
     async def check():
         async with start_group() as (client, current, other):
+            next(item for item in client.endpoints if item.address == other.address).close()
             client.prefer_address("not-configured:1")
             client.prefer_address(other.address)
             await client.call(Vouch(), 30, 30)
@@ -103,16 +105,22 @@ def test_a_preferred_address_is_used_once_connected_and_not_after_it_was_silent(
     asyncio.run(check())
 
 
-def test_a_dial_that_lost_the_race_is_cancelled_and_gets_no_handshake(identities):
+def test_a_dead_address_is_not_waited_for_and_its_cancelled_dial_gets_no_handshake(
+    identities, monkeypatch
+):
     server, user = identities
+    monkeypatch.setattr(group, "DEFAULT_HEDGE_SECONDS", 600)
+    monkeypatch.setattr(sockets, "CONNECT_TIMEOUT_SECONDS", 600)
+    monkeypatch.setattr(group.random, "shuffle", lambda _: None)
 
     async def check():
         busy, other = (Replica(address) for address in choose_addresses(2))
         backlog = sockets.bind_socket(busy.address)
         await sockets.listen(sockets.bind_socket(other.address), server, other.accept_connection)
         client = GroupClient([busy.address, other.address], user, "hub")
-        client._current_index = 0
-        await asyncio.gather(*(client.call(Vouch(), 30, HEDGE_SECONDS) for _ in range(2)))
+        async with asyncio.timeout(30):
+            await asyncio.gather(*(client.call(Vouch(), 600, 600) for _ in range(2)))
+        client.close()
         await asyncio.sleep(0.1)
         with mock.patch.object(SSL.Connection, "do_handshake", autospec=True) as do_handshake:
             do_handshake.side_effect = SSL.WantReadError
@@ -123,9 +131,21 @@ def test_a_dial_that_lost_the_race_is_cancelled_and_gets_no_handshake(identities
             await asyncio.sleep(0.1)
         # The one call precedes any data. A second would have processed the ClientHello.
         assert do_handshake.call_count == 1
-        client.close()
 
     uvloop.run(check())
+
+
+def test_an_unanswered_ping_moves_a_long_call_to_the_standby(start_group, monkeypatch):
+    async def check():
+        async with start_group() as (client, current, other):
+            await client.call(Vouch(), 30, 30)
+            monkeypatch.setattr(endpoint, "PING_TIMEOUT_SECONDS", 0.1)
+            current.calls[0][0]._transport.pause_reading()
+            async with asyncio.timeout(30):
+                await client.call(Vouch(), 600, 600)
+            assert (len(current.calls), len(other.calls)) == (1, 1)
+
+    asyncio.run(check())
 
 
 @pytest.mark.parametrize("is_first_refused", [True, False])

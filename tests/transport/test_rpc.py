@@ -26,7 +26,7 @@ def build_frame(call_id, kind, body):
     return struct.pack("!IIB", len(body), call_id, kind) + body
 
 
-HELLO = build_frame(0, 0, encode({"wire_version": 1, "software_version": "x"}))
+HELLO = build_frame(0, 0, encode({"wire_version": rpc.WIRE_VERSION, "software_version": "x"}))
 
 
 @pytest.fixture
@@ -62,10 +62,10 @@ def test_another_wire_version_is_refused_by_name():
         near, far = socket.socketpair()
         with far:
             connection = await sockets.attach_socket(near)
-            far.send(build_frame(0, 0, encode({"wire_version": 2, "software_version": "0.9"})))
+            far.send(build_frame(0, 0, encode({"wire_version": 9, "software_version": "0.9"})))
             await connection.call(b"")
 
-    with pytest.raises(rpc.IncompatiblePeerError, match=r"'0\.9' with wire version 2"):
+    with pytest.raises(rpc.IncompatiblePeerError, match=r"'0\.9' with wire version 9"):
         asyncio.run(call())
 
 

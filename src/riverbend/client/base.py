@@ -24,7 +24,8 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.text import quote_value
-from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Endpoint, GroupClient
+from riverbend.transport.endpoint import Endpoint
+from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 from riverbend.transport.identity import Credentials, Role
 
 # A waiting call is hedged this long after its reply was due.
@@ -63,10 +64,18 @@ class BaseClient:
             owner_addresses = [address]
         elif address:
             hub_addresses = [address]
-        self._hub = GroupClient(hub_addresses, self.credentials, HUB_GROUP, self.profile.proxy)
-        self._hospital = (
-            GroupClient(owner_addresses, self.credentials, self.group) if owner_addresses else None
+        self._hub = GroupClient(
+            hub_addresses,
+            self.credentials,
+            HUB_GROUP,
+            self.profile.proxy,
+            self.profile.hub_addresses,
         )
+        self._hospital: GroupClient | None = None
+        if owner_addresses:
+            self._hospital = GroupClient(
+                owner_addresses, self.credentials, self.group, "", self.profile.owner_addresses
+            )
         self._requests: dict[str, tuple[Signed, RunLimits]] = {}
         self._integrated_request_ids: set[str] = set()
         self._fetches: dict[str, asyncio.Future[Signed]] = {}

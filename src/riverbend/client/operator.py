@@ -18,7 +18,7 @@ from riverbend.storage.format import MANIFEST_NAME
 from riverbend.system.configuration import HUB_GROUP, Member
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_file
-from riverbend.transport.group import Endpoint
+from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import load_certificate
 
 _INSTALL_TIMEOUT_SECONDS = 1800.0

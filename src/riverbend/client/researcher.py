@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import numbers
-import os
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from decimal import Decimal
@@ -15,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from riverbend.aggregator.combiner import Combiner
+from riverbend.aggregator.verification import check_partial_signers, generate_idempotency_key
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
@@ -163,7 +163,7 @@ class ResearcherClient(BaseClient):
             raise InvalidRequestError("deadline_seconds must be a number")
         documents.check_deadline(float(deadline_seconds))
         if idempotency_key is None:
-            idempotency_key = os.urandom(16).hex()
+            idempotency_key = generate_idempotency_key()
         elif not isinstance(idempotency_key, str):
             raise InvalidRequestError("idempotency_key must be text")
         check_count(len(idempotency_key), "the length of idempotency_key", 200)
@@ -341,6 +341,7 @@ class ResearcherClient(BaseClient):
         is_own_run = status.run == self._own_runs.pop(run_id, None)
         if not is_own_run and verifier.verify("run", status.run).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
+        check_partial_signers(self.credentials, status)
         signed_request, limits = await self._load_request(run.request_id)
         return Result(
             run, status, signed_request, limits.request, verifier, self._partial_key, self.combiner

@@ -42,10 +42,6 @@ class _Greeting(msgspec.Struct, array_like=True, tag=100):
     purpose: _Purpose
 
 
-class _Ping(msgspec.Struct, array_like=True, tag=101):
-    """A call with an empty reply."""
-
-
 class SnapshotRequest(msgspec.Struct, array_like=True, tag=102):
     """A call for the part of the database file at offset, or to have the file verified."""
 
@@ -54,7 +50,7 @@ class SnapshotRequest(msgspec.Struct, array_like=True, tag=102):
 
 
 _BULK_TYPES = (messages.Append, messages.Propose)
-_Inbound = messages.AnyMessage | _Greeting | _Ping | SnapshotRequest
+_Inbound = messages.AnyMessage | _Greeting | SnapshotRequest
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,7 +86,7 @@ class _Channel:
         if self.is_confirmed:
             self.keepalive_time = now + _KEEPALIVE_SECONDS
         elif self.sent_byte_count or now >= self.keepalive_time:
-            self.ping = self.connection.call(encode(_Ping()))
+            self.ping = self.connection.ping()
             self.ping.add_done_callback(self._finish_ping)
             queue_seconds = self.sent_byte_count / _MIN_BYTES_PER_SECOND
             self.ping_deadline = now + _CALL_TIMEOUT_SECONDS + queue_seconds
@@ -211,9 +207,12 @@ class PeerNetwork:
         """
         if now >= self._check_time:
             self._check_time = now + _PING_INTERVAL_SECONDS
+            revoked_serial_numbers = self._credentials.revocations.serial_numbers
             for link in self._links.values():
                 for channel in link.channels.values():
                     channel.check_connection(now)
+                    if channel.connection.peer.serial_number in revoked_serial_numbers:
+                        channel.connection.close(UnavailableError("its certificate is revoked"))
 
     async def dial_peer(self, name: str) -> Connection:
         """Open a new connection to a known peer, or raise UnavailableError."""
@@ -285,8 +284,7 @@ class PeerNetwork:
         elif isinstance(message, SnapshotRequest):
             self._handlers.on_snapshot_request(connection, call_id, message)
         else:
-            if isinstance(message, _Greeting):
-                self._handle_greeting(name, connection, message)
+            self._handle_greeting(name, connection, message)
             connection.reply(call_id, b"")
 
     def _handle_greeting(self, name: str, connection: Connection, greeting: _Greeting) -> None:

@@ -9,7 +9,9 @@ An authority is a directory:
 """
 
 import datetime
+import math
 import re
+import time
 from pathlib import Path
 from typing import Self
 
@@ -229,19 +231,22 @@ class CertificateAuthority:
         keep_newest_key spares the certificates of the latest key, to complete a key rotation.
         """
         revocation_list = self._load_revocation_list()
-        now = datetime.datetime.now(datetime.UTC)
+        # X.509 times are whole seconds. Rounding down would disown the runs just before this call.
+        revocation_time = math.ceil(time.time())
+        revocation_date = datetime.datetime.fromtimestamp(revocation_time, datetime.UTC)
         additions = []
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
             additions += [
-                x509.RevokedCertificateBuilder(certificate.serial_number, now).build()
+                x509.RevokedCertificateBuilder(certificate.serial_number, revocation_date).build()
                 for certificate in issued
                 if not _is_revoked(certificate, revocation_list)
                 and not (keep_newest_key and certificate.public_key() == issued[-1].public_key())
             ]
         if additions:
+            time.sleep(max(revocation_time - time.time(), 0))
             number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
             self._write_revocation_list(number.crl_number + 1, [*revocation_list, *additions])
         return len(additions)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from riverbend.protocol.calls import GetNodeStatus, NodeStatus
 from riverbend.system.errors import RiverbendError
-from riverbend.transport.group import Endpoint
+from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
 
 PROBE_TIMEOUT_SECONDS = 3.0

@@ -57,7 +57,7 @@ class _Gateway:
             case gateway_messages.AnnounceProgress():
                 self._send_progress_notices()
             case gateway_messages.SetRevocations(revocations):
-                self._credentials.revocations = revocations
+                self._credentials.adopt_revocations(revocations)
             case gateway_messages.ReloadCertificate():
                 self._credentials.reload()
 

@@ -93,7 +93,7 @@ class Node(abc.ABC):
 
     def handle_applied(self) -> None:
         """React to a batch of applied commands."""
-        self.credentials.revocations = self._state.store.revocations
+        self.credentials.adopt_revocations(self._state.store.revocations)
 
     def get_hub_silence_seconds(self) -> float | None:
         """Return NodeStatus.hub_silence_seconds."""
@@ -181,7 +181,7 @@ class Node(abc.ABC):
         loop.add_signal_handler(signal.SIGINT, self._request_exit, 0)
         loop.add_signal_handler(signal.SIGHUP, self._reload_certificate)
         await self.replica.start()
-        self.credentials.revocations = self._state.store.revocations
+        self.credentials.adopt_revocations(self._state.store.revocations)
         await self.start_serving()
         await start_monitoring(self.config.metrics_address, self.collect_metrics, self.get_problems)
         self.start_task(self._wait_until_caught_up())

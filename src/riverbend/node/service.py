@@ -28,7 +28,7 @@ _logger = logging.getLogger(__name__)
 
 def limit_connection(connection: Connection) -> None:
     """Bound the memory that a user's connection can take."""
-    connection.applies_backpressure = True
+    connection.limit_buffers()
     if connection.peer.role not in ("hub", "owner"):
         connection.max_message_bytes = MAX_USER_MESSAGE_BYTES
 
@@ -60,8 +60,10 @@ class Service:
         for task in self._tasks:
             task.cancel()
 
-    def dispatch(self, caller: Identity, connection: Connection, call_id: int, body: bytes) -> None:
-        """Start answering one call."""
+    def dispatch(
+        self, caller: Identity, connection: Connection, call_id: int, body: bytes
+    ) -> "asyncio.Task[None]":
+        """Start answering one call, and return the task that does."""
         if self._is_stopped:
             raise UnavailableError("the node is stopping")
         self._credentials.revocations.check_identity(caller)
@@ -79,6 +81,7 @@ class Service:
         task = asyncio.create_task(self._answer(handler, caller, call, connection, call_id))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _answer(
         self,

@@ -1,156 +1,90 @@
 """Calls to a replicated group, with failover.
 
-Any replica answers any call, and every call is idempotent. A call that fails moves on to the next
-address at once. A call to a silent replica stays outstanding while it is repeated at the next
-address, so a paused replica costs one hedge delay. A busy replica sends progress notices, which
-postpone the repetition: it would multiply the load of a group that is already saturated.
+Any replica answers any call, and every call is idempotent. A client connects to two replicas. It
+calls the first that accepts, and keeps the other as a standby and as a second source of the
+revocation list, which a revoked replica would withhold.
+
+A call that fails moves on to the next address at once. A call to a replica that leaves a ping
+unanswered, or the call itself for hedge_seconds, stays outstanding while it is repeated at the next
+address. A busy replica sends progress notices, which postpone the repetition: it would multiply the
+load of a group that is already saturated.
 """
 
 import asyncio
+import contextlib
 import math
 import random
 from collections.abc import Sequence
+from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
+from riverbend.transport.endpoint import (
+    REVOCATION_REFRESH_SECONDS,
+    Endpoint,
+    compute_lag_extension,
+    discard_outcome,
+)
 from riverbend.transport.identity import Credentials
-from riverbend.transport.rpc import Connection
-from riverbend.transport.sockets import dial
+
+__all__ = ["DEFAULT_HEDGE_SECONDS", "Endpoint", "GroupClient", "discard_outcome"]
 
 DEFAULT_HEDGE_SECONDS = 1.0
+# The first replies of a new or idle client wait for the standby's revocation list, until this long
+# after their calls were sent.
+STANDBY_TIMEOUT_SECONDS = 0.1
+_IDLE_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
-# A connection that leaves a call unanswered for this long is replaced.
-_SILENCE_SECONDS = 10.0
 # For this long after a connected address has been silent, prefer_address ignores it.
 _AVOIDANCE_SECONDS = 10.0
-# A dial and a call take about this many iterations of the event loop, each as long as its lag.
-_LAG_FACTOR = 10
-_MAX_NORMAL_LAG_SECONDS = 0.02
-_MAX_LAG_EXTENSION_SECONDS = 4.0
-_PREFERRED_DIAL_INTERVAL_SECONDS = 2.0
-
-
-class Endpoint:
-    """One address, with a connection that is opened on demand."""
-
-    def __init__(self, address: str, credentials: Credentials, group: str, proxy: str = "") -> None:
-        self.address = address
-        self._dial_arguments = (address, credentials, group, proxy)
-        self._connection: Connection | None = None
-        self._dialing: asyncio.Task[Connection] | None = None
-        self._dial_waiter_count = 0
-        self._is_dial_abandoned = False
-
-    @property
-    def is_connected(self) -> bool:
-        """Whether a call would be sent without a handshake."""
-        return self._connection is not None and not self._connection.is_closed
-
-    def get_progress_notice_time(self) -> float:
-        """Return the event loop's time at the replica's last progress notice."""
-        return self._connection.progress_notice_time if self._connection else -math.inf
-
-    def get_silence_seconds(self) -> float:
-        """Return how long calls have been outstanding without any byte from the replica."""
-        return self._connection.get_silence_seconds() if self._connection else 0.0
-
-    def abandon_dial(self) -> None:
-        """Cancel the dial in progress when its last call is cancelled, to save a handshake."""
-        self._is_dial_abandoned = True
-
-    def start_dial(self) -> "asyncio.Task[Connection]":
-        """Open a connection in the background, unless that is in progress."""
-        self._is_dial_abandoned = False
-        if not self._dialing or self._dialing.done() or self._dialing.cancelling():
-            self._dialing = asyncio.create_task(self._dial())
-            self._dialing.add_done_callback(discard_outcome)
-        return self._dialing
-
-    def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
-        """Return the future of the encoded reply. A link failure gives UnavailableError."""
-        connection = self._connection
-        if connection and connection.get_silence_seconds() > _SILENCE_SECONDS:
-            connection.close(UnavailableError(f"{self.address} does not answer"))
-        if connection and not connection.is_closed:
-            return connection.call(body)
-        return asyncio.ensure_future(self._dial_and_call(body))
-
-    async def call(self, call: Call[Reply], timeout_seconds: float) -> Reply:
-        """Make one attempt at a call."""
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                return call.decode_reply(await self.send_call(encode(call)))
-        except TimeoutError:
-            raise UnavailableError(
-                f"{self.address} did not answer within {timeout_seconds:g} s"
-            ) from None
-
-    def close(self) -> None:
-        """Close the connection. A later call opens a new one."""
-        if self._dialing:
-            self._dialing.cancel()
-        if self._connection:
-            self._connection.close()
-
-    async def _dial_and_call(self, body: bytes) -> bytes:
-        if not self._connection or self._connection.is_closed:
-            dialing = self.start_dial()
-            self._dial_waiter_count += 1
-            try:
-                await asyncio.wait([dialing])
-            finally:
-                self._dial_waiter_count -= 1
-                if self._is_dial_abandoned and not self._dial_waiter_count:
-                    dialing.cancel()
-            if dialing.cancelled():
-                raise UnavailableError(f"the connection to {self.address} was closed")
-            return await dialing.result().call(body)
-        return await self._connection.call(body)
-
-    async def _dial(self) -> Connection:
-        self._connection = await dial(*self._dial_arguments)
-        # A slow handshake does not count against the first call's hedge delay.
-        self._connection.progress_notice_time = asyncio.get_running_loop().time()
-        return self._connection
-
-
-def discard_outcome(future: "asyncio.Future[Reply]") -> None:
-    """Mark a future's exception as retrieved. For use as a done callback."""
-    if not future.cancelled():
-        future.exception()
+_BACKGROUND_DIAL_INTERVAL_SECONDS = 2.0
 
 
 class GroupClient:
-    """Calls whichever replica of a group answers."""
+    """Calls whichever replica of a group answers.
+
+    standby_addresses are asked for their revocation list only, and get no calls.
+    """
 
     def __init__(
-        self, addresses: Sequence[str], credentials: Credentials, group: str, proxy: str = ""
+        self,
+        addresses: Sequence[str],
+        credentials: Credentials,
+        group: str,
+        proxy: str = "",
+        standby_addresses: Sequence[str] = (),
     ) -> None:
         if not addresses:
             raise InvalidRequestError(f"no address of {group} is configured")
-        self.endpoints = [Endpoint(address, credentials, group, proxy) for address in addresses]
+        self._endpoints_by_address = {
+            address: Endpoint(address, credentials, group, proxy)
+            for address in (*addresses, *standby_addresses)
+        }
+        self.endpoints = [self._endpoints_by_address[address] for address in addresses]
         self._group = group
-        self._current_index = random.randrange(len(addresses))
-        self._indexes = {address: index for index, address in enumerate(addresses)}
-        # By endpoint: when it last left a call unanswered, and when prefer_address last dialed it.
-        self._silence_times = [-math.inf] * len(addresses)
-        self._dial_times = [-math.inf] * len(addresses)
+        # A random order spreads the clients of a failed replica over all the others.
+        self._shuffled_endpoints = list(self._endpoints_by_address.values())
+        random.shuffle(self._shuffled_endpoints)
+        self._current = min(self.endpoints, key=self._shuffled_endpoints.index)
+        # When each endpoint last left a call unanswered, and was last dialed in the background.
+        self._silence_times = dict.fromkeys(self._shuffled_endpoints, -math.inf)
+        self._dial_times = dict.fromkeys(self._shuffled_endpoints, -math.inf)
+        self._standby_refresh_time = -math.inf
+        self._standby_check: asyncio.Task[None] | None = None
 
     def prefer_address(self, address: str) -> None:
         """Move later calls to address once it is connected, if it is a configured, healthy one."""
-        index = self._indexes.get(address, self._current_index)
-        if index == self._current_index:
+        endpoint = self._endpoints_by_address.get(address, self._current)
+        if endpoint is self._current or endpoint not in self.endpoints:
             return
-        now = asyncio.get_running_loop().time()
-        if now - self._silence_times[index] < _AVOIDANCE_SECONDS:
+        if asyncio.get_running_loop().time() - self._silence_times[endpoint] < _AVOIDANCE_SECONDS:
             return
-        if self.endpoints[index].is_connected:
-            self._current_index = index
-        elif now - self._dial_times[index] >= _PREFERRED_DIAL_INTERVAL_SECONDS:
-            self._dial_times[index] = now
-            self.endpoints[index].start_dial()
+        if endpoint.is_responsive:
+            self._current = endpoint
+        else:
+            self._dial_in_background(endpoint)
 
     async def call(
         self,
@@ -162,37 +96,45 @@ class GroupClient:
         loop = asyncio.get_running_loop()
         expires_at = loop.time() + timeout_seconds
         body = encode(call)
-        attempts: dict[asyncio.Future[bytes], int] = {}
-        index = self._current_index
+        if not self._current.is_responsive:
+            await self._connect(min(hedge_seconds, DEFAULT_HEDGE_SECONDS, timeout_seconds / 2))
+        self._refresh_standby()
+        attempts: dict[asyncio.Future[bytes], Endpoint] = {}
+        tried_endpoints: list[Endpoint] = []
+        endpoint = self._current
         failure_count = refusal_count = 0
         is_refused = False
         cause = "no reply"
         try:
             while loop.time() < expires_at:
+                silence = None
                 # After a refusal, the outstanding attempts get the chance to be refused too.
-                if index not in attempts.values() and not (is_refused and attempts):
-                    attempts[self.endpoints[index].send_call(body)] = index
-                done = await self._wait_for_attempts(attempts, hedge_seconds, expires_at)
+                if endpoint not in attempts.values() and not (is_refused and attempts):
+                    attempts[endpoint.send_call(body)] = endpoint
+                    silence = endpoint.watch_silence()
+                done = await _wait_for_attempts(attempts, silence, hedge_seconds, expires_at)
+                if done and self._standby_check and not self._standby_check.done():
+                    await asyncio.wait([self._standby_check])
                 is_refused = False
                 for attempt in done:
-                    attempt_index = attempts.pop(attempt)
-                    error = attempt.exception()
+                    source = attempts.pop(attempt)
+                    discard_outcome(attempt)
+                    error = source.enforce_revocations() or attempt.exception()
                     # OverloadedError promises no effect, which another attempt could still have.
                     is_refused = isinstance(error, OverloadedError)
                     is_refused &= refusal_count == failure_count
                     if (is_refused and not attempts) or not isinstance(error, UnavailableError):
-                        self._current_index = attempt_index
-                        for other_index in attempts.values():
-                            self.endpoints[other_index].abandon_dial()
+                        if source is not endpoint or tried_endpoints:
+                            self._current = source
+                        for other in attempts.values():
+                            other.abandon_dial()
                         return call.decode_reply(attempt.result())
                     cause = str(error)
                     failure_count += 1
                     refusal_count += is_refused
-                if not done and self.endpoints[index].is_connected:
-                    self._silence_times[index] = loop.time()
-                if index == self._current_index:
-                    self._current_index = (index + 1) % len(self.endpoints)
-                index = (index + 1) % len(self.endpoints)
+                if not done and endpoint.is_connected:
+                    self._silence_times[endpoint] = loop.time()
+                endpoint = self._choose_next_endpoint(endpoint, tried_endpoints)
                 if done and failure_count >= len(self.endpoints):
                     delay_seconds = _RETRY_DELAY_SECONDS * failure_count / len(self.endpoints)
                     await asyncio.sleep(min(delay_seconds, _MAX_RETRY_DELAY_SECONDS))
@@ -205,33 +147,103 @@ class GroupClient:
             "the call may still apply, and repeating it is safe"
         )
 
-    async def _wait_for_attempts(
-        self, attempts: "dict[asyncio.Future[bytes], int]", hedge_seconds: float, expires_at: float
-    ) -> "set[asyncio.Future[bytes]]":
-        """Return the finished attempts, or none after hedge_seconds without a progress notice."""
-        loop = asyncio.get_running_loop()
-        hedge_time, is_extended = loop.time() + hedge_seconds, False
-        while True:
-            timeout_seconds = min(hedge_time, expires_at) - loop.time()
-            done, _ = await asyncio.wait(
-                attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
-            )
-            now = loop.time()
-            if done or now >= expires_at:
-                return done
-            endpoints = (self.endpoints[index] for index in attempts.values())
-            notice_time = max(endpoint.get_progress_notice_time() for endpoint in endpoints)
-            lag_seconds = now - hedge_time
-            if notice_time + hedge_seconds > hedge_time:
-                hedge_time = notice_time + hedge_seconds
-            elif lag_seconds > _MAX_NORMAL_LAG_SECONDS and not is_extended:
-                # This process is overloaded, so the delay is probably its own.
-                hedge_time = now + min(_LAG_FACTOR * lag_seconds, _MAX_LAG_EXTENSION_SECONDS)
-                is_extended = True
-            else:
-                return done
-
     def close(self) -> None:
         """Close every connection."""
-        for endpoint in self.endpoints:
+        if self._standby_check:
+            self._standby_check.cancel()
+        self._standby_refresh_time = -math.inf
+        for endpoint in self._shuffled_endpoints:
             endpoint.close()
+
+    def _rank_endpoints(self) -> list[Endpoint]:
+        """Sort by responsive, unconnected and silent, and then by least recently dialed."""
+        return sorted(
+            self._shuffled_endpoints,
+            key=lambda item: (not item.is_responsive, item.is_connected, self._dial_times[item]),
+        )
+
+    def _choose_next_endpoint(self, failed: Endpoint, tried_endpoints: list[Endpoint]) -> Endpoint:
+        """Add failed to tried_endpoints, and return the best of the least often tried."""
+        tried_endpoints.append(failed)
+        candidates = [item for item in self._rank_endpoints() if item in self.endpoints]
+        endpoint = min(candidates, key=lambda item: (item is failed, tried_endpoints.count(item)))
+        if failed is self._current:
+            self._current = endpoint
+        return endpoint
+
+    async def _connect(self, timeout_seconds: float) -> None:
+        """Make a responsive endpoint the current one. If there is none, dial two at once."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        candidates = [item for item in self._rank_endpoints() if item in self.endpoints]
+        dials = []
+        for endpoint in candidates[:2] if len(candidates) > 1 else ():
+            if endpoint.is_connected:
+                break
+            self._dial_times[endpoint] = loop.time()
+            dials.append(endpoint.start_dial())
+        while dials and loop.time() < deadline and not any(e.is_responsive for e in candidates):
+            await asyncio.wait(
+                dials, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
+            )
+            dials = [item for item in dials if not item.done()]
+        if not self._current.is_responsive:
+            self._current = next(item for item in self._rank_endpoints() if item in candidates)
+
+    def _dial_in_background(self, endpoint: Endpoint) -> None:
+        now = asyncio.get_running_loop().time()
+        is_due = now - self._dial_times[endpoint] >= _BACKGROUND_DIAL_INTERVAL_SECONDS
+        if is_due and not endpoint.is_connected:
+            self._dial_times[endpoint] = now
+            endpoint.start_dial()
+
+    def _refresh_standby(self) -> None:
+        """Keep a second replica connected, and ask it for its revocation list."""
+        now = asyncio.get_running_loop().time()
+        age_seconds = now - self._standby_refresh_time
+        if age_seconds < REVOCATION_REFRESH_SECONDS or len(self._shuffled_endpoints) == 1:
+            return
+        self._standby_refresh_time = now
+        others = [item for item in self._rank_endpoints() if item is not self._current]
+        # A dial that _connect has just started needs no third handshake beside it.
+        recent_time = now - REVOCATION_REFRESH_SECONDS
+        dialed = (e for e in others if e.is_dialing and self._dial_times[e] > recent_time)
+        standby = others[0] if others[0].is_responsive else next(dialed, others[0])
+        standby.refresh_connection()
+        standby.watch_silence()
+        self._dial_in_background(standby)
+        if age_seconds > _IDLE_SECONDS:
+            self._standby_check = asyncio.create_task(_wait_for_standby(standby))
+
+
+async def _wait_for_standby(standby: Endpoint) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(STANDBY_TIMEOUT_SECONDS):
+            await standby.wait_for_revocations()
+
+
+async def _wait_for_attempts(
+    attempts: "dict[asyncio.Future[bytes], Endpoint]",
+    silence: "asyncio.Future[None] | None",
+    hedge_seconds: float,
+    expires_at: float,
+) -> "list[asyncio.Future[bytes]]":
+    """Return the finished attempts: none after silence, or hedge_seconds without progress."""
+    loop = asyncio.get_running_loop()
+    futures: list[asyncio.Future[Any]] = [*attempts, silence] if silence else [*attempts]
+    hedge_time, is_extended = loop.time() + hedge_seconds, False
+    while True:
+        timeout_seconds = min(hedge_time, expires_at) - loop.time()
+        done, _ = await asyncio.wait(
+            futures, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+        )
+        now = loop.time()
+        if done or now >= expires_at:
+            return [attempt for attempt in attempts if attempt.done()]
+        notice_time = max(endpoint.get_progress_notice_time() for endpoint in attempts.values())
+        if notice_time + hedge_seconds > hedge_time:
+            hedge_time = notice_time + hedge_seconds
+        elif not is_extended and (extension_seconds := compute_lag_extension(now - hedge_time)):
+            hedge_time, is_extended = now + extension_seconds, True
+        else:
+            return []

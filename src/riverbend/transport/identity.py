@@ -5,7 +5,9 @@ A certificate is signed directly by the consortium CA. Its subject names the mem
 keeps a signature for one kind of document from being valid for another, or for a handshake.
 """
 
+import fcntl
 import functools
+import logging
 import time
 from pathlib import Path
 from typing import Literal, get_args
@@ -21,9 +23,9 @@ from nacl.signing import VerifyKey
 from OpenSSL import SSL
 
 from riverbend.protocol.encoding import Signed
-from riverbend.system.configuration import IdentityFiles
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
-from riverbend.system.files import read_file
+from riverbend.system.configuration import IdentityFiles, NodeConfig
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.system.files import read_file, replace_file
 from riverbend.transport.tls import create_context
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
@@ -48,6 +50,7 @@ _CERTIFICATE_ERRORS = (
     UnsupportedAlgorithm,
     x509.InvalidVersion,
 )
+_logger = logging.getLogger(__name__)
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True):
@@ -100,6 +103,14 @@ class RevocationList(msgspec.Struct, frozen=True):
         if identity.expires_at < time.time():
             raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
 
+    def find_revocation_time(self, identity: Identity) -> float | None:
+        """Return the Unix time at which the identity's certificate was revoked, if it was."""
+        if identity.serial_number not in self.serial_numbers:
+            return None
+        entries = x509.load_pem_x509_crl(self.encoded)
+        entry = entries.get_revoked_certificate_by_serial_number(int(identity.serial_number, 16))
+        return entry.revocation_date_utc.timestamp() if entry else None
+
 
 def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> None:
     """Check the role and signature of signer, which is the verified signed.certificate."""
@@ -151,13 +162,47 @@ class Verifier:
 
 
 class Credentials:
-    """A member's key and certificate, and what it trusts."""
+    """A member's key and certificate, and what it trusts.
+
+    The newest revocation list that it has seen is kept in a node's data directory, or beside a
+    user's certificate.
+    """
 
     def __init__(self, files: IdentityFiles) -> None:
         self._files = files
-        # Servers refuse callers on this list. A node replaces it from its replicated state.
-        self.revocations = RevocationList()
+        self._revocation_path = (
+            Path(files.data_directory, "revocations.crl")
+            if isinstance(files, NodeConfig)
+            else Path(files.certificate).with_suffix(".crl")
+        )
         self.reload()
+        self._revocations = self._read_revocations()
+
+    @property
+    def revocations(self) -> RevocationList:
+        """The certificates that are refused, as callers and as servers."""
+        return self._revocations
+
+    def adopt_revocations(self, revocations: RevocationList) -> None:
+        """Enforce and store a verified list, if it is newer than the current one."""
+        if revocations.number <= self._revocations.number:
+            return
+        self._revocations = revocations
+        try:
+            with open(self._files.certificate, "rb") as lock_file:
+                # Another process of this member may be storing a newer list.
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                if revocations.number > self._read_revocations().number:
+                    replace_file(self._revocation_path, revocations.encoded)
+        except OSError as error:
+            _logger.warning("cannot store %s: %s", self._revocation_path, error.strerror)
+
+    def _read_revocations(self) -> RevocationList:
+        """A missing or damaged file counts as empty, and the next connection replaces it."""
+        try:
+            return self.verifier.load_revocation_list(read_file(self._revocation_path))
+        except RiverbendError:
+            return RevocationList()
 
     def reload(self) -> None:
         """Read the files again. New connections and signatures use the new certificate."""

@@ -5,11 +5,13 @@ first sends a hello frame with its versions. Frames queued in one loop iteration
 """
 
 import asyncio
+import contextlib
 import enum
+import functools
 import logging
 import math
 import struct
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import Any, cast
 
 import msgspec
@@ -19,10 +21,15 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.version import SOFTWARE_VERSION, WIRE_VERSION
 from riverbend.system import errors
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.transport.buffers import BufferLimits
 from riverbend.transport.identity import Identity, read_identity
 
 MAX_NODE_MESSAGE_BYTES = 128 * 2**20
 MAX_USER_MESSAGE_BYTES = 4 * 2**20
+_MAX_UNRESERVED_BYTES = 2**16
+_MAX_UNFLUSHED_BYTES = 2**20
+# A peer that reads less than this per interval loses its reservation to one that waits.
+_MIN_READ_BYTES, READ_INTERVAL_SECONDS = 2**18, 2.0
 _HEADER = struct.Struct("!IIB")
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +43,8 @@ class FrameKind(enum.IntEnum):
     ERROR = 3
     # The sender is working on the outstanding calls, so another replica would be no faster.
     PROGRESS = 4
+    # A call that the connection answers itself, without queueing behind the application.
+    PING = 5
 
 
 class _Hello(msgspec.Struct):
@@ -53,7 +62,14 @@ class IncompatiblePeerError(RiverbendError):
     """The peer speaks another version of the wire format."""
 
 
-def _decode_error(body: bytes) -> RiverbendError:
+def encode_error(error: RiverbendError) -> bytes:
+    """Return the body of an ERROR frame."""
+    retry_after_seconds = getattr(error, "retry_after_seconds", 0.0)
+    return encode(_WireError(type(error).__name__, str(error), retry_after_seconds))
+
+
+def decode_error(body: bytes) -> RiverbendError:
+    """Return the error that encode_error encoded."""
     error = decode(body, _WireError)
     if error.class_name == errors.OverloadedError.__name__:
         return errors.OverloadedError(error.message, error.retry_after_seconds)
@@ -61,12 +77,17 @@ def _decode_error(body: bytes) -> RiverbendError:
     return classes.get(error.class_name, RiverbendError)(error.message)
 
 
+@functools.lru_cache(maxsize=1)
+def _get_buffer_limits(_loop: asyncio.AbstractEventLoop) -> BufferLimits:
+    return BufferLimits()
+
+
 class Connection(asyncio.Protocol):
     """One end of a stream.
 
     on_open runs after the TLS handshake, when peer is set, and may refuse the peer by raising
     RiverbendError. on_message receives (connection, call_id, body); a RiverbendError that it
-    raises becomes the reply. on_close runs once.
+    raises becomes the reply. on_ping maps the body of a ping to its reply. on_close runs once.
     """
 
     peer: Identity
@@ -76,9 +97,8 @@ class Connection(asyncio.Protocol):
     def __init__(self, on_open: Callable[["Connection"], None] | None = None) -> None:
         self.on_message: Callable[[Connection, int, bytes], None] | None = None
         self.on_close: Callable[[Connection], None] | None = None
+        self.on_ping: Callable[[bytes], bytes] | None = None
         self.max_message_bytes = MAX_NODE_MESSAGE_BYTES
-        # True stops reading while the peer does not read replies, which bounds the write buffer.
-        self.applies_backpressure = False
         self.is_closed = False
         self.peer_version = ""
         # The event loop's time at the peer's last PROGRESS frame.
@@ -90,10 +110,45 @@ class Connection(asyncio.Protocol):
         self._input = bytearray()
         self._discard_byte_count = 0
         self._output: list[bytes] = []
+        self._output_byte_count = 0
+        self._limits: BufferLimits | None = None
+        self._reservation_lock = asyncio.Lock()
+        self._drained: asyncio.Future[None] | None = None
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
         self.close_error: RiverbendError = UnavailableError("the connection was closed")
+
+    def limit_buffers(self) -> None:
+        """Apply the limits of transport.buffers, and read no calls while replies are unread."""
+        self._limits = _get_buffer_limits(self._loop)
+
+    @contextlib.asynccontextmanager
+    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
+        """Wait until a reply of byte_count fits in memory. Build and queue it inside the block.
+
+        A connection has one reservation at a time, which lasts until the reply has been sent.
+        Raise UnavailableError if the connection closes before the block.
+        """
+        limits = self._limits
+        if not limits or (byte_count <= _MAX_UNRESERVED_BYTES and not self._drained):
+            yield
+            return
+        async with self._reservation_lock, limits.reserve_bytes(byte_count):
+            if self.is_closed:
+                raise UnavailableError("the connection was closed")
+            yield
+            self.flush()
+            while self._drained:
+                expected_size = self.get_write_buffer_size() - _MIN_READ_BYTES
+                await asyncio.wait([self._drained], timeout=READ_INTERVAL_SECONDS)
+                is_slow = self._drained and self.get_write_buffer_size() > expected_size
+                if is_slow and limits.has_waiters():
+                    self.close(UnavailableError("the peer does not read its replies"))
+
+    def get_buffered_byte_count(self) -> int:
+        """Return the size of the unsent and the partly received messages."""
+        return 0 if self.is_closed else len(self._input) + self.get_write_buffer_size()
 
     def send(self, body: bytes) -> None:
         """Queue an encoded message that expects no reply. A closed connection drops it."""
@@ -105,6 +160,17 @@ class Connection(asyncio.Protocol):
 
     def call(self, body: bytes) -> "asyncio.Future[bytes]":
         """Queue an encoded message, and return the future of the encoded reply."""
+        return self._queue_call(FrameKind.MESSAGE, body)
+
+    def ping(self, body: bytes = b"") -> "asyncio.Future[bytes]":
+        """Queue a ping, and return the future of its reply."""
+        return self._queue_call(FrameKind.PING, body)
+
+    def has_calls(self) -> bool:
+        """Return whether a call or a ping awaits its reply."""
+        return bool(self._calls)
+
+    def _queue_call(self, kind: FrameKind, body: bytes) -> "asyncio.Future[bytes]":
         future: asyncio.Future[bytes] = self._loop.create_future()
         if self.is_closed:
             future.set_exception(self.close_error)
@@ -113,7 +179,7 @@ class Connection(asyncio.Protocol):
                 self._last_progress_time = self._loop.time()
             self._last_call_id = self._last_call_id % 0xFFFFFFFF + 1
             self._calls[self._last_call_id] = future
-            self._queue_frame(self._last_call_id, FrameKind.MESSAGE, body)
+            self._queue_frame(self._last_call_id, kind, body)
         return future
 
     def reply(self, call_id: int, body: bytes) -> None:
@@ -122,9 +188,7 @@ class Connection(asyncio.Protocol):
 
     def reply_error(self, call_id: int, error: RiverbendError) -> None:
         """Queue an error. With call_id 0 the peer fails all its calls and closes the stream."""
-        retry_after_seconds = getattr(error, "retry_after_seconds", 0.0)
-        body = encode(_WireError(type(error).__name__, str(error), retry_after_seconds))
-        self._queue_frame(call_id, FrameKind.ERROR, body)
+        self._queue_frame(call_id, FrameKind.ERROR, encode_error(error))
 
     def send_progress_notice(self) -> None:
         """Queue a PROGRESS frame."""
@@ -135,6 +199,9 @@ class Connection(asyncio.Protocol):
         if self._output and not self._transport.is_closing():
             self._transport.write(b"".join(self._output))
         self._output.clear()
+        self._output_byte_count = 0
+        if self._limits and self._drained:
+            self._limits.enforce_limits(self)
 
     def get_silence_seconds(self) -> float:
         """Return how long calls have been outstanding without any byte from the peer."""
@@ -148,7 +215,8 @@ class Connection(asyncio.Protocol):
         """Close at once, and fail the outstanding calls with error."""
         if self.is_closed:
             return
-        self.flush()
+        if not self._drained:
+            self.flush()
         self._transport.abort()
         self._finish(error)
 
@@ -159,6 +227,8 @@ class Connection(asyncio.Protocol):
     def _finish(self, error: RiverbendError | None) -> None:
         self.is_closed = True
         self._closed.set()
+        self._input = bytearray()
+        self.resume_writing()
         self.close_error = error or self.close_error
         calls, self._calls = self._calls, {}
         for future in calls.values():
@@ -175,6 +245,9 @@ class Connection(asyncio.Protocol):
         if not self._output:
             self._loop.call_soon(self.flush)
         self._output += (_HEADER.pack(len(body), call_id, kind), body)
+        self._output_byte_count += len(body)
+        if self._output_byte_count > _MAX_UNFLUSHED_BYTES:
+            self.flush()
 
     def _refuse(self, error: RiverbendError) -> None:
         """Tell the peer why it is refused. An immediate close could discard that frame."""
@@ -201,12 +274,18 @@ class Connection(asyncio.Protocol):
             self._finish(UnavailableError(f"the connection was lost: {exc}") if exc else None)
 
     def pause_writing(self) -> None:
-        if self.applies_backpressure and not self.is_closed:
+        if self._limits and not self.is_closed:
+            self._drained = self._drained or self._loop.create_future()
             self._transport.pause_reading()
 
     def resume_writing(self) -> None:
-        if self.applies_backpressure and not self.is_closed:
-            self._transport.resume_reading()
+        if self._limits:
+            self._limits.record_size(self)
+        if self._drained:
+            self._drained.set_result(None)
+            self._drained = None
+            if not self.is_closed:
+                self._transport.resume_reading()
 
     def data_received(self, data: bytes) -> None:
         if self.is_closed:
@@ -237,6 +316,8 @@ class Connection(asyncio.Protocol):
             del buffer[:offset]
         elif offset < size:
             self._input += data[offset:]
+        if self._limits and self._input:
+            self._limits.enforce_limits(self)
 
     def _refuse_oversized_frame(self, call_id: int, kind: int, length: int) -> None:
         error = InvalidRequestError(
@@ -254,13 +335,15 @@ class Connection(asyncio.Protocol):
             elif kind == FrameKind.MESSAGE and self.on_message:
                 self.on_message(self, call_id, body)
             elif kind == FrameKind.ERROR and not call_id:
-                self.close(_decode_error(body))
+                self.close(decode_error(body))
+            elif kind == FrameKind.PING:
+                self.reply(call_id, self.on_ping(body) if self.on_ping and body else b"")
             elif kind == FrameKind.PROGRESS:
                 self.progress_notice_time = self._loop.time()
             elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
                 raise InvalidRequestError(f"unexpected frame of kind {kind}")
             elif future := self._calls.get(call_id):
-                error = _decode_error(body) if kind == FrameKind.ERROR else None
+                error = decode_error(body) if kind == FrameKind.ERROR else None
                 del self._calls[call_id]
                 if future.done():
                     return

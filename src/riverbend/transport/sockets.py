@@ -5,6 +5,7 @@ import select
 import socket
 from collections.abc import Callable
 
+from riverbend.protocol.encoding import decode
 from riverbend.system.configuration import split_address
 from riverbend.system.errors import InvalidRequestError, UnavailableError
 from riverbend.transport.identity import Credentials
@@ -47,8 +48,13 @@ async def listen(
 ) -> asyncio.Server:
     """Accept TLS connections. on_open checks connection.peer and sets the handlers."""
 
+    def get_newer_revocations(encoded_number: bytes) -> bytes:
+        revocations = credentials.revocations
+        return revocations.encoded if revocations.number > decode(encoded_number, int) else b""
+
     def check_peer(connection: Connection) -> None:
         credentials.revocations.check_identity(connection.peer)
+        connection.on_ping = get_newer_revocations
         on_open(connection)
 
     def create_stream() -> TlsStream:
@@ -84,10 +90,12 @@ async def dial(address: str, credentials: Credentials, group: str, proxy: str = 
         connection.is_closed
         or connection.peer.role not in ("hub", "owner")
         or connection.peer.group != group
-        or connection.peer.serial_number in credentials.revocations.serial_numbers
     ):
         connection.close()
         raise UnavailableError(f"{address} did not present a valid node certificate of {group}")
+    if connection.peer.serial_number in credentials.revocations.serial_numbers:
+        connection.close()
+        raise UnavailableError(f"the certificate of {connection.peer.name} is revoked")
     return connection
 
 

@@ -11,7 +11,7 @@ from riverbend.deploy.local.data import ProgressCallback
 from riverbend.deploy.provisioning import ClusterSettings, get_data_owner_names, get_profile_path
 from riverbend.protocol.owner_calls import InstallSnapshot
 from riverbend.system.errors import UnavailableError
-from riverbend.transport.group import Endpoint
+from riverbend.transport.endpoint import Endpoint
 
 _CALL_TIMEOUT_SECONDS = 120.0
 # A replica reads and hashes its whole snapshot before it answers.

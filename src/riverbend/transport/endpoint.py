@@ -1,0 +1,257 @@
+"""One address: its connection, and the pings that detect silence and fetch the revocation list."""
+
+import asyncio
+import functools
+import math
+
+from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.encoding import encode
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import dial
+
+# A call is preceded by a ping, for a newer revocation list, if the last ping is older than this.
+REVOCATION_REFRESH_SECONDS = 1.0
+# Outstanding calls cause a ping after as much silence as has passed since the last call was sent,
+# within these bounds.
+_MIN_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.12, 1.0
+# A ping times out after this long, plus _DELAY_FACTOR round trips, plus the time for queued calls.
+PING_TIMEOUT_SECONDS = 0.12
+_DELAY_FACTOR = 3
+_MIN_BYTES_PER_SECOND = 2**20
+# A connection that leaves a call unanswered for this long is replaced.
+_MAX_SILENCE_SECONDS = 10.0
+# A dial and a call take about this many iterations of the event loop, each as long as its lag.
+_LAG_FACTOR = 10
+_MAX_NORMAL_LAG_SECONDS = 0.02
+_MAX_LAG_EXTENSION_SECONDS = 4.0
+
+
+def discard_outcome(future: "asyncio.Future[Reply]") -> None:
+    """Mark a future's exception as retrieved. For use as a done callback."""
+    if not future.cancelled():
+        future.exception()
+
+
+def compute_lag_extension(lag_seconds: float) -> float:
+    """Return the seconds to add to a timeout whose timer fired lag_seconds late.
+
+    This process is then overloaded, so the missing reply is probably its own delay.
+    """
+    if lag_seconds <= _MAX_NORMAL_LAG_SECONDS:
+        return 0.0
+    return min(_LAG_FACTOR * lag_seconds, _MAX_LAG_EXTENSION_SECONDS)
+
+
+class Endpoint:
+    """One address, with a connection that is opened on demand."""
+
+    def __init__(self, address: str, credentials: Credentials, group: str, proxy: str = "") -> None:
+        self.address = address
+        self._credentials = credentials
+        self._dial_arguments = (address, credentials, group, proxy)
+        self._connection: Connection | None = None
+        self._dialing: asyncio.Task[Connection] | None = None
+        self._dial_waiter_count = 0
+        self._is_dial_abandoned = False
+        self._ping: asyncio.Future[bytes] | None = None
+        self._ping_time = self._call_time = -math.inf
+        self._round_trip_seconds = 0.0
+        # When a link of _MIN_BYTES_PER_SECOND would have carried the calls since the last ping.
+        self._drain_time = -math.inf
+        self._silence: asyncio.Future[None] | None = None
+        self._silence_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether a call would be sent without a handshake."""
+        return self._connection is not None and not self._connection.is_closed
+
+    @property
+    def is_dialing(self) -> bool:
+        """Whether a dial is in progress."""
+        return self._dialing is not None and not self._dialing.done()
+
+    @property
+    def is_responsive(self) -> bool:
+        """Whether the endpoint is connected, and no ping is overdue."""
+        return self.is_connected and not (self._silence and self._silence.done())
+
+    def get_progress_notice_time(self) -> float:
+        """Return the event loop's time at the replica's last progress notice."""
+        return self._connection.progress_notice_time if self._connection else -math.inf
+
+    def get_silence_seconds(self) -> float:
+        """Return how long calls have been outstanding without any byte from the replica."""
+        return self._connection.get_silence_seconds() if self._connection else 0.0
+
+    def enforce_revocations(self) -> UnavailableError | None:
+        """If the replica's certificate is revoked, close the connection and return the error."""
+        connection, revocations = self._connection, self._credentials.revocations
+        if not connection or connection.peer.serial_number not in revocations.serial_numbers:
+            return None
+        error = UnavailableError(f"the certificate of {connection.peer.name} is revoked")
+        connection.close(error)
+        return error
+
+    def abandon_dial(self) -> None:
+        """Cancel the dial in progress once no call waits for it, to save a handshake."""
+        self._is_dial_abandoned = True
+        if self._dialing and not self._dial_waiter_count:
+            self._dialing.cancel()
+
+    def start_dial(self) -> "asyncio.Task[Connection]":
+        """Open a connection in the background, unless that is in progress."""
+        self._is_dial_abandoned = False
+        if not self._dialing or self._dialing.done() or self._dialing.cancelling():
+            self._dialing = asyncio.create_task(self._dial())
+            self._dialing.add_done_callback(discard_outcome)
+        return self._dialing
+
+    def refresh_connection(self) -> None:
+        """Close a revoked or dead connection. Ask a live one for its revocation list if due."""
+        connection = self._connection
+        if not connection or connection.is_closed or self.enforce_revocations():
+            return
+        if connection.get_silence_seconds() > _MAX_SILENCE_SECONDS:
+            connection.close(UnavailableError(f"{self.address} does not answer"))
+        elif asyncio.get_running_loop().time() - self._ping_time >= REVOCATION_REFRESH_SECONDS:
+            self._send_ping(connection)
+
+    async def wait_for_revocations(self) -> None:
+        """Wait until the dial and the ping that are in progress have ended."""
+        if self._dialing and not self._dialing.done():
+            await asyncio.wait([self._dialing])
+        if self._ping:
+            await asyncio.wait([self._ping])
+
+    def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
+        """Return the future of the encoded reply. A link failure gives UnavailableError."""
+        self.refresh_connection()
+        now = self._call_time = asyncio.get_running_loop().time()
+        self._drain_time = max(self._drain_time, now) + len(body) / _MIN_BYTES_PER_SECOND
+        if self._connection and not self._connection.is_closed:
+            return self._connection.call(body)
+        return asyncio.ensure_future(self._dial_and_call(body))
+
+    async def call(self, call: Call[Reply], timeout_seconds: float) -> Reply:
+        """Make one attempt at a call."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return call.decode_reply(await self.send_call(encode(call)))
+        except TimeoutError:
+            raise UnavailableError(
+                f"{self.address} did not answer within {timeout_seconds:g} s"
+            ) from None
+
+    def watch_silence(self) -> "asyncio.Future[None]":
+        """Ping while calls are outstanding. Return a future that an overdue ping resolves."""
+        loop = asyncio.get_running_loop()
+        if not self._silence or (self._silence.done() and not self.is_connected):
+            self._silence = loop.create_future()
+        if not self._silence_timer:
+            self._schedule_silence_check(_MIN_PING_DELAY_SECONDS)
+        return self._silence
+
+    def close(self) -> None:
+        """Close the connection. A later call opens a new one."""
+        if self._dialing:
+            self._dialing.cancel()
+        if self._connection:
+            self._connection.close()
+        if self._silence_timer:
+            self._silence_timer.cancel()
+        self._silence = self._silence_timer = None
+
+    async def _dial_and_call(self, body: bytes) -> bytes:
+        connection = self._connection
+        if not connection or connection.is_closed:
+            dialing = self.start_dial()
+            self._dial_waiter_count += 1
+            try:
+                await asyncio.wait([dialing])
+            finally:
+                self._dial_waiter_count -= 1
+                if self._is_dial_abandoned and not self._dial_waiter_count:
+                    dialing.cancel()
+            if dialing.cancelled():
+                raise UnavailableError(f"the connection to {self.address} was closed")
+            connection = dialing.result()
+        reply = await connection.call(body)
+        if error := self.enforce_revocations():
+            raise error
+        return reply
+
+    async def _dial(self) -> Connection:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        connection = self._connection = await dial(*self._dial_arguments)
+        # A slow handshake does not count against the first call's hedge delay.
+        connection.progress_notice_time = self._call_time = loop.time()
+        self._round_trip_seconds = (loop.time() - start_time) / 2
+        self._clear_ping()
+        self._send_ping(connection)
+        if self._silence:
+            self.watch_silence()
+        return connection
+
+    def _send_ping(self, connection: Connection) -> None:
+        if not self._ping:
+            self._ping_time = asyncio.get_running_loop().time()
+            self._ping = connection.ping(encode(self._credentials.revocations.number))
+            self._ping.add_done_callback(functools.partial(self._finish_ping, connection))
+
+    def _clear_ping(self) -> None:
+        self._ping = None
+        if self._silence and self._silence.done():
+            self._silence = None
+
+    def _finish_ping(self, connection: Connection, ping: "asyncio.Future[bytes]") -> None:
+        if ping.exception() or ping is not self._ping:
+            return
+        self._clear_ping()
+        now = ping.get_loop().time()
+        self._round_trip_seconds = max(now - self._ping_time, self._round_trip_seconds / 2)
+        self._drain_time = min(self._drain_time, now + _MAX_PING_DELAY_SECONDS)
+        credentials = self._credentials
+        # The hub's own log is the source of the list.
+        if ping.result() and credentials.identity.role != "hub":
+            try:
+                revocations = credentials.verifier.load_revocation_list(ping.result())
+            except RiverbendError as error:
+                connection.close(UnavailableError(f"{self.address}: {error}"))
+            else:
+                credentials.adopt_revocations(revocations)
+                self.enforce_revocations()
+
+    def _schedule_silence_check(self, delay_seconds: float, is_extended: bool = False) -> None:
+        loop = asyncio.get_running_loop()
+        # The event loop rounds timers to milliseconds, and may fire them that much early.
+        delay_seconds += 0.001
+        self._silence_timer = loop.call_later(
+            delay_seconds, self._check_silence, loop.time() + delay_seconds, is_extended
+        )
+
+    def _check_silence(self, due_time: float, is_extended: bool) -> None:
+        self._silence_timer = None
+        connection, silence = self._connection, self._silence
+        if not connection or not connection.has_calls() or not silence or silence.done():
+            return
+        now = asyncio.get_running_loop().time()
+        silence_start_time = now - connection.get_silence_seconds()
+        if not self._ping:
+            idle_seconds = min(silence_start_time - self._call_time, _MAX_PING_DELAY_SECONDS)
+            ping_time = silence_start_time + max(idle_seconds, _MIN_PING_DELAY_SECONDS)
+            if now < ping_time:
+                self._schedule_silence_check(min(ping_time - now, 2 * _MIN_PING_DELAY_SECONDS))
+                return
+            self._send_ping(connection)
+        timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._round_trip_seconds
+        deadline = max(self._ping_time, self._drain_time, silence_start_time) + timeout_seconds
+        if now < deadline:
+            self._schedule_silence_check(min(deadline - now, _MIN_PING_DELAY_SECONDS))
+        elif not is_extended and (extension_seconds := compute_lag_extension(now - due_time)):
+            self._schedule_silence_check(extension_seconds, is_extended=True)
+        else:
+            silence.set_result(None)

@@ -1,0 +1,161 @@
+"""Clients learn, keep and enforce the revocation list."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+import pytest
+
+from riverbend import PermissionDeniedError, UnavailableError
+from riverbend.deploy.addresses import choose_addresses
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.transport import group, sockets
+from riverbend.transport.endpoint import Endpoint
+from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Credentials, RevocationList
+
+REQUEST = {
+    "title": "Visits",
+    "purpose": "Test",
+    "datasets": ["hospital-01/visits", "hospital-02/visits"],
+    "epsilon": 0.1,
+    "max_runs": 10,
+    "max_rows_per_patient": 1,
+    "sql": "SELECT COUNT(*) AS n FROM visits",
+}
+
+
+class GetName(Call[str], frozen=True):
+    """Returns the server's name."""
+
+
+class Servers:
+    """hub-1 is revoked and withholds the list. hub-2 has the list."""
+
+    def __init__(self, directory):
+        authority = CertificateAuthority.create(directory / "ca")
+        self.user_files = authority.issue_identity("rika", "researcher", "", directory)
+        self.credentials = [
+            Credentials(authority.issue_identity(name, "hub", "hub", directory))
+            for name in ("hub-1", "hub-2")
+        ]
+        self.addresses = choose_addresses(2)
+        authority.revoke_certificates("hub-1")
+        pem = authority.revocation_list_path.read_bytes()
+        self.revocations = self.credentials[1].verifier.load_revocation_list(pem)
+        self.credentials[1].adopt_revocations(self.revocations)
+
+    async def start(self):
+        for address, credentials in zip(self.addresses, self.credentials, strict=True):
+
+            def accept_connection(connection, name=credentials.identity.name):
+                connection.on_message = lambda link, call_id, _: link.reply(call_id, encode(name))
+
+            await sockets.listen(sockets.bind_socket(address), credentials, accept_connection)
+
+
+@pytest.fixture
+def servers(tmp_path, monkeypatch):
+    monkeypatch.setattr(group, "STANDBY_TIMEOUT_SECONDS", 30)
+    return Servers(tmp_path)
+
+
+def test_a_new_client_takes_no_reply_from_a_revoked_node_and_keeps_the_list(servers):
+    async def check():
+        await servers.start()
+        for _ in range(20):
+            Path(servers.user_files.certificate).with_suffix(".crl").unlink(missing_ok=True)
+            client = GroupClient(servers.addresses, Credentials(servers.user_files), "hub")
+            with contextlib.closing(client):
+                assert await client.call(GetName(), 30) == "hub-2"
+        with pytest.raises(UnavailableError, match="hub-1 is revoked"):
+            await sockets.dial(servers.addresses[0], Credentials(servers.user_files), "hub")
+
+    asyncio.run(check())
+
+
+def test_a_client_that_is_pinned_to_a_revoked_node_learns_from_another(servers):
+    async def call():
+        await servers.start()
+        user = Credentials(servers.user_files)
+        client = GroupClient(servers.addresses[:1], user, "hub", "", servers.addresses)
+        with contextlib.closing(client):
+            await client.call(GetName(), 3)
+
+    with pytest.raises(UnavailableError, match="hub-1 is revoked"):
+        asyncio.run(call())
+
+
+def test_an_open_connection_ends_with_the_revocation_and_no_older_list_is_adopted(servers):
+    async def check():
+        await servers.start()
+        user = Credentials(servers.user_files)
+        with contextlib.closing(Endpoint(servers.addresses[0], user, "hub")) as endpoint:
+            assert await endpoint.call(GetName(), 30) == "hub-1"
+            user.adopt_revocations(servers.revocations)
+            user.adopt_revocations(RevocationList())
+            with pytest.raises(UnavailableError, match="hub-1 is revoked"):
+                await endpoint.call(GetName(), 30)
+
+    asyncio.run(check())
+
+
+def test_a_list_of_another_authority_is_not_adopted(servers, tmp_path):
+    other = Servers(tmp_path / "other")
+    servers.credentials[0].adopt_revocations(other.revocations)
+    user = Credentials(servers.user_files)
+
+    async def ask_for_list():
+        await servers.start()
+        endpoint = Endpoint(servers.addresses[0], user, "hub")
+        endpoint.start_dial()
+        await endpoint.wait_for_revocations()
+        return endpoint.is_connected
+
+    assert not asyncio.run(ask_for_list())
+    assert user.revocations == RevocationList()
+
+
+def test_a_revoked_key_signs_no_later_result_and_earlier_results_stay_readable(create_cluster):
+    cluster = create_cluster(hospital_count=2)
+    authority = CertificateAuthority(cluster.directory / "authority")
+    stolen = Credentials(
+        authority.issue_identity("hospital-02-9", "owner", "hospital-02", cluster.directory)
+    )
+    with cluster.connect("rika") as rika:
+        request_id = rika.submit_request(REQUEST).id
+        for hospital in ("hospital-01", "hospital-02"):
+            with cluster.connect(f"{hospital}-owner-1") as data_owner:
+                data_owner.approve_request(request_id)
+        earlier = rika.wait_for_result(rika.submit_run(request_id).id)
+    authority.revoke_certificates("hospital-02-9", *(f"hospital-01-{n}" for n in (1, 2, 3)))
+    with cluster.connect("admin") as admin:
+        admin.publish_revocation_list(authority.revocation_list_path)
+    with cluster.connect("rika") as rika:
+        later_ids = [
+            rika.submit_run(request_id, datasets=["hospital-02/visits"], idempotency_key=key).id
+            for key in ("chosen", None)
+        ]
+        assert [rika.wait_for_result(run_id).state for run_id in later_ids] == ["complete"] * 2
+    with cluster.connect("rika") as rika:
+        assert rika.wait_for_result(earlier.run.id).partials == earlier.partials
+        assert len(earlier.partials) == 2
+        assert len(rika.asynchronous.credentials.revocations.serial_numbers) == 4
+        call_hub = rika.asynchronous.call_hub
+
+        async def forge_partial(call, *arguments):
+            status = await call_hub(call, *arguments)
+            forged = stolen.sign("partial", decode(status.partials[0], Signed).payload)
+            admitted_at = status.admitted_at if call.run_id == later_ids[0] else 0
+            return msgspec.structs.replace(
+                status, partials=[encode(forged)], admitted_at=admitted_at
+            )
+
+        with mock.patch.object(rika.asynchronous, "call_hub", forge_partial):
+            for run_id in later_ids:
+                with pytest.raises(PermissionDeniedError, match="revoked before the run started"):
+                    rika.wait_for_result(run_id)
