@@ -103,6 +103,7 @@ def list_violations(f):
         ],
         "request cap": [*start, f.build_policy(request_cap=debit.cost), debit, second],
         "researcher cap": [*start, f.build_policy(researcher_cap=debit.cost), debit, second],
+        "the researcher cap": [*start, f.build_policy(named_caps={debit.researcher: 0}), debit],
         "escrow allowance": [*start, f.build_policy(escrow_allowance=debit.cost), debit, second],
         "should be 10000000000": [*start, f.build_policy(accountant="zcdp"), debit],
         "accountant changed": [*start, debit, f.build_policy(accountant="zcdp")],

@@ -235,6 +235,9 @@ def test_policy_changes_only_what_is_named(cli, study):
     assert changed == before | {"researcher_cap": "2.5", "escrow_allowance": "0"}
     reset = cli.read_json(*policy, "--researcher-cap=default", "--escrow-allowance=default")
     assert reset == before
+    assert cli.read_json(*policy, "--named-cap=rika=0.5")["named_caps"] == {"rika": "0.5"}
+    assert "lowercase" in cli.read_error(3, *policy, "--named-cap=Rika Oduya=1")
+    assert cli.read_json(*policy, "--named-cap=rika=default") == before
     cli.read_error(5, "dataset", "policy", "hospital-03/visits", "--budget=1", study.owner)
 
 

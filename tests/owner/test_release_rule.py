@@ -109,6 +109,18 @@ def test_caps_apply_per_researcher_and_request(owner):
     assert owner.hold("again", UNIT, researcher="a") == "held"
 
 
+def test_named_cap_replaces_the_cap_per_researcher(owner):
+    owner.set_policy(researcher_cap=UNIT, **{"named_caps.a": 2 * UNIT})
+    owner.set_policy(**{"named_caps.b": 0})
+    results = [
+        owner.hold(f"run-{index}", UNIT, researcher=name) for index, name in enumerate("aaabcc")
+    ]
+    assert results == ["held", "held", "researcher_cap", "researcher_cap", "held", "researcher_cap"]
+    owner.set_policy(**{"named_caps.b": None})
+    assert owner.get_budget().policy.named_caps == {"a": 2 * UNIT}
+    assert owner.hold("again", UNIT, researcher="b") == "held"
+
+
 def test_a_hold_voids_in_its_own_year(owner):
     owner.hold("old", 4 * UNIT)
     owner.apply(commands.OpenYear, 2029)

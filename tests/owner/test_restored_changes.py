@@ -143,3 +143,11 @@ def test_a_recovery_uses_up_the_escrow_allowance_until_it_is_raised(owner):
         assert (
             restored.state.ledger.read_entry(restored.state.ledger.position).is_escrow == is_escrow
         )
+
+
+def test_named_caps_from_before_and_after_a_restore_both_stand(owner):
+    restored, position = copy_owner(owner), owner.state.ledger.position
+    owner.set_policy(**{"named_caps.a": 1})
+    restored.set_policy(**{"named_caps.b": 2})
+    recover_ledger(restored, list_records(owner, position), position)
+    assert restored.get_budget().policy.named_caps == {"a": 1, "b": 2}

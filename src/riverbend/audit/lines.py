@@ -165,18 +165,26 @@ class Codec:
 
     def write_struct(self, value: msgspec.Struct) -> Line:
         """Return the fields of value."""
-        names = value.__struct_fields__
-        return {name: self.write_field(name, getattr(value, name)) for name in names}
+        items = msgspec.structs.asdict(value).items()
+        return {
+            name: self.write_field(name, item) for name, item in items if item is not msgspec.UNSET
+        }
 
     def read_struct(self, struct_type: type[T], line: Line) -> T:
         """Invert write_struct. Other fields of line are left to check_rendering."""
-        fields = _list_field_types(struct_type)
+        fields = [
+            (name, field_type)
+            for name, field_type, may_be_unset in _list_field_types(struct_type)
+            if name in line or not may_be_unset
+        ]
         return struct_type(**{name: self.read_field(name, line[name], t) for name, t in fields})
 
     def write_field(self, name: str, value: Any) -> Any:
         """Return the JSON value of a field. Its name decides the notation."""
         if name in _EPSILON_FIELDS and value is not None:
             return format_epsilon(value)
+        if name == "named_caps":
+            return {researcher: format_epsilon(cap) for researcher, cap in value.items()}
         if name in _TIME_FIELDS:
             return convert_time(value).isoformat(timespec="milliseconds")
         if name in _HEX_FIELDS:
@@ -193,6 +201,10 @@ class Codec:
         """Invert write_field."""
         if name in _EPSILON_FIELDS and value is not None:
             return parse_epsilon(value, name, allow_zero=True)
+        if name == "named_caps":
+            return {
+                key: parse_epsilon(cap, name, allow_zero=True) for key, cap in dict(value).items()
+            }
         if name in _TIME_FIELDS:
             elapsed = datetime.datetime.fromisoformat(value) - convert_time(0)
             return elapsed // datetime.timedelta(milliseconds=1)
@@ -232,5 +244,8 @@ class Codec:
 
 
 @functools.cache
-def _list_field_types(struct_type: type[msgspec.Struct]) -> list[tuple[str, Any]]:
-    return [(field.name, field.type) for field in msgspec.structs.fields(struct_type)]
+def _list_field_types(struct_type: type[msgspec.Struct]) -> list[tuple[str, Any, bool]]:
+    return [
+        (field.name, field.type, field.default is msgspec.UNSET)
+        for field in msgspec.structs.fields(struct_type)
+    ]

@@ -274,7 +274,7 @@ class LedgerRules:
             return f"budget of {entry.dataset}"
         for scope, key, cap in (
             ("request", entry.request_id, policy.request_cap),
-            ("researcher", entry.researcher, policy.researcher_cap),
+            ("researcher", entry.researcher, policy.get_researcher_cap(entry.researcher)),
         ):
             spent = self._spending[entry.dataset, entry.year, scope, key]
             if cap is not None and spent > compute_share(policy, cap):

@@ -1,5 +1,6 @@
 """`riverbend dataset`: schemas, imports, budgets, ledgers and policies."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -14,6 +15,7 @@ from riverbend.cli.options import (
     get_limit,
     limit_option,
     note_truncation,
+    parse_assignments,
     profile_option,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_rows, show_progress
@@ -156,6 +158,13 @@ def list_debits(
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
+@click.option(
+    "--named-cap",
+    "assignments",
+    multiple=True,
+    metavar="RESEARCHER=EPSILON",
+    help='Repeatable. Replaces --researcher-cap for one researcher; "default" removes it.',
+)
 @format_option
 def set_policy(
     profile: Path,
@@ -165,9 +174,11 @@ def set_policy(
     escrow_allowance: str | None,
     request_cap: str | None,
     researcher_cap: str | None,
+    assignments: Sequence[str],
     output_format: OutputFormat,
 ) -> None:
     """Change a dataset's policy. Without options, show it."""
+    named_caps = parse_assignments(assignments, "--named-cap")
     amounts = {
         "budget": budget,
         "escrow_allowance": escrow_allowance,
@@ -176,8 +187,10 @@ def set_policy(
     }
     with connect(profile) as client, show_progress("Calling the hospital"):
         name = resolve_dataset_name(client, name)
-        if accountant or any(amount is not None for amount in amounts.values()):
-            status = client.set_policy(name, accountant=accountant, **amounts)
+        if accountant or named_caps or any(amount is not None for amount in amounts.values()):
+            status = client.set_policy(
+                name, accountant=accountant, named_caps=named_caps, **amounts
+            )
         else:
             status = client.get_budget(name)
     print_record(msgspec.structs.asdict(status), output_format)

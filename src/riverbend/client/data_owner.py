@@ -1,5 +1,6 @@
 """A data owner's calls: decisions, policies, budgets and debits."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 from riverbend.client import models
@@ -14,13 +15,14 @@ from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.protocol.ledger import NAMED_CAP_PREFIX
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
 )
-from riverbend.system.text import check_prose, quote_value
+from riverbend.system.text import MEMBER_NAME_PATTERN, check_prose, quote_value
 
 # "default" restores the default escrow allowance, or removes a cap.
 PolicyAmount = Epsilon | Literal["default"] | None
@@ -109,14 +111,26 @@ class DataOwnerClient(BaseClient):
         escrow_allowance: PolicyAmount = None,
         request_cap: PolicyAmount = None,
         researcher_cap: PolicyAmount = None,
+        named_caps: Mapping[str, PolicyAmount] | None = None,
     ) -> models.Budget:
-        """Change a dataset's policy. None keeps a field; "default" resets an allowance or cap."""
+        """Change a dataset's policy. None keeps a field; "default" resets an allowance or cap.
+
+        named_caps changes the caps of the researchers that it names, and keeps the others.
+        """
+        if not isinstance(named_caps or {}, Mapping):
+            raise InvalidRequestError(f"named_caps must be a dict, got {quote_value(named_caps)}")
+        for name in named_caps or {}:
+            if not isinstance(name, str) or not MEMBER_NAME_PATTERN.fullmatch(name):
+                raise InvalidRequestError(
+                    f"no researcher can have the name {quote_value(name)}; give the lowercase name "
+                    "that requests and the ledger show"
+                )
         amounts = {
             "budget": budget,
             "escrow_allowance": escrow_allowance,
             "request_cap": request_cap,
             "researcher_cap": researcher_cap,
-        }
+        } | {NAMED_CAP_PREFIX + name: cap for name, cap in (named_caps or {}).items()}
         changes: owner_calls.PolicyChanges = {
             name: None if value == "default" else parse_epsilon(value, name, allow_zero=True)
             for name, value in amounts.items()

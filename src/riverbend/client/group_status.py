@@ -5,6 +5,12 @@ from collections.abc import Mapping
 from typing import Any
 
 from riverbend.protocol.calls import NodeStatus
+from riverbend.protocol.replica_status import REPLACEMENT_ADVICE
+
+_UNREACHABLE_PROBLEM = (
+    "It does not answer. Start it, or run `riverbend node check` on its machine; it then catches "
+    f"up by itself. {REPLACEMENT_ADVICE}"
+)
 
 
 def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, Any]]:
@@ -24,7 +30,7 @@ def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, 
             "lag": member and member.lag,
             **dict.fromkeys(("term", "applied_index", "version", "hub_silence_seconds")),
             "certificate_expires_on": None,
-            "problems": ["It does not answer."],
+            "problems": [_UNREACHABLE_PROBLEM],
         }
         if status:
             expiry = datetime.datetime.fromtimestamp(status.certificate_expires_at, datetime.UTC)

@@ -180,6 +180,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     escrow_used: Decimal
     request_cap: Decimal | None
     researcher_cap: Decimal | None
+    # By researcher, in place of researcher_cap.
+    named_caps: dict[str, Decimal]
 
     def compute_charge(self, epsilon: Decimal, run_count: int = 1) -> Decimal:
         """Return how much of limit run_count runs at epsilon take, under this accountant."""
@@ -212,6 +214,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         escrow_used=convert_cost(status, status.escrow_held + status.escrow_voided),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
+        named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
     )
 
 

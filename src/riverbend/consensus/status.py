@@ -5,7 +5,12 @@ from typing import Literal
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.records import DiskStatus
-from riverbend.protocol.replica_status import MemberStatus, ReplicaRole, ReplicaStatus
+from riverbend.protocol.replica_status import (
+    REPLACEMENT_ADVICE,
+    MemberStatus,
+    ReplicaRole,
+    ReplicaStatus,
+)
 
 _MemberState = Literal["active", "recovering", "stale", "unreachable", "unknown"]
 _STATES: dict[DiskStatus, _MemberState] = {
@@ -63,19 +68,14 @@ def describe_problem(core: RaftCore) -> str:
         f"Too few replicas remain to elect a leader safely: {len(active)} of {len(states)} are "
         f"known to have a current disk, and {majority} are needed."
     )
-    vouch_advice = (
-        f"run `riverbend node vouch` on the {majority - len(active)} recovering replica(s) with "
-        "the newest data. Whatever only the other disks held is then lost."
-    )
-    if len(stale) >= majority:
-        return (
-            f"{summary} The disks of {', '.join(stale)} are old, empty or damaged. Put their "
-            f"current disks back or, if those are gone, {vouch_advice}"
-        )
+    if unreachable:
+        # An unreachable replica can have the newest disk, so vouching now could lose data.
+        return f"{summary} Start or reconnect {', '.join(unreachable)}. {REPLACEMENT_ADVICE}"
     return (
-        f"{summary} Start or reconnect {', '.join(unreachable)}. If a machine is gone for good, "
-        "start its replica elsewhere under the same name and address with an empty data "
-        f"directory. As a last resort, {vouch_advice}"
+        f"{summary} The disks of {', '.join(stale)} are old, empty or damaged. Put their current "
+        "disks back or, if those are gone, run `riverbend node vouch` on the "
+        f"{majority - len(active)} recovering replica(s) with the newest data. Whatever only the "
+        "other disks held is then lost."
     )
 
 

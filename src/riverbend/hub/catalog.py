@@ -106,6 +106,8 @@ class Catalog:
             f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
             " AND (:state IS NULL OR requests.state = :state)"
             " AND (:author IS NULL OR author = :author)"
+            " AND (:search IS NULL OR instr(lower(author || char(10) || title), lower(:search))"
+            " OR instr(id, lower(:search)) = 1)"
             " AND (:decision IS NULL OR own.state = :decision)"
             " ORDER BY sequence DESC LIMIT :limit",
             msgspec.structs.asdict(call)

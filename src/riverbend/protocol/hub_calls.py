@@ -143,6 +143,8 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     # The id of a request: only older ones are listed.
     before: Name | None
     limit: PageSize
+    # A part of the author's name or of the title, in any case of ASCII letters, or an id's prefix.
+    search: Name | None = None
 
 
 class WithdrawRequest(Call[None], frozen=True):

@@ -1,6 +1,7 @@
 """The entries of an owner's permanent, hash-chained ledger, and the receipts that quote them."""
 
 import hashlib
+from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
@@ -9,9 +10,11 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.system.errors import InvalidRequestError
 
 GENESIS_HASH = bytes(32)
 DEFAULT_BUDGET = 10 * 10**9
+NAMED_CAP_PREFIX = "named_caps."
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -24,6 +27,39 @@ class Policy(msgspec.Struct, frozen=True):
     # The most that one request, or one researcher, may spend. None is no cap.
     request_cap: Count | None = None
     researcher_cap: Count | None = None
+    # By researcher, in place of researcher_cap. UNSET is not encoded, so the hash of a record
+    # from before this field stays the same.
+    named_caps: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_researcher_cap(self, researcher: str) -> int | None:
+        """Return the cap that applies to researcher."""
+        return (self.named_caps or {}).get(researcher, self.researcher_cap)
+
+    def get_field(self, name: str) -> object:
+        """Return the value of a field, or of one named cap, by its name in apply_changes."""
+        if name.startswith(NAMED_CAP_PREFIX):
+            return (self.named_caps or {}).get(name.removeprefix(NAMED_CAP_PREFIX))
+        return getattr(self, name)
+
+    def apply_changes(self, changes: Mapping[str, object]) -> "Policy":
+        """Return the policy with some fields replaced. NAMED_CAP_PREFIX + NAME is one named cap."""
+        fields = msgspec.structs.asdict(self)
+        caps = dict(fields.pop("named_caps") or {})
+        for name, value in changes.items():
+            if name.startswith(NAMED_CAP_PREFIX):
+                caps[name.removeprefix(NAMED_CAP_PREFIX)] = value
+            elif name == "named_caps" and isinstance(value, dict | msgspec.UnsetType):
+                caps = dict(value or {})
+            elif name in fields:
+                fields[name] = value
+            else:
+                raise InvalidRequestError(f"a policy has no field {name!r}")
+        if caps := {name: caps[name] for name in sorted(caps) if caps[name] is not None}:
+            fields["named_caps"] = caps
+        try:
+            return msgspec.convert(fields, Policy)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"invalid policy: {error}") from None
 
     def get_escrow_allowance(self) -> int:
         """Return the allowance with its default resolved."""

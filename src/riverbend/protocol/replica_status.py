@@ -5,6 +5,10 @@ from typing import Literal
 import msgspec
 
 ReplicaRole = Literal["leader", "follower", "candidate", "recovering", "joining", "removed"]
+REPLACEMENT_ADVICE = (
+    "If a machine is gone for good, start its replica elsewhere under the same name and address "
+    "with an empty data directory."
+)
 
 
 class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -25,6 +25,7 @@ _MULTILINE_PATTERN = rf"[{_CONTROLS}{_INVISIBLES}]"
 _PROSE_PATTERN = rf"[{_CONTROLS}]"
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
 _MAX_QUOTED_LENGTH = 60
+MEMBER_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
 
 
 def check_visible_text(text: str, name: str, *, multiline: bool = False) -> None:

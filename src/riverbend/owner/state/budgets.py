@@ -23,6 +23,7 @@ CREATE TABLE spending (
     PRIMARY KEY (dataset, year, scope, key)
 ) WITHOUT ROWID;
 """
+MAX_NAMED_CAP_COUNT = 200
 # This keeps escrow_voided within a Count.
 _MAX_FORFEITED_COST = 2**61
 
@@ -92,12 +93,9 @@ class Budgets:
     def change_policy(self, author: str, dataset: str, changes: PolicyChanges) -> None:
         """Change the named fields of a dataset's policy."""
         budget = self.get_budget(dataset)
-        if unknown_fields := changes.keys() - set(Policy.__struct_fields__):
-            raise InvalidRequestError(f"a policy has no field {min(unknown_fields)!r}")
-        try:
-            policy = msgspec.convert(msgspec.structs.asdict(budget.policy) | changes, Policy)
-        except msgspec.ValidationError as error:
-            raise InvalidRequestError(f"invalid policy: {error}") from None
+        policy = budget.policy.apply_changes(changes)
+        if len(policy.named_caps or ()) > MAX_NAMED_CAP_COUNT:
+            raise InvalidRequestError(f"a policy may have at most {MAX_NAMED_CAP_COUNT} named caps")
         for name, value in changes.items():
             if isinstance(value, int):
                 validate_epsilon(value, name, allow_zero=True)
@@ -114,11 +112,11 @@ class Budgets:
     def repeat_change(self, entry: PolicyEntry) -> None:
         """Apply an entry's changed fields over a recovered policy. A lowered budget stands."""
         budget = self.get_budget(entry.dataset)
-        changes = {name: getattr(entry.policy, name) for name in entry.changed_fields}
+        changes = {name: entry.policy.get_field(name) for name in entry.changed_fields}
         if budget.debit_count:
             changes.pop("accountant", None)
         if changes:
-            policy = msgspec.structs.replace(budget.policy, **changes)
+            policy = budget.policy.apply_changes(changes)
             self.record_policy(
                 PolicyEntry(entry.author, entry.dataset, self.year, policy, tuple(changes))
             )

@@ -71,7 +71,7 @@ class ReleaseRule:
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
-            ("researcher", run.researcher, policy.researcher_cap),
+            ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
         ):
             if cap is not None:
                 spent = self._budgets.get_spending(budget, scope, key)
