@@ -78,6 +78,9 @@ class ReplicaProcess:
     def get_role(self):
         return self.call("get_status")["role"]
 
+    def get_addresses(self):
+        return {item["name"]: item["address"] for item in self.call("get_status")["members"]}
+
     def wait_until_active(self):
         wait_until(lambda: self.get_role() in ("leader", "follower"))
 

@@ -8,7 +8,7 @@ class RecordingConnection:
         self.pings = []
         self.close_error = None
 
-    def call(self, body):
+    def ping(self):
         self.pings.append(asyncio.get_running_loop().create_future())
         return self.pings[-1]
 

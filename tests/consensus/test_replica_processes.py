@@ -11,7 +11,9 @@ import pytest
 
 from riverbend.consensus import messages, peers
 from riverbend.consensus.replica import FATAL_EXIT_CODE
+from riverbend.deploy.addresses import choose_addresses
 from riverbend.protocol.encoding import encode
+from riverbend.system.configuration import Member
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -273,6 +275,64 @@ def test_slow_syncs_and_applies_keep_the_leader(group, fault, count):
     second.call("put_values", "key", count, 100, count > 10)
     check_agreement(group, count)
     assert group.get_terms() == terms
+
+
+def test_leader_answers_during_a_sync_that_never_ends(group):
+    leader, second, _ = group.sort_by_role()
+    terms = group.get_terms()
+    leader.call("delay_syncs", 3600)
+    second.call("put_value", "key", 1)
+    assert {second.call("get_status")["term"]} == terms
+    assert leader.call("get_value", "key") == 1
+
+
+def test_mistyped_addition_is_refused_with_its_cause_and_blocks_no_other(group):
+    leader, second, third = group.sort_by_role()
+    joiner, member = group.start_joining_replica()
+    assert joiner.get_role() == "joining"
+    leader.send_command("add_member", member | {"peer_address": choose_addresses(1)[0]})
+    third.send_command("add_member", member | {"name": "hub-44"})
+    with pytest.raises(InvalidRequestError, match="cannot connect to"):
+        leader.read_reply()
+    second.call("add_member", member)
+    with pytest.raises(InvalidRequestError, match="is hub-4, expected hub-44"):
+        third.read_reply()
+    check_agreement(group, 0)
+
+
+def test_learner_serves_and_counts_toward_no_majority(group):
+    leader, second, third = group.sort_by_role()
+    learner, member = group.start_joining_replica()
+    assert learner.get_role() == "joining"
+    second.call("add_member", member | {"is_learner": True})
+    wait_until(lambda: learner.get_role() == "learner")
+    third.stop()
+    learner.call("put_value", "key", 1)
+    assert learner.call("get_value", "key") == 1
+    second.stop()
+    with pytest.raises(UnavailableError):
+        leader.call("put_value", "refused", 1, 1)
+
+
+def test_all_replicas_move_to_new_addresses_after_a_membership_change(group):
+    leader, second, third = group.sort_by_role()
+    joiner, member = group.start_joining_replica()
+    assert joiner.get_role() == "joining"
+    leader.call("add_member", member)
+    leader.call("remove_member", third.name)
+    leader.call("put_value", "before", 1)
+    replicas = [leader, second, joiner]
+    addresses = dict(zip((item.name for item in replicas), choose_addresses(3), strict=True))
+    moved = {name: Member(name, address, address) for name, address in addresses.items()}
+    group.stop()
+    for replica in replicas:
+        members = [moved.get(item.name, item) for item in replica.config.members]
+        replica.config = msgspec.structs.replace(replica.config, members=members)
+        replica.start()
+    joiner.call("put_value", "after", 2)
+    check_agreement(group, 2)
+    for replica in replicas:
+        wait_until(lambda replica=replica: replica.get_addresses() == addresses)
 
 
 def test_election_completes_with_slow_syncs(group):

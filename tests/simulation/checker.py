@@ -30,7 +30,7 @@ class SafetyChecker:
         self._commit_indexes = {}
         self._last_indexes = {}
         # As of the previous flush, since a leader commits before it appends a membership change.
-        self._member_names = {}
+        self._voter_names = {}
 
     def observe_start(self, replica):
         is_stale = replica.node.core.disk_status is DiskStatus.STALE
@@ -45,7 +45,7 @@ class SafetyChecker:
             self.on_transition(replica)
         if core.commit_index != self._commit_indexes[replica.name]:
             self._check_commits(core)
-        self._member_names[replica.name] = core.member_names
+        self._voter_names[replica.name] = [m.name for m in core.members if not m.is_learner]
         for _, message in effects.outgoing:
             if description := _COUNTED_MESSAGES.get(type(message)):
                 self._path_counts[description] += 1
@@ -68,6 +68,9 @@ class SafetyChecker:
 
     def _check_new_leader(self, core):
         assert core.term not in self._leaderships, f"two leaders in term {core.term}"
+        assert not any(m.is_learner and m.name == core.name for m in core.members), (
+            "a learner leads"
+        )
         self._leaderships[core.term] = core.leadership
         is_active = core.disk_status is DiskStatus.ACTIVE
         self._path_counts["election" if is_active else "election of a recovering replica"] += 1
@@ -86,12 +89,13 @@ class SafetyChecker:
         for index in range(max(previous_index, base.index) + 1, core.commit_index + 1):
             entry = core.log.get_entry(index)
             if index > len(self.committed):
-                self._last_commit = (entry, self._member_names[core.name])
+                self._last_commit = (entry, self._voter_names[core.name])
                 self._check_durability()
                 self.committed.append((entry, core.term))
                 if entry.members:
                     self.members = entry.members
                     self._path_counts["membership change"] += 1
+                    self._path_counts["learner"] += any(item.is_learner for item in entry.members)
             assert self.committed[index - 1][0] == entry, f"two entries committed at {index}"
 
     def _check_durability(self):

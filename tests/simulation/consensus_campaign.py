@@ -32,6 +32,7 @@ RARE_PATHS = (
     "election of a recovering replica",
     "empty disk",
     "leadership transfer",
+    "learner",
     "log truncation",
     "membership change",
     "old disk",

@@ -32,7 +32,8 @@ class FaultInjector:
         self._blocked_links = set()
         member_count = len(group.get_members())
         self._min_member_count = min(member_count, 3) if changes_membership else member_count
-        self._joining_member = None
+        # By is_learner, so a voter and a learner may be joining at once.
+        self._joining_members = {}
         self._reaction_probability = self._random.choice([0, 0.1, 0.4])
         self._max_outage_seconds = self._random.choice([0.1, 1.0, 4.0])
         base_weights = {
@@ -137,7 +138,7 @@ class FaultInjector:
         self._random.choice([self._crash_replica, self._cut_power])(replica)
 
     def _pause_replica(self, replica):
-        replica.pause()
+        replica.pause(answers_probes=self._simulation.draw_chance(0.3))
         self._undo_later(replica.resume)
 
     def _block_links(self, senders, receivers):
@@ -183,20 +184,21 @@ class FaultInjector:
             replica.schedule(0, replica.node.core.leadership.start_transfer)
 
     def _change_membership(self, replica):
-        """Request an addition or a removal. The newest min_member_count members always stay."""
+        """Request an addition or a removal. The newest min_member_count voters always stay."""
         group = self._group
-        members = group.checker.members
-        if self._joining_member in members:
-            self._joining_member = None
-        if len(members) > self._min_member_count and self._simulation.draw_chance(0.6):
-            surplus_count = len(members) - self._min_member_count
-            name = self._random.choice(members[:surplus_count]).name
+        is_learner = self._simulation.draw_chance(0.3)
+        members = [item for item in group.checker.members if item.is_learner == is_learner]
+        min_count, max_count = (0, 2) if is_learner else (self._min_member_count, 5)
+        if self._joining_members.get(is_learner) in members:
+            del self._joining_members[is_learner]
+        if len(members) > min_count and self._simulation.draw_chance(0.6):
+            name = self._random.choice(members[: len(members) - min_count]).name
             replica.change_membership(name, None, lambda result, error: None)
-        elif len(members) < 5:
-            if self._joining_member is None:
-                new_replica, self._joining_member = group.create_joining_replica()
+        elif len(members) < max_count:
+            if is_learner not in self._joining_members:
+                joiner, self._joining_members[is_learner] = group.create_joining_replica(is_learner)
                 if self.on_new_replica:
-                    self.on_new_replica(new_replica)
-                new_replica.start()
-            member = self._joining_member
+                    self.on_new_replica(joiner)
+                joiner.start()
+            member = self._joining_members[is_learner]
             replica.change_membership(member.name, member, lambda result, error: None)

@@ -27,16 +27,16 @@ class SimulatedGroup:
         self.checker.members = members
         self.replicas = {item.name: SimulatedReplica(self, item.name, members) for item in members}
 
-    def _create_member(self, number):
-        return Member(f"{self.name}-{number}", "", "")
+    def _create_member(self, number, is_learner=False):
+        return Member(f"{self.name}-{number}", "", "", is_learner)
 
     def start(self):
         for replica in self.replicas.values():
             replica.start()
 
-    def create_joining_replica(self):
+    def create_joining_replica(self, is_learner=False):
         """Return a replica that is not started and not a member, and its Member."""
-        member = self._create_member(len(self.replicas) + 1)
+        member = self._create_member(len(self.replicas) + 1, is_learner)
         self.replicas[member.name] = SimulatedReplica(self, member.name, ())
         return self.replicas[member.name], member
 

@@ -62,8 +62,8 @@ CONSENSUS_BUGS = {
     "n - 1 votes without an active majority": (
         Election,
         "is_unanimous",
-        "< len(self.member_names):",
-        "< len(self.member_names) - 1:",
+        "< len(self.voter_names):",
+        "< len(self.voter_names) - 1:",
     ),
     "counting a voter that restarted": (
         Election,
@@ -73,10 +73,11 @@ CONSENSUS_BUGS = {
     ),
     "recovering voters forming a majority": (
         Election,
-        "has_active_majority",
+        "may_lack_entries",
         "self._count_grants(DiskStatus.ACTIVE)",
         "len(self.grants)",
     ),
+    "learners voting": (RaftCore, "_update_members", " if not item.is_learner", ""),
     "voting twice in a term": (RaftCore, "_handle_vote_request", "not self._vote and", ""),
     "voting for a less complete log": (RaftCore, "_compare_log", "(other_key < own_key)", "0"),
     "recovering replicas committing": (

@@ -37,6 +37,7 @@ class SimulatedReplica:
         self.is_deferrable = lambda _: False
         self._founding_members = founding_members
         self._paused_events = None
+        self._answers_probes = True
         self._crash_countdown = math.inf
         self._on_crash_point = None
 
@@ -152,8 +153,10 @@ class SimulatedReplica:
             self._simulation.path_counts[f"crash {description}"] += 1
             raise SimulatedCrashError
 
-    def pause(self):
+    def pause(self, answers_probes=False):
+        """Stop the process or, with answers_probes, only its event loop."""
         if self.is_running and self._paused_events is None:
+            self._answers_probes = answers_probes
             self._paused_events = []
 
     def resume(self):
@@ -197,6 +200,17 @@ class SimulatedReplica:
         if self.node:
             self.run_event(self.node.handle_message, sender, message)
 
+    def receive_probe(self, sender, _):
+        if self._paused_events is not None and not self._answers_probes:
+            self._paused_events.append((self.receive_probe, (sender, None)))
+        elif self.node:
+            deliver = self._group.replicas[sender].receive_probe_response
+            self._simulation.network.send(self.name, sender, deliver, None)
+
+    def receive_probe_response(self, sender, _):
+        if self.node:
+            self.run_event(self.node.core.handle_probe_response, sender)
+
     def _handle_timer(self, timer_time):
         if timer_time == self._timer_time:
             self._timer_time = None
@@ -219,6 +233,9 @@ class SimulatedReplica:
             self.pass_crash_point("before a send")
             deliver = self._group.replicas[receiver].receive_message
             self._simulation.network.send(self.name, receiver, deliver, message)
+        if target := effects.probe_target:
+            deliver = self._group.replicas[target].receive_probe
+            self._simulation.network.send(self.name, target, deliver, None)
         if effects.snapshot_source and not self._is_fetching:
             self._is_fetching = True
             delay_seconds = self._simulation.random.expovariate(5)

@@ -12,6 +12,7 @@ from riverbend.consensus.core import DivergedError
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import (
+    CONTACT_TIMEOUT_SECONDS,
     DEFERRED_APPEND_SECONDS,
     HEARTBEAT_SECONDS,
     SUBSCRIPTION_SECONDS,
@@ -279,7 +280,9 @@ def test_leader_that_can_only_send_steps_down():
     scenario = Scenario(3)
     leader, second, third = scenario.replicas
     scenario.network.partition([second.name, third.name], [leader.name], is_one_way=True)
-    scenario.commit_write(second)
+    key = scenario.send_write(second)
+    scenario.run_for(CONTACT_TIMEOUT_SECONDS + HEARTBEAT_SECONDS)
+    assert scenario.is_acknowledged(key)
     assert not leader.is_leader
 
 

@@ -62,10 +62,13 @@ def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputF
 
 @command.command("add")
 @click.argument("text", metavar="NAME=HOST:PORT", help="As given to `node init --member`.")
+@click.option(
+    "--learner", "is_learner", is_flag=True, help="A hub machine that serves calls but never votes."
+)
 @profile_option
-def add_member(text: str, profile: Path) -> None:
+def add_member(text: str, is_learner: bool, profile: Path) -> None:
     """Add a running replica that was configured with `node init --joining`."""
-    member = parse_member(text)
+    member = parse_member(text, is_learner)
     with connect(profile) as client, show_progress(f"Waiting for {member.name} to catch up"):
         client.add_member(member)
     print_text(f"{member.name} is a member. Add {member.address} to the group's users' profiles.")

@@ -8,6 +8,7 @@ The core performs no I/O. Its driver feeds it events and carries out its effects
 - Entries through commit_index may be applied.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from functools import partial
 
 from riverbend.consensus import messages, timing
 from riverbend.consensus.election import Election
+from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.records import (
@@ -102,10 +104,13 @@ class RaftCore:
         self.synced_index = self.log.last_index
         self.leader: str | None = None
         self.leadership: Leadership | None = None
+        # An election stays open during later pre-votes, since a slow disk delays its votes.
         self.election: Election | None = None
-        self.is_removed = False
+        self._pre_vote: Election | None = None
+        self._is_vote_unsynced = False
+        self.is_removed = self.is_member = False
         self.members: tuple[Member, ...] = ()
-        self.member_names: tuple[str, ...] = ()
+        self.voter_names: tuple[str, ...] = ()
         # The disk status and the time of each peer's last message.
         self.contacts: dict[str, tuple[DiskStatus, float]] = {}
         self.outbox: list[tuple[str, messages.Message]] = []
@@ -113,6 +118,9 @@ class RaftCore:
         self.local_messages: deque[messages.Message] = deque()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
         self.snapshot_source: str | None = None
+        # The leader that the driver should probe. The driver clears it.
+        self.probe_target: str | None = None
+        self._probe = LeaderProbe(clock)
         # The log equals the current leader's through this index.
         self._verified_index = 0
         self._leader_contact_time = 0.0
@@ -164,7 +172,8 @@ class RaftCore:
 
     def _update_members(self) -> None:
         self.members = self.log.memberships[-1].members or self._founding_members
-        self.member_names = tuple(member.name for member in self.members)
+        self.voter_names = tuple(item.name for item in self.members if not item.is_learner)
+        self.is_member = any(member.name == self.name for member in self.members)
 
     def take_write_batch(self) -> WriteBatch | None:
         """Return all unwritten changes as one batch, unless a batch is still being synced."""
@@ -248,24 +257,47 @@ class RaftCore:
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
         self._schedule_campaign(self._draw_random() * timing.CAMPAIGN_RETRY_SECONDS)
 
+    def _get_campaign_time(self) -> float:
+        return self._campaign_time + self._is_campaign_extended * self.clock.extension_seconds
+
+    def _get_probe_time(self) -> float:
+        is_probing = self.leader and self.name in self.voter_names
+        return self._probe.get_due_time() if is_probing else math.inf
+
     def get_tick_delay(self) -> float:
         """Return the number of seconds after which tick is due."""
         if self.leadership:
             due_time = self.leadership.heartbeat_time
         else:
-            due_time = self._campaign_time
-            if self._is_campaign_extended:
-                due_time += self.clock.extension_seconds
+            due_time = min(self._get_campaign_time(), self._get_probe_time())
         return max(0.0, min(due_time - self.clock.now, timing.MAX_TICK_SECONDS))
 
     def tick(self) -> None:
         """Act on the timeouts that have expired."""
+        now = self.clock.now
         if self.leadership:
             if not self.leadership.has_quorum():
                 self.leadership = self.leader = None
                 self._restart_election_timer()
-        elif self.get_tick_delay() == 0:
+        elif now >= self._get_campaign_time():
             self._start_pre_vote()
+        elif now >= self._get_probe_time():
+            if self._probe.sent_time is None:
+                self._probe.sent_time, self.probe_target = now, self.leader
+            else:
+                self._probe.is_overdue = True
+                self._schedule_first_campaign()
+
+    def handle_probe_response(self, name: str) -> None:
+        """Record that the leader's process runs. Only a heartbeat shows that it still leads."""
+        probe = self._probe
+        if name != self.leader or probe.sent_time is None:
+            return
+        self.clock.observe_delay(self.clock.now - probe.sent_time)
+        if probe.is_overdue:
+            self._pre_vote = None
+            self._restart_election_timer()
+        probe.record_contact()
 
     def handle_peer_connected(self) -> None:
         """Campaign soon if no leader is known or expected, since a quorum may now exist."""
@@ -275,9 +307,12 @@ class RaftCore:
     def handle_peer_disconnected(self, name: str) -> None:
         """Suspect a leader whose connection has closed. The pre-vote refutes a wrong suspicion."""
         if name == self.leader and not self.leadership:
+            self._schedule_first_campaign()
             self.leader = None
-            rank = sum(other != name and other < self.name for other in self.member_names)
-            self._schedule_campaign((rank + 0.25) * timing.CAMPAIGN_STAGGER_SECONDS)
+
+    def _schedule_first_campaign(self) -> None:
+        rank = sum(name != self.leader and name < self.name for name in self.voter_names)
+        self._schedule_campaign((rank + 0.25) * timing.CAMPAIGN_STAGGER_SECONDS)
 
     # Elections
 
@@ -288,36 +323,57 @@ class RaftCore:
         self._vote = ""
         self._is_dirty = True
         self._verified_index = 0
-        self.leader = self.leadership = self.election = None
+        self._is_vote_unsynced = False
+        self.leader = self.leadership = self.election = self._pre_vote = None
+
+    def _cast_vote(self, candidate_name: str) -> None:
+        """The election timeout counts from the vote's sync. Until then no other campaign counts."""
+
+        def finish_vote() -> None:
+            self._is_vote_unsynced = False
+            if not self.leader and self._is_campaign_extended:
+                self._restart_election_timer()
+
+        self._vote = candidate_name
+        self._is_dirty = self._is_vote_unsynced = True
+        self._pre_vote = None
+        self._restart_election_timer()
+        self._run_after_sync(finish_vote)
 
     def _start_pre_vote(self) -> None:
-        self.leader = self.election = None
+        if self._is_vote_unsynced and not self.leader:
+            self._restart_election_timer()
+            return
+        if not self.clock.is_recent(self._leader_contact_time, timing.ELECTION_TIMEOUT_SECONDS):
+            self.leader = None
         retry_seconds = self._campaign_retry_seconds
         self._campaign_retry_seconds = min(2 * retry_seconds, timing.ELECTION_TIMEOUT_SECONDS)
         self._schedule_campaign(retry_seconds * (1 + self._draw_random()))
-        if self.name in self.member_names:
-            self._count_own_vote(self._request_votes(is_pre_vote=True))
+        if self.name in self.voter_names:
+            self._pre_vote = self._request_votes(is_pre_vote=True)
+            self._count_own_vote(self._pre_vote)
+        elif self.is_member:
+            # A learner counts no responses. They only tell it whether it has been removed.
+            self._request_votes(is_pre_vote=True)
 
     def _start_election(self, prior_nonces: dict[str, int], starts_epoch: bool = False) -> None:
         self._enter_term(self.term + (_TERMS_PER_EPOCH if starts_epoch else 1))
-        self._vote = self.name
-        self._restart_election_timer()
+        self._cast_vote(self.name)
         # The requests need not wait for the disk, because no later process has this election id.
-        election = self._request_votes(is_pre_vote=False)
+        election = self.election = self._request_votes(is_pre_vote=False)
         election.prior_nonces = prior_nonces
         self._run_after_sync(partial(self._count_own_vote, election))
 
     def _request_votes(self, is_pre_vote: bool) -> Election:
         election_id = self.draw_id()
-        self.election = Election(election_id, is_pre_vote, self.name, self.member_names)
         last_position = self.log.get_last_position()
-        for name in self.member_names:
+        for name in self.voter_names:
             if name != self.name:
                 self.send(name, messages.VoteRequest(election_id, is_pre_vote, last_position))
-        return self.election
+        return Election(election_id, is_pre_vote, self.name, self.voter_names)
 
     def _count_own_vote(self, election: Election) -> None:
-        if election is self.election:
+        if election is self.election or election is self._pre_vote:
             self._count_vote(election, self.name, self.nonce, self.disk_status)
 
     def _count_vote(
@@ -330,7 +386,7 @@ class RaftCore:
         if election.is_pre_vote:
             self._start_election(election.get_nonces(), election.may_lack_entries())
             return
-        self.election = None
+        self.election = self._pre_vote = None
         self.leader = self.name
         self.is_removed = False
         self.leadership = Leadership(self, {} if has_active_majority else election.get_nonces())
@@ -346,35 +402,45 @@ class RaftCore:
             self.handle_peer_disconnected(sender)
         has_leader = bool(self.leadership) or (
             self.leader is not None
+            and not self._probe.is_overdue
             and self.clock.is_recent(self._leader_contact_time, timing.LEADER_STICKINESS_SECONDS)
         )
         comparison = self._compare_log(request.last_position)
-        is_granted = comparison >= 0 and not has_leader
+        member = next((item for item in self.members if item.name == sender), None)
+        is_learner = bool(member and member.is_learner)
+        is_election_due = not (has_leader or self._is_vote_unsynced or is_learner)
+        is_granted = is_election_due and comparison >= 0
         # Of two simultaneous pre-candidates one yields, which avoids a split vote.
-        is_preferred = comparison > 0 or sender < self.name
-        if is_granted and is_preferred and self.election and self.election.is_pre_vote:
-            self.election = None
-        is_removed = bool(self.leadership) and sender not in self.member_names
+        if is_granted and (comparison > 0 or sender < self.name):
+            self._pre_vote = None
+        elif is_election_due and comparison < 0 and not self.election:
+            # The sender would vote for this replica now, though it may have refused a moment ago.
+            self._campaign_without_delay(sender)
+        is_removed = bool(self.leadership) and not member
         self.send(sender, messages.VoteResponse(request.election_id, is_granted, is_removed))
+
+    def _campaign_without_delay(self, voter_name: str) -> None:
+        if self._pre_vote:
+            position = self.log.get_last_position()
+            self.send(voter_name, messages.VoteRequest(self._pre_vote.election_id, True, position))
+        elif not self._is_campaign_extended:
+            self._schedule_campaign(0)
 
     def _handle_vote_request(self, sender: str, request: messages.VoteRequest) -> None:
         # A vote is never repeated: the candidate may have lost its disk after it led this term.
         is_granted = not self._vote and self._compare_log(request.last_position) >= 0
         if is_granted:
-            self._vote = sender
-            self._is_dirty = True
-            self.election = None
-            self._restart_election_timer()
+            self._cast_vote(sender)
         self._send_after_sync(sender, messages.VoteResponse(request.election_id, is_granted))
 
     def _handle_vote_response(self, sender: str, response: messages.VoteResponse) -> None:
-        election = self.election
-        if not election or election.election_id != response.election_id:
+        self.is_removed |= response.is_removed and not self.leader
+        elections = (self.election, self._pre_vote)
+        election = next((e for e in elections if e and e.election_id == response.election_id), None)
+        if not election:
             return
         if response.is_granted:
             self._count_vote(election, sender, response.nonce, response.disk_status)
-        elif response.is_removed:
-            self.is_removed = True
         elif not election.is_pre_vote:
             # The vote may be split, so the full election timeout would be wasted.
             self._schedule_campaign(self._campaign_retry_seconds * (0.5 + self._draw_random()))
@@ -412,7 +478,7 @@ class RaftCore:
             self._follow_leader(sender)
             self.activate()
             self._send_after_sync(sender, messages.HeartbeatResponse(0))
-        elif isinstance(message, messages.TimeoutNow) and self.name in self.member_names:
+        elif isinstance(message, messages.TimeoutNow) and self.name in self.voter_names:
             self._start_election({})
         elif isinstance(message, messages.Diverged):
             raise DivergedError
@@ -431,7 +497,8 @@ class RaftCore:
             silence_seconds = self.clock.now - self._leader_contact_time
             self.clock.observe_delay(silence_seconds - timing.HEARTBEAT_SECONDS)
         self.leader = leader
-        self.election = None
+        self.election = self._pre_vote = None
+        self._probe.record_contact()
         self.is_removed = False
         self._leader_contact_time = self.clock.now
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS

@@ -12,12 +12,12 @@ def get_majority(member_count: int) -> int:
 
 @dataclass(slots=True)
 class Election:
-    """A pre-vote or a vote among member_names, including the candidate."""
+    """A pre-vote or a vote among voter_names, including the candidate."""
 
     election_id: int
     is_pre_vote: bool
     candidate_name: str
-    member_names: tuple[str, ...]
+    voter_names: tuple[str, ...]
     # The nonce and disk status of each member that has granted its vote.
     grants: dict[str, tuple[int, DiskStatus]] = field(default_factory=dict)
     # The nonces from the pre-vote, which all predate this election.
@@ -39,7 +39,7 @@ class Election:
 
     def may_lack_entries(self) -> bool:
         """Return whether too few voters are active to prove that no committed entry is lost."""
-        return self._count_grants(DiskStatus.ACTIVE) < get_majority(len(self.member_names))
+        return self._count_grants(DiskStatus.ACTIVE) < get_majority(len(self.voter_names))
 
     def is_unanimous(self) -> bool:
         """Return whether the candidate may lead although no majority is active.
@@ -48,8 +48,8 @@ class Election:
         intact log. A voter that restarted during the election does not count: it may have
         forgotten a later term, which the earlier voters entered after they had voted.
         """
-        if len(self.grants) < len(self.member_names):
+        if len(self.grants) < len(self.voter_names):
             return False
         if not self.is_pre_vote and self.get_nonces() != self.prior_nonces:
             return False
-        return self._count_grants(DiskStatus.STALE) < get_majority(len(self.member_names))
+        return self._count_grants(DiskStatus.STALE) < get_majority(len(self.voter_names))

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 MAX_APPEND_BYTES = 2**20
 MAX_IN_FLIGHT_BYTES = 32 * 2**20
-MAX_MEMBER_COUNT = 7
+MAX_VOTER_COUNT, MAX_MEMBER_COUNT = 7, 32
 # A membership request is dropped if its sender has not repeated it for this long.
 _MEMBERSHIP_EXPIRY_SECONDS = 3.0
 
@@ -63,8 +63,8 @@ class Leadership:
 
     def __init__(self, core: "RaftCore", unanimous_nonces: dict[str, int]) -> None:
         self.followers: dict[str, Progress] = {}
-        # A replica that is catching up before it is added. It counts toward nothing.
-        self.learner: Member | None = None
+        # The replicas that are catching up before they are added. They count toward nothing.
+        self.joiners: tuple[Member, ...] = ()
         self.first_index = core.log.last_index + 1
         self.heartbeat_time = core.clock.now
         self._core = core
@@ -96,9 +96,7 @@ class Leadership:
 
     def _update_followers(self) -> None:
         core = self._core
-        names = [name for name in core.member_names if name != core.name]
-        if self.learner:
-            names.append(self.learner.name)
+        names = [item.name for item in (*core.members, *self.joiners) if item.name != core.name]
         self.followers = {
             name: self.followers.get(name)
             or Progress(core.log.last_index + 1, core.clock.now, awaited_index=self.first_index)
@@ -115,11 +113,11 @@ class Leadership:
         return min(indexes, default=self._core.log.last_index)
 
     def _get_active_voters(self) -> dict[str, Progress]:
-        member_names = self._core.member_names
+        voter_names = self._core.voter_names
         return {
             name: progress
             for name, progress in self.followers.items()
-            if progress.is_active and name in member_names
+            if progress.is_active and name in voter_names
         }
 
     def _find_majority_value(self, own_value: int, follower_values: list[int]) -> int:
@@ -127,18 +125,18 @@ class Leadership:
         core = self._core
         if core.disk_status is DiskStatus.ACTIVE:
             follower_values.append(own_value)
-        majority = get_majority(len(core.member_names))
+        majority = get_majority(len(core.voter_names))
         return sorted(follower_values)[-majority] if len(follower_values) >= majority else 0
 
     def has_quorum(self) -> bool:
         """Return whether a majority is reachable, and active or about to become so."""
-        member_names = self._core.member_names
+        voter_names = self._core.voter_names
         follower_count = sum(
             progress.is_active or progress.nonce in (0, self._unanimous_nonces.get(name))
             for name, progress in self.followers.items()
-            if name in member_names and self.is_reachable(progress)
+            if name in voter_names and self.is_reachable(progress)
         )
-        return follower_count + 1 >= get_majority(len(member_names))
+        return follower_count + 1 >= get_majority(len(voter_names))
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
         """Handle a message of this term, from a follower or from the leader's own replica."""
@@ -230,7 +228,7 @@ class Leadership:
             self._advance_membership()
         is_heartbeat_due = core.clock.now >= self.heartbeat_time
         if is_heartbeat_due or self._has_new_reads:
-            self._send_heartbeats()
+            self._send_heartbeats(includes_learners=is_heartbeat_due)
         if is_heartbeat_due:
             self.heartbeat_time = core.clock.now + HEARTBEAT_SECONDS
             self._announced_index = core.commit_index
@@ -251,7 +249,7 @@ class Leadership:
             for name, progress in self.followers.items():
                 self._send_activation(name, progress)
 
-    def _send_heartbeats(self) -> None:
+    def _send_heartbeats(self, includes_learners: bool) -> None:
         core = self._core
         self._read_round += 1
         self._has_new_reads = False
@@ -263,7 +261,10 @@ class Leadership:
             for progress in self.followers.values()
         )
         for name in self.followers:
-            core.send(name, messages.Heartbeat(self._read_round, commit_position, expects_response))
+            if includes_learners or name in core.voter_names:
+                core.send(
+                    name, messages.Heartbeat(self._read_round, commit_position, expects_response)
+                )
 
     def _choose_spare_followers(self) -> None:
         """Mark the active followers that are not needed for a majority.
@@ -274,7 +275,7 @@ class Leadership:
         followers.sort(key=lambda progress: (-progress.match_index, progress.is_spare))
         for progress in self.followers.values():
             progress.is_spare = False
-        for progress in followers[get_majority(len(self._core.member_names)) - 1 :]:
+        for progress in followers[get_majority(len(self._core.voter_names)) - 1 :]:
             progress.is_spare = True
 
     def _may_defer_appends(self) -> bool:
@@ -422,7 +423,7 @@ class Leadership:
 
     def _advance_membership(self) -> None:
         core = self._core
-        learner = None
+        joiners: dict[str, Member] = {}
         for key, (request, receipt_time) in list(self._membership_requests.items()):
             membership_index = core.log.memberships[-1].index
             if not core.clock.is_recent(receipt_time, _MEMBERSHIP_EXPIRY_SECONDS):
@@ -436,9 +437,11 @@ class Leadership:
                 del self._membership_requests[key]
             elif request.new_member is None:
                 self._remove_member(request.name)
-            elif learner is None:
-                learner = self._add_member(request.new_member)
-        self.learner = learner if learner and learner.name not in core.member_names else None
+            elif self._has_joined(request.new_member):
+                self._append_entry(members=(*core.members, request.new_member))
+            else:
+                joiners[request.name] = request.new_member
+        self.joiners = tuple(joiners.values())
         self._update_followers()
 
     def _get_membership_outcome(self, request: messages.MembershipRequest) -> str | None:
@@ -452,15 +455,17 @@ class Leadership:
             if is_known and not self._keeps_majority_without(request.name):
                 return f"without {request.name}, no majority of the members would be active"
         elif existing:
-            return f"{request.name} is already a member, with other addresses"
+            return f"{request.name} is already a member, with other addresses or another role"
         elif len(core.members) >= MAX_MEMBER_COUNT:
             return f"a group has at most {MAX_MEMBER_COUNT} members"
+        elif len(core.voter_names) >= MAX_VOTER_COUNT and not request.new_member.is_learner:
+            return f"a group has at most {MAX_VOTER_COUNT} voting members"
         return None
 
     def _keeps_majority_without(self, name: str) -> bool:
         core = self._core
         remaining_names = {core.name, *self.get_successors()} - {name}
-        return len(remaining_names) >= get_majority(len(core.members) - 1)
+        return len(remaining_names) >= get_majority(len(set(core.voter_names) - {name}))
 
     def _remove_member(self, name: str) -> None:
         core = self._core
@@ -472,15 +477,12 @@ class Leadership:
         else:
             self._append_entry(members=tuple(item for item in core.members if item.name != name))
 
-    def _add_member(self, member: Member) -> Member | None:
-        """Add a learner that has become active. Return it if it must catch up further.
+    def _has_joined(self, member: Member) -> bool:
+        """Return whether a joiner has become active, and so can be added.
 
         Adding it earlier would enlarge the majority that has to commit its rejoin entry.
         """
         progress = self.followers.get(member.name)
-        if member != self.learner or not progress:
-            return member
-        if not progress.is_active or not progress.match_index or not self.is_reachable(progress):
-            return member
-        self._append_entry(members=(*self._core.members, member))
-        return None
+        if member not in self.joiners or not progress:
+            return False
+        return progress.is_active and progress.match_index > 0 and self.is_reachable(progress)

@@ -13,7 +13,7 @@ from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import EpochObserver, StateMachine
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import HEARTBEAT_SECONDS, SUBSCRIPTION_RENEWAL_SECONDS, Clock
+from riverbend.consensus.timing import SUBSCRIPTION_RENEWAL_SECONDS, Clock
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 
@@ -36,6 +36,8 @@ class Effects:
     write_batch: WriteBatch | None
     # The peer from which to fetch a snapshot for restore_snapshot, unless a fetch is running.
     snapshot_source: str | None
+    # The leader to probe. Its response is passed to core.handle_probe_response.
+    probe_target: str | None
     # True if flush must be called again without a further event.
     has_more: bool
 
@@ -71,7 +73,7 @@ class ConsensusNode:
     def is_active(self) -> bool:
         """Whether this replica is a member that has recovered, and so may serve clients."""
         core = self.core
-        is_member = core.name in core.member_names and not core.is_removed
+        is_member = core.is_member and not core.is_removed
         return is_member and core.disk_status is DiskStatus.ACTIVE
 
     @property
@@ -141,8 +143,8 @@ class ConsensusNode:
         core = self.core
         if core.disk_status is DiskStatus.ACTIVE:
             raise ConflictError(f"{core.name} has already recovered")
-        if core.name not in core.member_names:
-            raise ConflictError(f"{core.name} is not a member of its group")
+        if core.name not in core.voter_names:
+            raise ConflictError(f"{core.name} is not a voting member of its group")
         if core.leader:
             raise ConflictError(f"{core.name} is recovering from {core.leader} by itself")
 
@@ -152,10 +154,6 @@ class ConsensusNode:
             self._requests.handle_response(message)
         else:
             self.core.handle_message(sender, message)
-        # Ticking early on a heartbeat halves the wake-ups of an idle follower.
-        is_tick_near = self.tick_time - self.clock.monotonic_time < HEARTBEAT_SECONDS / 2
-        if is_tick_near and isinstance(message, messages.Heartbeat):
-            self.tick()
 
     def tick(self) -> None:
         """Act on the timeouts that have expired."""
@@ -188,9 +186,11 @@ class ConsensusNode:
             self._evict_entries()
             core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
         self._update_tick_time()
-        effects = Effects(core.outbox, core.take_write_batch(), core.snapshot_source, has_more)
+        effects = Effects(
+            core.outbox, core.take_write_batch(), core.snapshot_source, core.probe_target, has_more
+        )
         core.outbox = []
-        core.snapshot_source = None
+        core.snapshot_source = core.probe_target = None
         return effects
 
     def _update_tick_time(self) -> None:

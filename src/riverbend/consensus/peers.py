@@ -1,13 +1,14 @@
 """Connections between the replicas of one group.
 
 Each replica dials two connections to every peer and sends only on those: one for log entries and
-one for everything else, so that a heartbeat never queues behind megabytes of entries.
+one for everything else, so that a heartbeat never queues behind megabytes of entries. A leader
+dials a third, on which the follower probes it.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal
@@ -15,14 +16,15 @@ from typing import Any, Literal
 import msgspec
 
 from riverbend.consensus import messages
+from riverbend.consensus.probe_responder import ProbeResponder
 from riverbend.protocol.encoding import Count, decode_union, encode
-from riverbend.system.configuration import Member, NodeConfig
+from riverbend.system.configuration import Member, NodeConfig, split_address
 from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.transport import sockets
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
-_Purpose = Literal["control", "bulk"]
+_Purpose = Literal["control", "bulk", "probe"]
 _PURPOSES: tuple[_Purpose, ...] = ("control", "bulk")
 _MIN_REDIAL_SECONDS = 0.05
 _MAX_REDIAL_SECONDS = 1.0
@@ -36,7 +38,7 @@ _logger = logging.getLogger(__name__)
 
 
 class _Greeting(msgspec.Struct, array_like=True, tag=100):
-    """The first message. A joining replica learns its leader's address from it."""
+    """The first message. It tells the receiver the sender's current addresses."""
 
     member: Member
     purpose: _Purpose
@@ -60,6 +62,7 @@ class PeerHandlers:
     on_message: Callable[[str, messages.Message], None]
     on_connected: Callable[[], None]
     on_disconnected: Callable[[str], None]
+    on_probe_response: Callable[[str], None]
     on_snapshot_request: Callable[[Connection, int, SnapshotRequest], None]
     # Runs a coroutine as a task that ends with the replica.
     start_task: Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
@@ -136,11 +139,19 @@ class PeerNetwork:
     """Listens on the own peer_address, and keeps connections to the peers."""
 
     def __init__(self, config: NodeConfig, credentials: Credentials, handlers: PeerHandlers):
+        # The members, with their current addresses.
+        self.members: tuple[Member, ...] = ()
         self._config = config
         self._credentials = credentials
         self._handlers = handlers
         self._own_member = config.get_own_member()
-        self._members: dict[str, Member] = {}
+        self._members: tuple[Member, ...] = ()
+        self._joiners: tuple[Member, ...] = ()
+        self._is_leader = False
+        # By name: what each replica last said of itself, or else what the configuration says.
+        self._announced_members = {member.name: member for member in config.members}
+        self._probe_connections: dict[str, Connection] = {}
+        self._responder: ProbeResponder | None = None
         self._links: dict[str, _Link] = {}
         self._accepted: set[Connection] = set()
         self._greetings: dict[Connection, _Greeting] = {}
@@ -151,6 +162,7 @@ class PeerNetwork:
         """Start to accept connections."""
         listener = sockets.bind_socket(self._own_member.peer_address, self._config.listen_host)
         self._server = await sockets.listen(listener, self._credentials, self._accept)
+        self._responder = ProbeResponder(partial(self._open_channel, purpose="probe"))
 
     def close(self) -> None:
         """Stop listening, and close every connection."""
@@ -158,21 +170,40 @@ class PeerNetwork:
             self._server.close()
             self._server = None
         self._greetings.clear()
-        self.set_members(())
+        if self._responder:
+            self._responder.stop()
+            self._responder = None
+        self._members = self._joiners = ()
+        self._update_links()
         for connection in list(self._accepted):
             connection.close()
 
-    def set_members(self, members: Iterable[Member]) -> None:
-        """Keep links to these members, besides any replica that has dialed this one."""
-        self._members = {member.name: member for member in members}
-        self._update_links()
+    def set_members(
+        self, members: tuple[Member, ...], joiners: tuple[Member, ...], is_leader: bool
+    ) -> None:
+        """Keep links to members and joiners, besides any replica that has dialed this one."""
+        if (members, joiners, is_leader) != (self._members, self._joiners, self._is_leader):
+            self._announced_members |= {m.name: m for m in joiners if m not in self._joiners}
+            self._members, self._joiners, self._is_leader = members, joiners, is_leader
+            self._update_links()
+
+    def _locate_member(self, member: Member) -> Member:
+        """Return member with its current addresses. Those in the log date from its addition."""
+        announced = self._announced_members.get(member.name, member)
+        return msgspec.structs.replace(announced, is_learner=member.is_learner)
 
     def _update_links(self) -> None:
-        callers = {greeting.member.name: greeting.member for greeting in self._greetings.values()}
-        peers = callers | self._members
+        self.members = tuple(map(self._locate_member, self._members))
+        callers = (greeting.member for greeting in self._greetings.values())
+        peers = {m.name: self._locate_member(m) for m in (*callers, *self._joiners, *self._members)}
         peers.pop(self._config.name, None)
+        if self._responder:
+            voters = (item for item in self.members if item.name in peers and not item.is_learner)
+            self._responder.set_followers(voters if self._is_leader else ())
         for name, link in list(self._links.items()):
-            if peers.get(name) != link.member and link.task:
+            if (
+                name not in peers or peers[name].peer_address != link.member.peer_address
+            ) and link.task:
                 link.task.cancel()
                 del self._links[name]
         for name in peers.keys() - self._links.keys():
@@ -200,6 +231,22 @@ class PeerNetwork:
         for connection in used_connections:
             connection.flush()
 
+    def send_probe(self, name: str) -> None:
+        """Probe a leader. Without its connection silence proves nothing, so that is a response."""
+
+        def finish_probe(ping: "asyncio.Future[bytes]") -> None:
+            if not ping.exception():
+                self._handlers.on_probe_response(name)
+
+        connection = self._probe_connections.get(name)
+        if connection and connection.get_silence_seconds() > _CALL_TIMEOUT_SECONDS:
+            connection.close()
+        if connection and not connection.is_closed:
+            connection.ping().add_done_callback(finish_probe)
+            connection.flush()
+        else:
+            asyncio.get_running_loop().call_soon(self._handlers.on_probe_response, name)
+
     def check_links(self, now: float) -> None:
         """Ping the connections that may have stalled. now excludes the pauses of this process.
 
@@ -218,12 +265,25 @@ class PeerNetwork:
         """Open a new connection to a known peer, or raise UnavailableError."""
         if name not in self._links:
             raise UnavailableError(f"the address of {name} is unknown")
-        address = self._links[name].member.peer_address
-        config = self._config
+        return await self.dial_member(self._links[name].member)
+
+    async def dial_member(self, member: Member) -> Connection:
+        """Open a new connection to member.peer_address, or raise UnavailableError."""
+        address, config = member.peer_address, self._config
         connection = await sockets.dial(address, self._credentials, config.group, config.peer_proxy)
-        if connection.peer.name != name:
+        if connection.peer.name != member.name:
             connection.close()
-            raise UnavailableError(f"{address} is {connection.peer.name}, expected {name}")
+            raise UnavailableError(f"{address} is {connection.peer.name}, expected {member.name}")
+        return connection
+
+    async def _open_channel(self, member: Member, purpose: _Purpose) -> Connection:
+        connection = await self.dial_member(member)
+        try:
+            greeting = encode(_Greeting(self._own_member, purpose))
+            await wait_for_reply(connection.call(greeting), _CALL_TIMEOUT_SECONDS)
+        except BaseException:
+            connection.close()
+            raise
         return connection
 
     async def _maintain_link(self, link: _Link) -> None:
@@ -233,10 +293,8 @@ class PeerNetwork:
             connections: dict[_Purpose, Connection] = {}
             try:
                 for purpose in _PURPOSES:
-                    connection = connections[purpose] = await self.dial_peer(link.member.name)
-                    connection.on_close = lambda _: link.wake_event.set()
-                    greeting = encode(_Greeting(self._own_member, purpose))
-                    await wait_for_reply(connection.call(greeting), _CALL_TIMEOUT_SECONDS)
+                    connections[purpose] = await self._open_channel(link.member, purpose)
+                    connections[purpose].on_close = lambda _: link.wake_event.set()
                 link.channels = {purpose: _Channel(item) for purpose, item in connections.items()}
                 redial_seconds, logged_reason = _MIN_REDIAL_SECONDS, ""
                 self._handlers.on_connected()
@@ -290,11 +348,19 @@ class PeerNetwork:
     def _handle_greeting(self, name: str, connection: Connection, greeting: _Greeting) -> None:
         if greeting.member.name != name:
             raise PermissionDeniedError(f"the certificate of {name} cannot act as another member")
+        split_address(greeting.member.address)
+        split_address(greeting.member.peer_address)
+        if greeting.purpose == "probe":
+            if name in self._probe_connections:
+                self._probe_connections[name].close()
+            self._probe_connections[name] = connection
+            return
         for earlier_connection, earlier in list(self._greetings.items()):
             if (earlier.member.name, earlier.purpose) == (name, greeting.purpose):
                 del self._greetings[earlier_connection]
                 earlier_connection.close()
         self._greetings[connection] = greeting
+        self._announced_members[name] = greeting.member
         self._update_links()
         link = self._links[name]
         if link.channels:

@@ -26,13 +26,14 @@ from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.replica_status import ReplicaStatus
 from riverbend.system.configuration import Member, NodeConfig, split_address
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 FATAL_EXIT_CODE = 70
 _TRANSFER_TIMEOUT_SECONDS = 2.0
 _ADDITION_TIMEOUT_SECONDS = 120.0
+_JOINER_TIMEOUT_SECONDS, _JOINER_REDIAL_SECONDS = 6.0, 0.2
 _REMOVAL_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.005
 _logger = logging.getLogger(__name__)
@@ -74,6 +75,8 @@ class Replica:
         self.on_applied: Callable[[], None] | None = None
         # Called when is_leader, is_active or the known leader has changed.
         self.on_role_change: Callable[[], None] | None = None
+        # Called when members has changed, in names or in addresses.
+        self.on_members_change: Callable[[], None] | None = None
         # Called after a snapshot has replaced the applied state.
         self.on_restored: Callable[[], None] | None = None
         # Tells whether a follower may apply a command seconds late. Set it before start.
@@ -86,6 +89,7 @@ class Replica:
             self._handle_message,
             self._handle_peer_connected,
             self._handle_peer_disconnected,
+            self._handle_probe_response,
             self._handle_snapshot_request,
             self._start_task,
         )
@@ -97,7 +101,7 @@ class Replica:
         self._timer_time = 0.0
         self._is_running = False
         self._is_flush_scheduled = False
-        self._linked_members: tuple[object, ...] = ()
+        self._reported_members: tuple[Member, ...] = ()
         self._reported_role: tuple[object, ...] = ()
 
     async def start(self) -> None:
@@ -179,12 +183,14 @@ class Replica:
 
     @property
     def members(self) -> list[Member]:
-        """The current members. A joining replica knows none until it has been added."""
-        return list(self._node.core.members)
+        """The voters and learners. A joining replica may know none until it has been added."""
+        return list(self._network.members)
 
     def get_status(self) -> ReplicaStatus:
         """Return this replica's view of itself and its group."""
-        return build_status(self._node.core, self._config.group, self._node.applied_index)
+        return build_status(
+            self._node.core, self._config.group, self._node.applied_index, self.members
+        )
 
     def propose(self, command: bytes, timeout_seconds: float = 5.0) -> "asyncio.Future[object]":
         """Replicate an idempotent command, and resolve with the result of applying it here.
@@ -212,9 +218,28 @@ class Replica:
         """Bring a running replica that has joining = true up to date, then make it a member."""
         split_address(member.address)
         split_address(member.peer_address)
+        if all(item.name != member.name for item in self.members):
+            await self._check_reachable(member)
         change_membership = self._node.change_membership
         await self._submit(
             partial(change_membership, member.name, member, _ADDITION_TIMEOUT_SECONDS)
+        )
+
+    async def _check_reachable(self, member: Member) -> None:
+        """Raise InvalidRequestError unless member answers. It may have only just been started."""
+        reason = f"{member.peer_address} does not answer"
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_JOINER_TIMEOUT_SECONDS):
+                while True:
+                    try:
+                        (await self._network.dial_member(member)).close()
+                        return
+                    except UnavailableError as error:
+                        reason = str(error)
+                    await asyncio.sleep(_JOINER_REDIAL_SECONDS)
+        raise InvalidRequestError(
+            f"{self._config.name} cannot reach {member.name} ({reason}); check the name and the "
+            "address, and that the replica is running"
         )
 
     async def remove_member(self, name: str) -> None:
@@ -302,6 +327,9 @@ class Replica:
     def _handle_peer_disconnected(self, name: str) -> None:
         self._handle_event(self._node.core.handle_peer_disconnected, name)
 
+    def _handle_probe_response(self, name: str) -> None:
+        self._handle_event(self._node.core.handle_probe_response, name)
+
     def _handle_snapshot_request(
         self, connection: Connection, call_id: int, request: SnapshotRequest
     ) -> None:
@@ -319,8 +347,7 @@ class Replica:
             self._loop.call_soon(self._flush)
 
     def _flush(self) -> None:
-        # Events during the effects, such as an inline sync, need no further flush.
-        self._is_flush_scheduled = True
+        self._is_flush_scheduled = False
         if not self._is_running:
             return
         node = self._node
@@ -334,8 +361,10 @@ class Replica:
             self._start_checkpoint_if_due()
         except Exception as error:
             self._exit_process(error)
-        self._is_flush_scheduled = False
         self._report_role()
+        if self._network.members != self._reported_members:
+            self._reported_members = self._network.members
+            self._notify(self.on_members_change)
         if has_backlog:
             self._notify(self.on_applied)
         if has_more:
@@ -346,14 +375,17 @@ class Replica:
         node = self._node
         self._advance_clock()
         effects = node.flush()
-        self._update_links()
+        core = node.core
+        joiners = core.leadership.joiners if core.leadership else ()
+        self._network.set_members(core.members, joiners, bool(core.leadership))
         if effects.outgoing:
             self._network.send_messages(effects.outgoing)
         if effects.snapshot_source and (not self._fetch_task or self._fetch_task.done()):
             self._fetch_task = self._start_task(self._fetch_snapshot(effects.snapshot_source))
-        if effects.write_batch and self._log_writer.submit_batch(effects.write_batch):
-            # The acknowledgement must not wait for the entries that are applied next.
-            return self._execute_effects()
+        if effects.write_batch:
+            self._log_writer.submit_batch(effects.write_batch)
+        if effects.probe_target:
+            self._network.send_probe(effects.probe_target)
         if self._timer is None or node.tick_time != self._timer_time:
             if self._timer:
                 self._timer.cancel()
@@ -362,14 +394,6 @@ class Replica:
             delay_seconds = node.tick_time - time.monotonic() + 0.001
             self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
         return effects.has_more
-
-    def _update_links(self) -> None:
-        core = self._node.core
-        learner = core.leadership.learner if core.leadership else None
-        members = (*core.members, learner) if learner else core.members
-        if members != self._linked_members:
-            self._linked_members = members
-            self._network.set_members(members)
 
     def _start_checkpoint_if_due(self) -> None:
         is_idle = not self._checkpoint_task or self._checkpoint_task.done()

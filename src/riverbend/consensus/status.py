@@ -11,6 +11,7 @@ from riverbend.protocol.replica_status import (
     ReplicaRole,
     ReplicaStatus,
 )
+from riverbend.system.configuration import Member
 
 _MemberState = Literal["active", "recovering", "stale", "unreachable", "unknown"]
 _STATES: dict[DiskStatus, _MemberState] = {
@@ -37,12 +38,14 @@ def get_role(core: RaftCore) -> ReplicaRole:
     """Return the role that the replica reports."""
     if core.is_removed:
         return "removed"
-    if core.name not in core.member_names:
+    if not core.is_member:
         return "joining"
     if core.disk_status is not DiskStatus.ACTIVE:
         return "recovering"
     if core.leadership:
         return "leader"
+    if core.name not in core.voter_names:
+        return "learner"
     return "follower" if core.leader else "candidate"
 
 
@@ -56,7 +59,7 @@ def describe_problem(core: RaftCore) -> str:
     if core.leader:
         is_recovering = role == "recovering"
         return f"It is catching up with {core.leader} before it serves." if is_recovering else ""
-    states = {name: _get_member_state(core, name) for name in core.member_names}
+    states = {name: _get_member_state(core, name) for name in core.voter_names}
     active, stale, unreachable = (
         [name for name, state in states.items() if state == expected_state]
         for expected_state in ("active", "stale", "unreachable")
@@ -79,22 +82,25 @@ def describe_problem(core: RaftCore) -> str:
     )
 
 
-def build_status(core: RaftCore, group: str, applied_index: int) -> ReplicaStatus:
-    """Return the replica's view of itself and its group."""
+def build_status(
+    core: RaftCore, group: str, applied_index: int, members: list[Member]
+) -> ReplicaStatus:
+    """Return the replica's view of itself and its group. members have current addresses."""
     match_indexes = {}
     if core.leadership:
         match_indexes = {name: item.match_index for name, item in core.leadership.followers.items()}
         match_indexes[core.name] = core.synced_index
     lags = {name: core.log.last_index - index for name, index in match_indexes.items()}
-    members = [
+    member_statuses = [
         MemberStatus(
             name=member.name,
             address=member.address,
             peer_address=member.peer_address,
+            is_learner=member.is_learner,
             state=_get_member_state(core, member.name),
             lag=lags.get(member.name),
         )
-        for member in core.members
+        for member in members
     ]
     return ReplicaStatus(
         name=core.name,
@@ -104,6 +110,6 @@ def build_status(core: RaftCore, group: str, applied_index: int) -> ReplicaStatu
         leader=core.leader,
         commit_index=core.commit_index,
         applied_index=applied_index,
-        members=members,
+        members=member_statuses,
         detail=describe_problem(core),
     )

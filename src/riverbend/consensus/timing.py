@@ -1,11 +1,14 @@
 """Timeouts, and a clock that adapts them to an overloaded machine."""
 
 HEARTBEAT_SECONDS = 0.25
-# The longest interval between ticks. It lets punctual heartbeats replace a follower's timer.
+# The longest interval between ticks.
 MAX_TICK_SECONDS = 0.3
 # A follower campaigns after this much silence, plus a random share of the jitter.
 ELECTION_TIMEOUT_SECONDS = 0.8
 ELECTION_JITTER_SECONDS = 0.2
+# A follower probes a leader that has been silent for the first, and campaigns if the response takes
+# longer than the second.
+PROBE_INTERVAL_SECONDS, PROBE_TIMEOUT_SECONDS = 0.09, 0.12
 # A replica that has heard from its leader this recently refuses pre-votes.
 LEADER_STICKINESS_SECONDS = 0.6
 # A peer that has been silent for this long is unreachable.
@@ -50,7 +53,7 @@ class Clock:
             self.extension_seconds *= 0.5 ** (step / _EXTENSION_HALF_LIFE_SECONDS)
 
     def observe_delay(self, delay_seconds: float) -> None:
-        """Extend the timeouts because a timer or a heartbeat was late by delay_seconds."""
+        """Extend the timeouts because a timer, heartbeat or probe was late by delay_seconds."""
         extension_seconds = min(_DELAY_FACTOR * delay_seconds, _MAX_EXTENSION_SECONDS)
         self.extension_seconds = max(self.extension_seconds, extension_seconds)
 

@@ -32,7 +32,7 @@ MAX_REPLICA_COUNT = 5
 _SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
-def parse_member(text: str) -> Member:
+def parse_member(text: str, is_learner: bool = False) -> Member:
     """Parse NAME=HOST:PORT[,PEER_HOST:PEER_PORT]. The peer address defaults to the next port."""
     name, separator, addresses = text.partition("=")
     if not separator or not name:
@@ -41,7 +41,7 @@ def parse_member(text: str) -> Member:
     port = split_address(address)[1]
     peer_address = peer_address or f"{address.rpartition(':')[0]}:{port + 1}"
     split_address(peer_address)
-    return Member(name, address, peer_address)
+    return Member(name, address, peer_address, is_learner)
 
 
 def verify_identity(files: IdentityFiles) -> Subject:
@@ -81,7 +81,9 @@ def choose_witness_directory(node_name: str) -> str:
 def validate_node_config(config: NodeConfig) -> None:
     """Raise InvalidRequestError unless a node could run with config."""
     config.get_own_member()
-    member_count = len(config.members)
+    member_count = sum(not member.is_learner for member in config.members)
+    if member_count < len(config.members) and config.group != HUB_GROUP:
+        raise InvalidRequestError(f"only the hub has learners, not {config.group}")
     if not config.joining and not MIN_REPLICA_COUNT <= member_count <= MAX_REPLICA_COUNT:
         raise InvalidRequestError(
             f"members lists {member_count} replicas, and a group has "

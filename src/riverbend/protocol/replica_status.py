@@ -4,7 +4,9 @@ from typing import Literal
 
 import msgspec
 
-ReplicaRole = Literal["leader", "follower", "candidate", "recovering", "joining", "removed"]
+ReplicaRole = Literal[
+    "leader", "follower", "learner", "candidate", "recovering", "joining", "removed"
+]
 REPLACEMENT_ADVICE = (
     "If a machine is gone for good, start its replica elsewhere under the same name and address "
     "with an empty data directory."
@@ -17,6 +19,7 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     address: str
     peer_address: str
+    is_learner: bool = False
     state: Literal["active", "recovering", "stale", "unreachable", "unknown"]
     # The number of the leader's entries that the member has not synced. None unless it leads.
     lag: int | None = None

@@ -20,12 +20,14 @@ def get_node_role(group: str) -> Literal["hub", "owner"]:
     return "hub" if group == HUB_GROUP else "owner"
 
 
-class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """One replica. address serves the API and peer_address serves consensus, both host:port."""
 
     name: str
     address: str
     peer_address: str
+    # A learner applies the log and serves calls, but counts toward no majority.
+    is_learner: bool = False
 
 
 class IdentityFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -42,14 +44,15 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
 
     name: str
     group: str
-    # The founding members. The replicated log overrides them after a membership change.
+    # The founding members. After a membership change the replicated log says who is a member, but
+    # the addresses here still override the log's.
     members: list[Member]
     # True for a replica that waits for `group add`. members then also lists the replica itself.
     joining: bool = False
     # The host to bind. Empty means the host of this replica's own addresses.
     listen_host: str = ""
     data_directory: str
-    # On tmpfs, so that the witness is lost with the page cache.
+    # Never copied or restored together with data_directory.
     witness_directory: str
     hub_addresses: list[str] = []
     # HTTP CONNECT proxies, as http://[user:password@]host:port, for the hub and for peers.
