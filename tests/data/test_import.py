@@ -13,8 +13,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from riverbend.importing import csv_source
-from riverbend.importing.importer import MAX_PROBLEM_COUNT, import_files
+from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping, load_mapping
+from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import load_schema
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
@@ -132,7 +133,7 @@ EQUIVALENT_FILES = {
     **{
         date_format: format_dates(date_format)
         for date_format in (
-            *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123-08:00", "%Y-%m-%dT08:00:00Z", "%Y%m%d"),
+            *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123-08:00", "%Y-%m-%dT08:12:00Z", "%Y%m%d"),
             *("%d.%m.%Y", "%d/%m/%Y 14:30", "%-m/%-d/%Y 2:30 PM", "%d-%b-%Y", "%B %d, %Y"),
         )
     },
@@ -361,7 +362,7 @@ def test_ambiguous_or_broken_file_is_refused_even_when_skipping(import_content, 
             ["-3", "2"],
         ),
         ('"boolean"', ["No", "TRUE"], Mapping(), ["False", "True"]),
-        ('"text"', ["250.0", "401.0"], Mapping(), ["250.0", "401.0"]),
+        ('"text"', ["250.0", "401.9"], Mapping(), ["250.0", "401.9"]),
         ('"text"', ["00100", "e\u0301", "é"], Mapping(), ["00100", "é", "é"]),
         ('"text", values = ["NA", "a", "A"]', ["A", "NA", "a"], Mapping(), ["A", "NA", "a"]),
     ],
@@ -392,7 +393,7 @@ def test_synthea_encounters(import_content, tmp_path):
         "Id,START,STOP,PATIENT,ORGANIZATION,PROVIDER,PAYER,ENCOUNTERCLASS,CODE,DESCRIPTION,"
         "BASE_ENCOUNTER_COST,TOTAL_CLAIM_COST,PAYER_COVERAGE,REASONCODE,REASONDESCRIPTION\n"
         "5e1f-2,2019-02-17T05:07:38Z,,b9c6-1,ef58-3,421e-4,b1c4-5,snf,185349003,Stay,85.55,1018.02,0.00,,\n"
-        "0b7d-6,1961-03-01T23:00:00Z,1961-03-02T01:00:00Z,b9c6-1,ef58-3,421e-4,b1c4-5,emergency,"
+        "0b7d-6,1961-03-01T23:04:51Z,1961-03-02T01:04:51Z,b9c6-1,ef58-3,421e-4,b1c4-5,emergency,"
         "50849002,Admission,146.18,146.18,100.00,44054006,Diabetes\n"
     )
     report = import_content(content, schema=load_schema("synthea_encounters"))

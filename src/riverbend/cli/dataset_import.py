@@ -40,8 +40,8 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
     type=Path,
     nargs=-1,
     required=True,
-    metavar="FILE...",
-    help="CSV, compressed CSV or Parquet: all of the rows.",
+    metavar="PATH...",
+    help="CSV, compressed CSV or Parquet files, or directories of them: all of the rows.",
 )
 @optional_profile_option
 @click.option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
@@ -63,6 +63,7 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 @click.option("--encoding", help="Default: utf-8.")
 @click.option("--date-format", help="Such as %d/%m/%Y.")
 @click.option("--decimal-separator", help='"." or ",".')
+@click.option("--time-zone", help="In which timestamps take their dates, such as Europe/Berlin.")
 @click.option(
     "--on-invalid",
     type=click.Choice(["stop", "skip"]),
@@ -90,6 +91,7 @@ def import_dataset(
     encoding: str | None,
     date_format: str | None,
     decimal_separator: str | None,
+    time_zone: str | None,
     on_invalid: Literal["stop", "skip"],
     dry_run: bool,
     allow_empty: bool,
@@ -108,6 +110,7 @@ def import_dataset(
         encoding=encoding,
         date_format=date_format,
         decimal_separator=decimal_separator,
+        time_zone=time_zone,
     )
     if profile is None and not dry_run:
         raise InvalidRequestError("--profile is required unless --dry-run is given")

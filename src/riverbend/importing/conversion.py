@@ -1,36 +1,38 @@
 """Conversion of one source column to its schema type, with a cause for each invalid value.
 
-Only a batch's distinct values are converted. Arrow does the work that every value needs, and
-Python parses the rest.
+Plain values are cast. Otherwise, only a batch's distinct values are converted, as text: Arrow does
+the work that every value needs, and Python parses the rest.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from typing import Any
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from riverbend.importing import scalars
+from riverbend.importing.dates import DateParser
+from riverbend.importing.distinct_values import Evidence, Problems, has_match
 from riverbend.importing.mapping import Mapping
-from riverbend.model.schema import MAX_PRECISION, MAX_TEXT_BYTES, Column
-from riverbend.storage.arrow_columns import build_arrow_array
+from riverbend.importing.numbers import NumberParser, parse_boolean
+from riverbend.importing.plain_values import convert_plain_values
+from riverbend.importing.sources import MAX_PROBLEM_COUNT
+from riverbend.importing.texts import TextParser, fold_text, parse_identifiers
+from riverbend.model.schema import MAX_TEXT_BYTES, Column
+from riverbend.storage.arrow_columns import Array, get_text_buffers, view_stored_values
 from riverbend.system.text import quote_value
 
 # Spaces, and the invisible characters that copying leaves around a value.
 _PADDING = " \t\r\n\u00a0\u202f\u200b\u200e\u200f\ufeff"
-_TIME_OF_DAY_PATTERN = (
-    r"(?i)(T|,? +|:)([01]?\d|2[0-3]):[0-5]\d(:[0-6]\d([.,]\d+)?)? ?([AP]M)? ?"
-    r"(Z|UTC|GMT|[+-]\d\d(:?\d\d)?)?$"
-)
 # A CSV reader keeps the quotes after a space, and those of Excel's ="007".
 _LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
-_FLOAT_INTEGER_PATTERN = r"^(-?\d+)\.0$"
-_MIN_FLOAT_CODE_COUNT = 10
-# Arrow prints the values of any other type, so the mapping's formats do not apply to them.
-_TEXT_TYPES = (pa.binary(), pa.large_binary(), pa.string())
-_NULL_TEXT = pa.scalar(None, pa.string())
+_NULL_MARKERS = (
+    *("NULL", "Null", "null", "(null)", "[NULL]", "\\N", "."),
+    *("N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
+)
+# R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
+_AMBIGUOUS_NULL_MARKERS = ("NA", "None")
 
 
 @dataclass
@@ -38,216 +40,185 @@ class ConvertedColumn:
     """A column's values, which are arbitrary in the invalid rows."""
 
     values: pa.Array
-    is_invalid: np.typing.NDArray[np.bool_]
-    describe_problem: Callable[[int], str]
+    invalid_rows: Array = field(default_factory=lambda: np.zeros(0, np.intp))
     # The first row whose value has two readings. It stops the import even if rows may be skipped.
-    ambiguous_row: int | None
-
-
-@dataclass
-class _Problems:
-    """Causes by index of the distinct value. The first cause recorded for a value is kept."""
-
-    causes: dict[int, str] = field(default_factory=dict)
-    ambiguous_indexes: list[int] = field(default_factory=list)
-
-    def reject_texts(self, texts: pa.Array, is_invalid: pa.Array, cause: str) -> pa.Array:
-        """Record cause where is_invalid is true, and return texts with NULL there."""
-        indexes = pc.indices_nonzero(is_invalid).to_pylist()
-        for index in indexes:
-            self.causes.setdefault(index, cause)
-        return pc.if_else(is_invalid, _NULL_TEXT, texts) if indexes else texts
-
-    def parse_texts(
-        self, texts: pa.Array, parse: Callable[[str], Any], value_type: pa.DataType
-    ) -> pa.Array:
-        """Return parse applied to each text, with NULL where it raises ValueError."""
-        encoded = texts.dictionary_encode()
-        values, errors = [], {}
-        for code, text in enumerate(encoded.dictionary.to_pylist()):
-            try:
-                values.append(parse(text))
-            except ValueError as error:
-                values.append(None)
-                errors[code] = error
-        if errors:
-            for index, code in enumerate(encoded.indices.to_pylist()):
-                if code in errors:
-                    self.causes.setdefault(index, str(errors[code]))
-                    if isinstance(errors[code], scalars.AmbiguousValueError):
-                        self.ambiguous_indexes.append(index)
-        return pa.array(values, value_type).take(encoded.indices)
+    ambiguous_row: int | None = None
+    # By row, for ambiguous_row and the first MAX_PROBLEM_COUNT invalid rows.
+    problems: dict[int, str] = field(default_factory=dict)
 
 
 class ColumnConverter:
-    """Converts the batches of one column of one file."""
+    """Converts the batches of one column of one file, on any thread."""
 
-    def __init__(self, column: Column, mapping: Mapping, delimiter: str) -> None:
+    def __init__(
+        self,
+        column: Column,
+        mapping: Mapping,
+        delimiter: str = "",
+        read_column: Callable[[], Iterable[pa.Array]] = tuple,
+    ) -> None:
+        """delimiter is empty unless the file is CSV. read_column reads the whole column again."""
         self._column = column
         self._mapping = mapping
-        # Semicolons suggest a locale in which 1.000 is a thousand.
-        self._ambiguous_separators = ".," if delimiter == ";" else ","
-        self._is_day_first: bool | None = None
-        self._has_float_codes: bool | None = None
-        self._declared_values = scalars.index_spellings(column.values)
-        null_values = {"", *(value.lower() for value in mapping.null_values)}
-        self._null_values = pa.array(null_values - self._declared_values.keys(), pa.string())
+        self._is_verbatim = column.name in mapping.verbatim_columns
+        self._may_round = mapping.round_decimals
+        evidence = Evidence(
+            lambda: (self._trim_texts(_print_values(_encode_values(a)[0])) for a in read_column())
+        )
+        self._dates = DateParser(evidence, mapping.date_format, mapping.time_zone)
+        self._numbers = NumberParser(
+            column, evidence, mapping.decimal_separator, delimiter, self._may_round
+        )
+        has_numeric_codes = column.name in mapping.integer_code_columns
+        self._texts = TextParser(column, evidence, self._is_verbatim, has_numeric_codes)
+        self._is_open_text = column.type == "text" and not column.values
+        self._has_ambiguous_markers = False
+        markers = mapping.null_values
+        if markers is None:
+            markers = _NULL_MARKERS
+            if not self._is_verbatim and (delimiter or not self._is_open_text):
+                markers += _AMBIGUOUS_NULL_MARKERS
+                self._has_ambiguous_markers = self._is_open_text
+        self._has_exact_markers = self._is_open_text and mapping.null_values is None
+        if not self._has_exact_markers:
+            markers = tuple(set(map(str.lower, markers)) - set(map(fold_text, column.values)))
+        self._null_markers = pa.array(["", *markers])
         replacements = mapping.values.get(column.name, {})
         self._replaced_values = pa.array([key.strip().lower() for key in replacements], pa.string())
         self._replacements = pa.array(map(str, replacements.values()), pa.string())
+        # A marker such as -1 or 9999-12-31 has the form of a plain value.
+        self._may_cast = not any(map(str.isdigit, "".join(markers))) and not replacements
+        self._has_text_format = (
+            bool(mapping.date_format) if column.type == "date" else mapping.decimal_separator == ","
+        )
 
     def convert_column(self, source: pa.Array) -> ConvertedColumn:
         """Convert source, which holds bytes or values of any type that Arrow can print."""
-        encoded = source.dictionary_encode(null_encoding="encode")
-        problems = _Problems()
-        source_texts = _decode_texts(encoded.dictionary)
-        values = self._convert_texts(
-            self._clean_texts(source_texts, problems), source.type, problems
-        )
-        codes = encoded.indices.to_numpy()
-        is_invalid = np.zeros(len(values), bool)
-        is_invalid[list(problems.causes)] = True
-        ambiguous_rows = np.flatnonzero(np.isin(codes, problems.ambiguous_indexes))
+        if self._column.type == "date" and pa.types.is_timestamp(source.type):
+            source = self._dates.truncate_timestamps(source)
+        if self._may_cast and not (self._has_text_format and _is_text(source)):
+            values = convert_plain_values(self._column, source)
+            if values is not None:
+                return ConvertedColumn(values)
+        distinct_values, indexes = _encode_values(source)
+        problems = Problems()
+        source_texts = _print_values(distinct_values)
+        texts = self._clean_texts(source_texts, problems)
+        if pa.types.is_floating(distinct_values.type):
+            texts = self._reject_imprecise_floats(texts, distinct_values, problems)
+        source_type = pa.string() if _is_text(distinct_values) else distinct_values.type
+        values = self._parse_texts(texts, source_type, problems)
+        if self._column.type == "text":
+            values = values.dictionary_encode()
+        converted = ConvertedColumn(values.take(indexes))
+        if problems.causes:
+            codes = indexes.to_numpy()
+            converted.invalid_rows = np.flatnonzero(np.isin(codes, list(problems.causes)))
+            ambiguous_rows = np.flatnonzero(np.isin(codes, problems.ambiguous_indexes))[:1].tolist()
+            converted.ambiguous_row = min(ambiguous_rows, default=None)
+            for row in converted.invalid_rows[:MAX_PROBLEM_COUNT].tolist() + ambiguous_rows:
+                text = source_texts[codes[row]].as_py()
+                subject = quote_value(text) if text else "the value"
+                converted.problems[row] = f"{subject} {problems.causes[codes[row]]}"
+        return converted
 
-        def describe_problem(row: int) -> str:
-            text = source_texts[codes[row]].as_py()
-            return f"{quote_value(text) if text else 'the value'} {problems.causes[codes[row]]}"
-
-        return ConvertedColumn(
-            values.take(encoded.indices),
-            is_invalid[codes],
-            describe_problem,
-            int(ambiguous_rows[0]) if len(ambiguous_rows) else None,
-        )
-
-    def _clean_texts(self, texts: pa.Array, problems: _Problems) -> pa.Array:
-        """Return texts trimmed and replaced, with NULL for missing and for invalid values."""
-        if pc.any(pc.match_substring(texts, '"')).as_py():
+    def _trim_texts(self, texts: pa.Array) -> pa.Array:
+        if (get_text_buffers(texts)[1] == ord('"')).any():
             texts = pc.replace_substring_regex(texts, _LITERAL_QUOTES_PATTERN, r"\2")
         texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
         if len(self._replacements):
             positions = pc.index_in(pc.utf8_lower(texts), self._replaced_values)
             texts = pc.coalesce(self._replacements.take(positions), texts)
-        is_undecodable = pc.match_substring(texts, "\ufffd")
-        problems.ambiguous_indexes += pc.indices_nonzero(is_undecodable).to_pylist()
-        cause = f"is not {self._mapping.encoding} text; set encoding, for example to cp1252"
-        texts = problems.reject_texts(texts, is_undecodable, cause)
-        is_missing = pc.is_in(pc.utf8_lower(texts), self._null_values)
+        return texts
+
+    def _clean_texts(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        """Return texts trimmed and replaced, with NULL for missing and for invalid values."""
+        texts = self._trim_texts(texts)
+        if pc.ascii_is_printable(texts).false_count:
+            cause = f"is not {self._mapping.encoding} text; set encoding, for example to cp1252"
+            is_undecodable = pc.match_substring(texts, "\ufffd")
+            texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
+            is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
+            texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
+        if self._has_ambiguous_markers:
+            # Among numeric codes or words, NA is no code. Among K and CL, it may be one.
+            is_na_null = self._column.nullable and not has_match(
+                texts.filter(pc.not_equal(texts, "NA")), "[A-Z]{1,3}"
+            )
+            texts = problems.reject_texts(
+                texts,
+                pc.is_in(texts, pa.array(["None"] if is_na_null else _AMBIGUOUS_NULL_MARKERS)),
+                "may be a text or a missing value; in a mapping, list the column in "
+                "verbatim_columns, or the value in null_values",
+                is_ambiguous=True,
+            )
+        spellings = texts if self._has_exact_markers else pc.utf8_lower(texts)
+        is_missing = pc.is_in(spellings, self._null_markers)
         if not self._column.nullable:
             problems.reject_texts(texts, is_missing, "is missing, and the column is not nullable")
-        texts = pc.if_else(is_missing, _NULL_TEXT, texts)
+        texts = pc.if_else(is_missing, None, texts)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
 
-    def _convert_texts(
-        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
+    def _reject_imprecise_floats(
+        self, texts: pa.Array, floats: pa.Array, problems: Problems
+    ) -> pa.Array:
+        """Refuse a float that is the nearest one to several values of the column."""
+        is_number = self._column.type in ("integer", "decimal")
+        if is_number and self._may_round:
+            return texts
+        with np.errstate(invalid="ignore", over="ignore"):
+            spacings = np.spacing(np.abs(floats.fill_null(0).to_numpy())).astype(float)
+        return problems.reject_texts(
+            texts,
+            pc.and_(pa.array(spacings > 10.0**-self._column.scale), texts.is_valid()),
+            f"is a {floats.type.bit_width}-bit float, which has lost its last digits; export it as "
+            + ("a decimal, or set round_decimals" if is_number else "an integer or as text"),
+            is_ambiguous=True,
+        )
+
+    def _parse_texts(
+        self, texts: pa.Array, source_type: pa.DataType, problems: Problems
     ) -> pa.Array:
         column = self._column
         if column.type == "identifier":
-            return _convert_identifiers(_reject_unprintable(texts, problems), problems)
+            return texts if self._is_verbatim else parse_identifiers(texts, problems)
         if column.type == "text":
-            texts = self._restore_numeric_codes(texts)
-            return problems.parse_texts(
-                _reject_unprintable(texts, problems),
-                lambda text: scalars.parse_text(text, column, self._declared_values),
-                pa.string(),
-            )
+            return self._texts.parse_values(texts, source_type, problems)
         if column.type == "boolean":
-            stored_values = problems.parse_texts(texts, scalars.parse_boolean, pa.int64())
-        elif column.type == "date":
-            stored_values = self._parse_dates(texts, source_type, problems)
+            values = problems.parse_texts(texts, parse_boolean, pa.int64())
         else:
-            stored_values = self._parse_numbers(texts, source_type, problems)
-        is_outside = pc.or_(
-            pc.less(stored_values, column.minimum), pc.greater(stored_values, column.maximum)
-        )
-        problems.reject_texts(texts, is_outside, f"is outside the range {column.describe_domain()}")
-        return build_arrow_array(
-            column,
-            stored_values.fill_null(0).to_numpy().clip(column.minimum, column.maximum),
-            stored_values.is_null().to_numpy(zero_copy_only=False),
-        )
-
-    def _restore_numeric_codes(self, texts: pa.Array) -> pa.Array:
-        """Read 99213.0 as 99213, if the file's first values show that floats were exported.
-
-        Real codes such as 250.0 exist, but they are short and come among codes such as 250.1.
-        """
-        if self._has_float_codes is None and texts.null_count < len(texts):
-            is_float = pc.all(pc.match_substring_regex(texts, _FLOAT_INTEGER_PATTERN)).as_py()
-            is_long = pc.max(pc.binary_length(texts)).as_py() > len("250.0")
-            is_conclusive = is_long or len(texts) >= _MIN_FLOAT_CODE_COUNT
-            self._has_float_codes = is_float and is_conclusive and not self._column.values
-        if not self._has_float_codes:
-            return texts
-        return pc.replace_substring_regex(texts, _FLOAT_INTEGER_PATTERN, r"\1")
-
-    def _parse_dates(
-        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
-    ) -> pa.Array:
-        date_format = self._mapping.date_format if source_type in _TEXT_TYPES else ""
-        if "%H" not in date_format and "%I" not in date_format:
-            texts = pc.replace_substring_regex(texts, _TIME_OF_DAY_PATTERN, "")
-        if self._is_day_first is None:
-            self._is_day_first = scalars.infer_day_first(texts.unique().drop_null().to_pylist())
-        return problems.parse_texts(
-            texts,
-            lambda text: scalars.parse_date(text, date_format, self._is_day_first),
-            pa.int64(),
-        )
-
-    def _parse_numbers(
-        self, texts: pa.Array, source_type: pa.DataType, problems: _Problems
-    ) -> pa.Array:
-        column, mapping = self._column, self._mapping
-        separator = mapping.decimal_separator if source_type in _TEXT_TYPES else "."
-        # Arrow parses the plain form, in which no reading but one is possible.
-        may_be_grouping = not separator and "." in self._ambiguous_separators
-        decimal_count = min(column.scale, 2) if may_be_grouping else column.scale
-        pattern = rf"^-?\d{{1,{MAX_PRECISION - column.scale}}}"
-        if decimal_count and separator != ",":
-            pattern += rf"(\.\d{{1,{decimal_count}}})?"
-        is_plain = pc.match_substring_regex(texts, pattern + "$")
-        plain_values = pc.if_else(is_plain, texts, _NULL_TEXT).cast(
-            pa.decimal64(MAX_PRECISION, column.scale)
-        )
-        other_values = problems.parse_texts(
-            pc.if_else(is_plain, _NULL_TEXT, texts),
-            lambda text: scalars.parse_number(
-                text,
-                column,
-                separator,
-                self._ambiguous_separators,
-                mapping.round_decimals,
-                pa.types.is_floating(source_type),
-            ),
-            pa.int64(),
-        )
-        return pc.coalesce(plain_values.view(pa.int64()), other_values)
+            parser = self._dates if column.type == "date" else self._numbers
+            values = parser.parse_values(texts, source_type, problems)
+        is_outside = pc.or_(pc.less(values, column.minimum), pc.greater(values, column.maximum))
+        cause = f"is outside the range {column.describe_domain()}"
+        return view_stored_values(column, problems.reject_texts(values, is_outside, cause))
 
 
-def _decode_texts(values: pa.Array) -> pa.Array:
+def _is_text(values: pa.Array) -> bool:
+    return values.type in (pa.binary(), pa.string())
+
+
+def _encode_values(source: pa.Array) -> tuple[pa.Array, pa.Array]:
+    """Return the distinct values that occur in source, NULL among them, and each row's index."""
+    if pa.types.is_dictionary(source.type):
+        used_indexes, indexes = _encode_values(source.indices)
+        return source.dictionary.take(used_indexes), indexes
+    encoded = source.dictionary_encode(null_encoding="encode")
+    return encoded.dictionary, encoded.indices
+
+
+def _print_values(values: pa.Array) -> pa.Array:
+    """Return values as text. A number has no exponent and no trailing zeros, whatever its type."""
     try:
         texts = values.cast(pa.string())
         texts.validate(full=True)
-        return texts
     except pa.ArrowInvalid:
         contents = values.cast(pa.binary()).fill_null(b"").to_pylist()
         return pa.array([content.decode(errors="replace") for content in contents], pa.string())
-
-
-def _reject_unprintable(texts: pa.Array, problems: _Problems) -> pa.Array:
-    has_control_character = pc.match_substring_regex(texts, r"\p{Cc}")
-    return problems.reject_texts(texts, has_control_character, "contains a control character")
-
-
-def _convert_identifiers(texts: pa.Array, problems: _Problems) -> pa.Array:
-    """Undo the formatting of a numeric identifier as a float, where no digit was lost."""
-    if not pc.any(pc.match_substring_regex(texts, r"[.,+]")).as_py():
-        return texts
-    texts = problems.reject_texts(
-        texts,
-        pc.match_substring_regex(texts, r"^-?\d([.,]\d+)?[eE]\+\d+$"),
-        "is in scientific notation, which drops digits and merges identifiers; export it as text",
-    )
-    return pc.replace_substring_regex(texts, _FLOAT_INTEGER_PATTERN, r"\1")
+    if pa.types.is_floating(values.type) or pa.types.is_decimal(values.type):
+        has_exponent = pc.match_substring(texts, "e", ignore_case=True).fill_null(False)
+        expanded = [f"{Decimal(text):f}" for text in texts.filter(has_exponent).to_pylist()]
+        texts = pc.replace_with_mask(texts, has_exponent, pa.array(expanded, pa.string()))
+        return pc.replace_substring_regex(texts, r"\.0*$|(\.\d*[1-9])0+$", r"\1")
+    return texts

@@ -1,46 +1,42 @@
-"""Reads a CSV file, compressed or not, in batches that know each row's line number."""
+"""Reads a CSV file, compressed or not, in chunks that can be parsed in parallel."""
 
 import codecs
 import contextlib
 import csv
+import functools
 import io
 import itertools
 import lzma
 import re
 import zipfile
-from collections import deque
 from collections.abc import Generator, Iterator
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, NoReturn
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.csv
-from numpy.typing import NDArray
 
+from riverbend.importing.csv_records import LINE_BREAK_PATTERN, RecordParser
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.sources import (
-    SourceBatch,
+    RecordError,
+    SourceChunk,
     format_names,
     match_columns,
     normalize_name,
 )
+from riverbend.storage.arrow_columns import Array
 from riverbend.system.errors import InvalidRequestError
 
 # Also the limit on the length of one record.
-BLOCK_BYTES = 4 << 20
+BLOCK_BYTES = 16 << 20
 MAX_SOURCE_COLUMN_COUNT = 2_000
 # Below the longest field that the csv module accepts.
 _HEADER_SEARCH_BYTES = 120 << 10
 _HEADER_SEARCH_RECORD_COUNT = 100
-# Arrow returns no batch before it finds a well-formed row, so this bounds the memory until then.
-_MAX_PENDING_RECORD_COUNT = 500_000
 _DELIMITERS = ",;\t|"
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-_LINE_BREAK_PATTERN = r"\r\n|\r|\n"
-# Spaces, and the end-of-file character of DOS.
-_BLANK_CHARACTERS = " \t\x1a"
+_LAST_LINE_SEARCH_BYTES = 1 << 14
 
 
 class CsvSource:
@@ -48,130 +44,88 @@ class CsvSource:
 
     position_name = "line"
 
-    def __init__(self, path: Path, source_names: dict[str, str], mapping: Mapping) -> None:
+    def __init__(
+        self, path: Path, source_names: dict[str, str], optional_names: set[str], mapping: Mapping
+    ) -> None:
         self.path = path
         self._encoding = mapping.encoding
-        with path.open("rb") as file, _decompress_file(path, file) as stream:
+        with self._open_stream() as (_, stream):
             content = stream.read(_HEADER_SEARCH_BYTES)
-        sample = content.decode(mapping.encoding, errors="replace")
-        self.header, self.delimiter, self._header_line = _find_header(
-            path, sample, list(source_names.values()), mapping
+        self.header, self.delimiter, header_line = _find_header(
+            path, content.decode(errors="replace"), list(source_names.values()), mapping
         )
-        self.column_indexes = match_columns(path, self.header, source_names)
-        # Arrow cannot skip a header that has no line break.
-        self._has_rows = len(re.findall(_LINE_BREAK_PATTERN, sample)) >= self._header_line
-        if not self._has_rows and len(content) == _HEADER_SEARCH_BYTES:
+        self.column_indexes = match_columns(path, self.header, source_names, optional_names)
+        self.first_position = header_line + 1
+        line_breaks = re.finditer(LINE_BREAK_PATTERN.encode(), content)
+        header_break = next(itertools.islice(line_breaks, header_line - 1, None), None)
+        if not header_break and len(content) == _HEADER_SEARCH_BYTES:
             raise InvalidRequestError(f"{path}: the header does not end in {len(content)} bytes")
+        self._header_byte_count = header_break.end() if header_break else len(content)
+        first_rows = content[self._header_byte_count :].decode(errors="replace")
+        field_count = _count_fields(self.header, self.delimiter, first_rows)
+        self._parser = RecordParser(self.header, field_count, self.delimiter, self.column_indexes)
+        # A quote opens a value only at the start of a field.
+        within_field = rf"[^{re.escape(self.delimiter)}\r\n]"
+        quoted_value = rf'(?<!{within_field})"[^"]*+(?:""[^"]*+)*+"'
+        record = rf'(?:[^"\r\n]++|{quoted_value}|(?<={within_field})")*+(?:\r?\n|\r(?!\Z))'
+        self._records_pattern = re.compile(f"(?:{record})*".encode())
 
-    def read_batches(self) -> Generator[SourceBatch]:
-        """Yield the file's rows as bytes, without the blank ones."""
-        lines = _LineCounter(self._header_line, self.delimiter)
+    def read_chunks(self) -> Generator[SourceChunk]:
+        """Yield the file's records, without splitting one."""
+        with self._open_stream() as (file, stream):
+            stream.read(self._header_byte_count)
+            remainder, terminator = np.zeros(0, np.uint8), self._parser.terminator
+            is_last = False
+            while not is_last:
+                block = np.empty(BLOCK_BYTES + 1 + len(terminator), np.uint8)
+                size = len(remainder)
+                block[:size] = remainder
+                size += stream.readinto(block[size:BLOCK_BYTES].data)
+                if is_last := size < BLOCK_BYTES:
+                    block[size], end = ord("\n"), size + 1
+                elif not (end := self._find_last_record_end(block[:size])):
+                    cause = f"a record is longer than {BLOCK_BYTES} bytes; is a quote not closed?"
+                    yield SourceChunk(functools.partial(_refuse_record, cause), file.tell())
+                    return
+                remainder = block[end:size].copy()
+                block = block[: end + len(terminator)]
+                block[end:] = terminator
+                yield SourceChunk(functools.partial(self._parser.parse_block, block), file.tell())
+
+    def _find_last_record_end(self, block: Array) -> int:
+        """If a literal quote defeats the count of quotes, the parser reports an unclosed one."""
+        tail = block[-_LAST_LINE_SEARCH_BYTES:].tobytes()
+        end = len(block) - len(tail) + tail.rfind(b"\n") + 1
+        if b"\n" in tail and np.count_nonzero(block[:end] == ord('"')) % 2 == 0:
+            return end
+        records = self._records_pattern.match(block.data)
+        return records.end() if records else 0
+
+    @contextlib.contextmanager
+    def _open_stream(self) -> Iterator[tuple[IO[bytes], io.BufferedReader]]:
+        """Yield the file, and its content in UTF-8."""
         with self.path.open("rb") as file, _decompress_file(self.path, file) as stream:
-            for batch in self._parse_stream(_transcode_stream(stream, self._encoding), lines):
-                positions, malformed_records = lines.number_rows(_count_line_breaks(batch))
-                self._check_quotes(batch, positions)
-                rows = _find_nonblank_rows(batch)
-                if len(rows) < batch.num_rows:
-                    batch, positions = batch.take(rows), positions[rows]
-                columns = {name: batch[index] for name, index in self.column_indexes.items()}
-                yield SourceBatch(columns, positions, file.tell(), malformed_records)
-
-    def _parse_stream(self, stream: Any, lines: "_LineCounter") -> Iterator[pa.RecordBatch]:
-        schema = pa.schema((str(index), pa.binary()) for index in range(len(self.header)))
-        read_options = pyarrow.csv.ReadOptions(
-            # Arrow numbers malformed records only when it parses on one thread.
-            use_threads=False,
-            block_size=BLOCK_BYTES,
-            skip_rows=self._header_line,
-            column_names=schema.names,
-        )
-        parse_options = pyarrow.csv.ParseOptions(
-            delimiter=self.delimiter,
-            newlines_in_values=True,
-            ignore_empty_lines=False,
-            invalid_row_handler=lines.add_malformed_record,
-        )
-        convert_options = pyarrow.csv.ConvertOptions(column_types=schema)
-        failure = None
-        try:
-            if self._has_rows:
-                yield from pyarrow.csv.open_csv(
-                    stream, read_options, parse_options, convert_options
-                )
-        except pa.ArrowInvalid as error:
-            failure = error
-        # The empty batch reports the malformed records that follow the last row.
-        yield pa.RecordBatch.from_pylist([], schema)
-        if failure and lines.has_overflowed:
-            raise InvalidRequestError(
-                f"{self.path}: more than {_MAX_PENDING_RECORD_COUNT} nearby lines do not have the "
-                f"header's {len(self.header)} fields"
-            )
-        if failure and "straddl" in str(failure):
-            raise InvalidRequestError(
-                f"{self.path}, line {lines.next_line}: a record is longer than "
-                f"{BLOCK_BYTES} bytes; is a quote not closed?"
-            )
-        if failure:
-            raise failure
-
-    def _check_quotes(self, batch: pa.RecordBatch, positions: NDArray[np.int64]) -> None:
-        """Refuse a value that holds a whole row, since a stray quote would silently drop rows."""
-        pattern = _build_row_pattern(self.delimiter, len(self.header))
-        for column in filter(_has_line_break, batch.columns):
-            row = pc.index(pc.match_substring_regex(column, pattern), True).as_py()
-            if row >= 0:
-                raise InvalidRequestError(
-                    f"{self.path}, line {positions[row]}: a quote is not closed on this line, "
-                    "and the value takes in the rows that follow"
-                )
+            is_utf8 = codecs.lookup(self._encoding).name == "utf-8"
+            content = stream if is_utf8 else _transcode_stream(stream, self._encoding)
+            yield file, io.BufferedReader(content)
 
 
-class _LineCounter:
-    """Converts Arrow's record numbers to line numbers, which also count breaks within values."""
+def _refuse_record(cause: str) -> NoReturn:
+    raise RecordError(0, cause)
 
-    def __init__(self, header_line: int, delimiter: str) -> None:
-        self._next_record = self.next_line = header_line + 1
-        self.has_overflowed = False
-        self._blank_characters = f'{_BLANK_CHARACTERS}{delimiter}"'
-        # Record number, line break count and cause. Arrow may report these batches ahead.
-        self._malformed_records: deque[tuple[int, int, str]] = deque()
 
-    def add_malformed_record(self, record: Any) -> str:
-        """Remember a record with the wrong number of fields, and tell Arrow to leave it out."""
-        if len(self._malformed_records) >= _MAX_PENDING_RECORD_COUNT:
-            self.has_overflowed = True
-            return "error"
-        break_count = len(re.findall(_LINE_BREAK_PATTERN, record.text))
-        cause = f"expected {record.expected_columns} fields, found {record.actual_columns}"
-        if break_count:
-            cause += f"; a quote opened here extends over {break_count + 1} lines"
-        is_blank = not record.text.strip(self._blank_characters)
-        self._malformed_records.append((record.number, break_count, "" if is_blank else cause))
-        return "skip"
-
-    def number_rows(
-        self, break_counts: NDArray[np.int64]
-    ) -> tuple[NDArray[np.int64], list[tuple[int, str]]]:
-        """Return the lines of the next rows, and the malformed records among and after them."""
-        records: list[tuple[int, int, str]] = []
-        end_record = self._next_record + len(break_counts)
-        while self._malformed_records and self._malformed_records[0][0] <= end_record:
-            records.append(self._malformed_records.popleft())
-            end_record += 1
-        line_counts = np.ones(end_record - self._next_record, np.int64)
-        is_row = np.ones(len(line_counts), bool)
-        for number, break_count, _ in records:
-            line_counts[number - self._next_record] += break_count
-            is_row[number - self._next_record] = False
-        line_counts[is_row] += break_counts
-        lines = line_counts.cumsum() - line_counts + self.next_line
-        problems = [
-            (int(lines[number - self._next_record]), cause) for number, _, cause in records if cause
-        ]
-        self._next_record = end_record
-        self.next_line += int(line_counts.sum())
-        return lines[is_row], problems
+def _count_fields(header: list[str], delimiter: str, first_rows: str) -> int:
+    """Return the rows' field count. Either they or the header may end with a delimiter."""
+    reader = csv.reader(io.StringIO(first_rows, newline=""), delimiter=delimiter)
+    records = list(itertools.islice(reader, _HEADER_SEARCH_RECORD_COUNT))
+    field_counts = {len(record) for record in records if "".join(record).strip("- ")}
+    if len(header) not in field_counts:
+        last_fields = {record[-1].strip() for record in records if len(record) == len(header) + 1}
+        if last_fields == {""}:
+            return len(header) + 1
+        if len(header) - 1 in field_counts and not header[-1].strip():
+            return len(header) - 1
+    return len(header)
 
 
 @contextlib.contextmanager
@@ -229,31 +183,3 @@ def _find_header(
     if len(header) > MAX_SOURCE_COLUMN_COUNT:
         raise InvalidRequestError(f"{path} has more than {MAX_SOURCE_COLUMN_COUNT} columns")
     return header, delimiter, line
-
-
-def _build_row_pattern(delimiter: str, field_count: int) -> str:
-    """Return a pattern for a line, other than the first, that has field_count fields."""
-    escaped_delimiter = f"\\x{ord(delimiter):02x}"
-    field = rf"[^\r\n{escaped_delimiter}]*"
-    return r"[\r\n]" + escaped_delimiter.join([field] * field_count) + r"([\r\n]|$)"
-
-
-def _has_line_break(column: pa.Array) -> bool:
-    content = column.buffers()[2].to_pybytes()
-    return b"\n" in content or b"\r" in content
-
-
-def _count_line_breaks(batch: pa.RecordBatch) -> NDArray[np.int64]:
-    counts = np.zeros(batch.num_rows, np.int64)
-    for column in filter(_has_line_break, batch.columns):
-        counts += pc.count_substring_regex(column, _LINE_BREAK_PATTERN).to_numpy()
-    return counts
-
-
-def _find_nonblank_rows(batch: pa.RecordBatch) -> NDArray[np.intp]:
-    is_blank = np.ones(batch.num_rows, bool)
-    for column in batch.columns:
-        if is_blank.any():
-            lengths = pc.binary_length(pc.ascii_trim(column.view(pa.string()), _BLANK_CHARACTERS))
-            is_blank &= lengths.to_numpy() == 0
-    return np.flatnonzero(~is_blank)

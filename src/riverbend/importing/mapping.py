@@ -2,6 +2,7 @@
 
 import io
 import os
+import zoneinfo
 from pathlib import Path
 from typing import Literal
 
@@ -28,9 +29,15 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     encoding: str = "utf-8"
     date_format: str = ""
     decimal_separator: str = ""
-    # Compared without regard to case. An empty field is always NULL.
-    null_values: tuple[str, ...] = ("NULL", "NA", "N/A", "#N/A", "NaN", "\\N")
+    # The IANA zone in which a timestamp with a zone or an offset takes its date.
+    time_zone: str = ""
+    # Replaces the default markers. An empty field is always NULL.
+    null_values: tuple[str, ...] | None = None
     round_decimals: bool = False
+    # Text and identifier columns whose spellings are all meant: 7 and 007, or 250.0 and NA.
+    verbatim_columns: tuple[str, ...] = ()
+    # Text columns in which 470.0 is the code 470.
+    integer_code_columns: tuple[str, ...] = ()
 
     def get_source_names(self, schema: Schema) -> dict[str, str]:
         """Return the source column of each schema column that is not a constant."""
@@ -48,7 +55,7 @@ def load_mapping(path: str | os.PathLike[str]) -> Mapping:
 
 def validate_mapping(mapping: Mapping, schema: Schema) -> None:
     """Raise InvalidRequestError unless mapping's options are valid and fit schema."""
-    for section in ("columns", "constants", "values"):
+    for section in ("columns", "constants", "values", "verbatim_columns", "integer_code_columns"):
         for name in getattr(mapping, section):
             try:
                 schema.get_column(name)
@@ -76,3 +83,7 @@ def validate_mapping(mapping: Mapping, schema: Schema) -> None:
         io.TextIOWrapper(io.BytesIO(), mapping.encoding)
     except (LookupError, ValueError):
         raise InvalidRequestError(f"encoding {mapping.encoding!r} is unknown") from None
+    if mapping.time_zone and mapping.time_zone not in zoneinfo.available_timezones():
+        raise InvalidRequestError(
+            f"time_zone {mapping.time_zone!r} is not an IANA name, such as Europe/Berlin or UTC"
+        )

@@ -1,6 +1,7 @@
 """What the CSV and Parquet readers share: their batches, and the matching of column names."""
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -8,25 +9,43 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from riverbend.importing.scalars import fold_text
+from riverbend.importing.texts import fold_text
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
+MAX_PROBLEM_COUNT = 20
 _MAX_LISTED_NAME_COUNT = 30
+
+
+class RecordError(Exception):
+    """A fault after which no row of the file can be trusted."""
+
+    def __init__(self, position: int, cause: str) -> None:
+        super().__init__(cause)
+        self.position = position
 
 
 @dataclass(frozen=True)
 class SourceBatch:
-    """Unconverted rows of one file."""
+    """Unconverted rows. A position is a CSV line or a Parquet row, from the batch's first as 0."""
 
     # By schema column.
     columns: dict[str, pa.Array]
-    # Each row's line in a CSV file, or its number in a Parquet file, from 1.
     positions: NDArray[np.int64]
-    # How much of the file has been read, for progress.
-    byte_count: int
-    # The position and cause of each record that is not a row of the table.
+    # The position at which the next batch starts.
+    end_position: int
+    malformed_record_count: int = 0
+    # The position and cause of the first records that are not rows of the table.
     malformed_records: list[tuple[int, str]] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class SourceChunk:
+    """A part of a file, which any thread may decode."""
+
+    read_batch: Callable[[], SourceBatch]
+    # How much of the file has been read with it, for progress.
+    byte_count: int
 
 
 def normalize_name(name: str) -> str:
@@ -34,7 +53,9 @@ def normalize_name(name: str) -> str:
     return re.sub(r"[\W_]+", "", fold_text(name))
 
 
-def match_columns(path: Path, header: list[str], source_names: dict[str, str]) -> dict[str, int]:
+def match_columns(
+    path: Path, header: list[str], source_names: dict[str, str], optional_names: set[str]
+) -> dict[str, int]:
     """Return the index in header of each schema column, given the names of their sources."""
     normalized_header = [normalize_name(name) for name in header]
     indexes, missing_names = {}, []
@@ -49,7 +70,7 @@ def match_columns(path: Path, header: list[str], source_names: dict[str, str]) -
             )
         if matches:
             indexes[column_name] = (exact_matches or matches)[0]
-        else:
+        elif column_name not in optional_names:
             missing_names.append(source_name)
     if missing_names:
         unused_names = list_unused_names(header, indexes)

@@ -54,6 +54,10 @@ class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     description: str = ""
     # Identifiers only: no value occurs for two patients. It affects meaning, never privacy.
     belongs_to_patient: bool = False
+    # Open text only: the form of its codes, as a regular expression. Import respells to match it.
+    pattern: str = ""
+    # Whether import keeps a text of which no spelling matches pattern. Otherwise it is invalid.
+    allows_other_text: bool = False
 
     def get_type_name(self) -> str:
         """Return the type as a schema file spells it."""
@@ -116,6 +120,8 @@ class _ColumnDeclaration(msgspec.Struct, forbid_unknown_fields=True):
     examples: tuple[str | int, ...] = ()
     description: str = ""
     belongs_to_patient: bool = False
+    pattern: str = ""
+    allows_other_text: bool = False
 
 
 class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -154,8 +160,9 @@ def validate_schema(schema: Schema) -> None:
         )
     for column in schema.columns:
         _validate_name("column", column.name)
-        if problem := _find_type_problem(column) or _find_text_problem(column):
-            raise InvalidRequestError(f"column {column.name}: {problem}")
+        for find_problem in (_find_type_problem, _find_text_problem, _find_pattern_problem):
+            if problem := find_problem(column):
+                raise InvalidRequestError(f"column {column.name}: {problem}")
     if len({column.name for column in schema.columns}) < len(schema.columns):
         raise InvalidRequestError("two columns have the same name")
     unit = schema.get_column(schema.privacy_unit)
@@ -228,6 +235,20 @@ def _find_text_problem(column: Column) -> str | None:
     return None
 
 
+def _find_pattern_problem(column: Column) -> str | None:
+    if not column.pattern:
+        return "allows_other_text needs a pattern" if column.allows_other_text else None
+    if column.type != "text" or column.values:
+        return "only a text column without values has a pattern"
+    if not _is_plain_text(column.pattern):
+        return f"pattern must be at most {MAX_TEXT_BYTES} printable characters"
+    try:
+        re.compile(column.pattern)
+    except (re.error, OverflowError) as error:
+        return f"pattern is not a regular expression: {error}"
+    return None
+
+
 def _is_plain_text(text: str) -> bool:
     return text.isprintable() and text == text.strip() and 0 < len(text.encode()) <= MAX_TEXT_BYTES
 
@@ -243,6 +264,8 @@ def _parse_column(name: str, table: object) -> Column:
             examples=declaration.examples,
             description=declaration.description,
             belongs_to_patient=declaration.belongs_to_patient,
+            pattern=declaration.pattern,
+            allows_other_text=declaration.allows_other_text,
             **_parse_type(declaration.type),
         )
         if column.type in _RANGE_TYPES:

@@ -21,15 +21,29 @@ def get_arrow_type(column: Column) -> pa.DataType:
 
 def build_arrow_array(column: Column, stored_values: Array, is_null: Array | None) -> pa.Array:
     """Return stored_values as an array of the type of column, which is not text."""
-    if column.type == "boolean":
-        return pa.array(stored_values != 0, mask=is_null)
-    if column.type == "date":
-        return pa.array(stored_values.astype(np.int32), mask=is_null).view(pa.date32())
     integers = pa.array(stored_values.astype(np.int64, copy=False), mask=is_null)
+    values = view_stored_values(column, integers)
+    return values.cast(get_arrow_type(column)) if column.type == "decimal" else values
+
+
+def view_stored_values(column: Column, integers: pa.Array) -> pa.Array:
+    """Invert read_stored_values. A decimal has 64 bits."""
+    if column.type == "boolean":
+        return integers.cast(pa.bool_())
+    if column.type == "date":
+        return integers.cast(pa.int32()).view(pa.date32())
     if column.type == "decimal":
-        decimals = integers.view(pa.decimal64(column.precision, column.scale))
-        return decimals.cast(get_arrow_type(column))
+        return integers.view(pa.decimal64(column.precision, column.scale))
     return integers
+
+
+def get_text_buffers(texts: pa.Array) -> tuple[Array, Array]:
+    """Return the offsets, which start at 0, and the bytes of a string or binary array."""
+    if not len(texts):
+        return np.zeros(1, np.int32), np.zeros(0, np.uint8)
+    _, offset_buffer, content = texts.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int32, len(texts) + 1, 4 * texts.offset)
+    return offsets - offsets[0], np.frombuffer(content or b"", np.uint8)[offsets[0] : offsets[-1]]
 
 
 def read_stored_values(column: Column, array: pa.Array) -> pa.Array:
@@ -39,3 +53,8 @@ def read_stored_values(column: Column, array: pa.Array) -> pa.Array:
     if column.type == "date":
         array = array.view(pa.int32())
     return array.cast(pa.int64())
+
+
+def join_chunks(column: pa.ChunkedArray) -> pa.Array:
+    """Return column as one array, without a copy if it is one."""
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

@@ -12,6 +12,7 @@ from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.arrow_columns import Array, read_stored_values
 from riverbend.storage.format import MONTH_SUFFIX, StoredColumn, get_bit_width
 from riverbend.storage.identifiers import (
+    find_similar_identifiers,
     hash_identifiers,
     hash_texts,
     mix_bits,
@@ -39,7 +40,8 @@ class PatientBlock:
 class BlockEncoder:
     """Encodes blocks for one layout."""
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, checks_spellings: bool = False) -> None:
+        self._checks_spellings = checks_spellings
         self._layout = layout
         self._schema = layout.schema
         self._identifiers = list_ranked_identifiers(layout.schema)
@@ -72,6 +74,12 @@ class BlockEncoder:
                 f"{schema.privacy_unit} {quote_value(patient_ids[row_counts.argmax()].as_py())} "
                 f"has {row_counts.max()} rows, and the limit is {MAX_PATIENT_ROW_COUNT}; "
                 "is it a placeholder for unknown patients?"
+            )
+        if self._checks_spellings and (spellings := find_similar_identifiers(patient_ids)):
+            raise InvalidRequestError(
+                f"{schema.privacy_unit} has both {' and '.join(map(quote_value, spellings))}, "
+                "which may be one patient, whose privacy loss would then double. Export one "
+                "spelling, or list the column in a mapping's verbatim_columns if they are two."
             )
         value_hashes = np.add.reduceat(self._hash_rows(codes, batch.num_rows), first_rows)
         increasing, unique = self._classify_identifiers(batch, codes, patients[order])

@@ -41,10 +41,24 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
     keys = numbers.cast(pa.uint64()).fill_null(0).to_numpy().copy()
     is_text = numbers.is_null()
-    texts = encoded.dictionary.filter(is_text).to_pylist()
+    texts = pc.utf8_lower(encoded.dictionary.filter(is_text)).to_pylist()
     keys[is_text.to_numpy(zero_copy_only=False)] = hash_texts(texts)
     hashes: Array = mix_bits(keys + np.uint64(1))[encoded.indices.to_numpy()]
     return hashes
+
+
+def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
+    """Return two of the distinct identifiers that differ only in case or leading zeros, if any do.
+
+    Such identifiers have equal hashes.
+    """
+    if pa.types.is_integer(identifiers.type):
+        return []
+    is_number = pc.ascii_is_decimal(identifiers)
+    keys = pc.if_else(is_number, pc.ascii_ltrim(identifiers, "0"), pc.utf8_lower(identifiers))
+    indexes = keys.dictionary_encode().indices.to_numpy()
+    similar = identifiers.filter(indexes == np.bincount(indexes).argmax()).to_pylist()
+    return sorted(similar)[:2] if len(similar) > 1 else []
 
 
 def rank_identifiers(identifiers: pa.Array) -> Array:

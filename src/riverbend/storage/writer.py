@@ -35,11 +35,13 @@ def write_snapshot(
     *,
     on_progress: Callable[[int, int], None] | None = None,
     segment_row_count: int = SEGMENT_ROW_COUNT,
+    checks_spellings: bool = False,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
 
     The rows may come in any order, which does not change the id. Once batches is exhausted,
-    on_progress receives the encoded and the total row count.
+    on_progress receives the encoded and the total row count. checks_spellings refuses patients
+    such as 7 and 007, who may be one.
     """
     with (
         create_staging_directory(Path(output_directory)) as staging_directory,
@@ -47,7 +49,7 @@ def write_snapshot(
     ):
         spill = RowSpill(spill_file, schema, batches)
         layout = plan_layout(schema, spill.open_text_values, spill.patient_row_bound)
-        encoder = BlockEncoder(layout)
+        encoder = BlockEncoder(layout, checks_spellings)
         row_counts = spill.bucket_row_counts
         segments: list[WrittenSegment] = []
         for buckets in _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count):

@@ -44,7 +44,8 @@ def generate_block(schema: Schema, rows: range, seed: int, variant: int) -> pa.R
 
 
 def _is_modelled(column: Column) -> bool:
-    return any(
-        msgspec.structs.replace(column, description=default.description) == default
-        for default in load_default_schema().columns
-    )
+    return _get_domain(column) in map(_get_domain, load_default_schema().columns)
+
+
+def _get_domain(column: Column) -> Column:
+    return msgspec.structs.replace(column, description="", pattern="", allows_other_text=False)

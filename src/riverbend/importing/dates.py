@@ -1,0 +1,164 @@
+"""Parses dates, and reduces timestamps to their dates."""
+
+import contextlib
+import datetime
+import functools
+import re
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from riverbend.importing.distinct_values import (
+    AmbiguousValueError,
+    Evidence,
+    Problems,
+    has_match,
+    match_texts,
+)
+from riverbend.model.expressions import EPOCH
+
+_DAY_MONTH_PATTERN = re.compile(r"([0-9]{1,2})([./-]) ?([0-9]{1,2})\2 ?([0-9]{4})")
+_UNAMBIGUOUS_DATE_FORMATS = (
+    *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d-%b-%Y", "%d%b%Y"),
+    *("%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y", "%B %d %Y"),
+)
+_TIME_PATTERN = (
+    r"(?i)(?:T|,?[ \x{202f}]+|:)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
+    r"(?::(?P<second>[0-6]\d)(?:[.,]\d+)?)?[ \x{202f}]?(?P<half>[AP]M)? ?"
+    r"(?P<zone>Z|UTC|GMT|(?P<sign>[+-])(?P<zone_hour>\d\d)(?::?(?P<zone_minute>\d\d))?)?$"
+)
+_UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
+# Every time zone's offset is a multiple of 15 minutes.
+_QUARTER_HOUR_PATTERN = r"[^:]*:(00|15|30|45)(:00([.,]0+)?)?([^:.,\d].*)?"
+_MINUTES_PER_DAY = 1440
+_HAS_TIMES = "times of day"
+
+
+class DateParser:
+    """Parses one date column of one file."""
+
+    def __init__(self, evidence: Evidence, date_format: str, time_zone: str) -> None:
+        self._evidence = evidence
+        self._date_format = date_format
+        self._time_zone = time_zone
+
+    def truncate_timestamps(self, source: pa.Array) -> pa.Array:
+        """Return the dates of a timestamp array, or else source if it may hold local midnights."""
+        if source.type.tz and self._time_zone:
+            source = source.cast(pa.timestamp(source.type.unit, self._time_zone))
+        elif source.type.tz:
+            times = source.cast(pa.time64("ns")).view(pa.int64()).drop_null().to_numpy()
+            if times.any() and not (times % (15 * 60 * 10**9)).any():
+                return source
+        # A cast to date32 would wrap a day count of more than 32 bits.
+        ticks_per_day = pa.scalar(datetime.timedelta(1), pa.duration(source.type.unit)).value
+        days = pc.divide(source.view(pa.int64()), ticks_per_day)
+        return source if (pc.max(pc.abs(days)).as_py() or 0) >> 30 else source.cast(pa.date32())
+
+    def parse_values(
+        self, texts: pa.Array, source_type: pa.DataType, problems: Problems
+    ) -> pa.Array:
+        """Return the stored values of texts, which Arrow printed unless source_type is text."""
+        date_format = self._date_format if source_type == pa.string() else ""
+        if not pc.match_substring(texts, ":").true_count:
+            return self._parse_dates(texts, date_format, problems)
+        if not self._time_zone:
+            texts = self._reject_local_midnights(texts, problems)
+        has_time_format = "%H" in date_format or "%I" in date_format
+        dates = texts if has_time_format else pc.replace_substring_regex(texts, _TIME_PATTERN, "")
+        days = self._parse_dates(dates, date_format, problems)
+        if not self._time_zone:
+            return days
+        minutes = pc.add(pc.multiply(days, _MINUTES_PER_DAY), _parse_utc_minutes(texts))
+        instants = pc.multiply(minutes, 60).view(pa.timestamp("s", self._time_zone))
+        return pc.coalesce(instants.cast(pa.date32()).view(pa.int32()).cast(pa.int64()), days)
+
+    def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        """Refuse UTC timestamps that all have one time of day, or two with daylight saving time."""
+        is_utc = match_texts(texts, _UTC_PATTERN)
+        if not is_utc.true_count or self._evidence.find_reading("times", _list_time_kinds, texts):
+            return texts
+        return problems.reject_texts(
+            texts,
+            pc.and_(is_utc, pc.not_equal(_parse_utc_minutes(texts), 0)).fill_null(False),
+            "may be a local midnight stored as UTC, since the column has no other times of day; "
+            "set time_zone to the hospital's, such as Europe/Berlin, or to UTC",
+            is_ambiguous=True,
+        )
+
+    def _parse_dates(self, texts: pa.Array, date_format: str, problems: Problems) -> pa.Array:
+        if not date_format:
+            with contextlib.suppress(pa.ArrowInvalid):
+                return texts.cast(pa.date32()).view(pa.int32()).cast(pa.int64())
+
+        @functools.cache
+        def find_format(separator: str) -> str:
+            list_formats = functools.partial(_list_day_month_formats, separator)
+            return self._evidence.find_reading(separator, list_formats, texts)
+
+        def parse_text(text: str) -> int:
+            if date_format:
+                return _parse_date(text, (date_format, "%Y-%m-%d"))
+            if match := _DAY_MONTH_PATTERN.fullmatch(text):
+                first, separator, second, year = match.groups()
+                proven_format = "%d/%m/%Y" if int(first) == int(second) else find_format(separator)
+                if not proven_format:
+                    formats = "%d/%m/%Y or %m/%d/%Y".replace("/", separator)
+                    raise AmbiguousValueError(
+                        "may start with the day or the month, and the other rows do not settle "
+                        f"which; set date_format to {formats}"
+                    )
+                return _parse_date(f"{first}/{second}/{year}", (proven_format,))
+            is_compact = len(text) == 8 and text.isdecimal()
+            return _parse_date(text, ("%Y%m%d",) if is_compact else _UNAMBIGUOUS_DATE_FORMATS)
+
+        return problems.parse_texts(texts, parse_text, pa.int64())
+
+
+def _parse_utc_minutes(texts: pa.Array) -> pa.Array:
+    """Return the minutes from 00:00 UTC of the written date, or NULL for a text without a zone."""
+    parts = pc.extract_regex(pc.ascii_upper(texts), _TIME_PATTERN)
+
+    def get_number(name: str) -> pa.Array:
+        return pc.ascii_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.int64())
+
+    def is_equal(name: str, text: str) -> pa.Array:
+        return pc.equal(pc.struct_field(parts, name), text)
+
+    hours = get_number("hour")
+    hours = pc.if_else(pc.and_not(pc.equal(hours, 12), is_equal("half", "")), 0, hours)
+    hours = pc.add(hours, pc.if_else(is_equal("half", "PM"), 12, 0))
+    offsets = pc.add(pc.multiply(get_number("zone_hour"), 60), get_number("zone_minute"))
+    offsets = pc.if_else(is_equal("sign", "-"), pc.negate(offsets), offsets)
+    minutes = pc.subtract(pc.add(pc.multiply(hours, 60), get_number("minute")), offsets)
+    return pc.if_else(is_equal("zone", ""), None, minutes)
+
+
+def _list_time_kinds(texts: pa.Array) -> set[str]:
+    timestamps = texts.filter(match_texts(texts, _UTC_PATTERN))
+    if match_texts(timestamps, _QUARTER_HOUR_PATTERN).false_count:
+        return {_HAS_TIMES}
+    minutes = _parse_utc_minutes(timestamps).drop_null().unique().to_pylist()
+    is_one_hour_apart = len(minutes) == 2 and abs(minutes[0] - minutes[1]) in (60, 23 * 60)
+    return set() if len(minutes) < 2 or is_one_hour_apart else {_HAS_TIMES}
+
+
+def _list_day_month_formats(separator: str, texts: pa.Array) -> set[str]:
+    day, month = r"(1[3-9]|2\d|3[01])", "(0?[1-9]|1[0-2])"
+    return {
+        date_format
+        for date_format, parts in (("%d/%m/%Y", (day, month)), ("%m/%d/%Y", (month, day)))
+        if has_match(texts, f"[{separator}] ?".join((*parts, r"\d{4}.*")))
+    }
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _parse_date(text: str, formats: tuple[str, ...]) -> int:
+    for candidate_format in formats:
+        try:
+            return (datetime.datetime.strptime(text, candidate_format).date() - EPOCH).days
+        except (ValueError, re.error):
+            continue
+    if len(formats) < len(_UNAMBIGUOUS_DATE_FORMATS):
+        raise ValueError(f"is not a valid date of the form {formats[0]}")
+    raise ValueError("is not a valid date; write it as 2024-01-31, or set date_format")

@@ -1,0 +1,238 @@
+"""Reads the valid rows of one table's files, and stops at or counts the invalid ones."""
+
+import contextlib
+import csv
+import functools
+import lzma
+import zipfile
+import zlib
+from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from riverbend.importing.conversion import ColumnConverter
+from riverbend.importing.csv_source import CsvSource
+from riverbend.importing.files import DataFile
+from riverbend.importing.mapping import Mapping
+from riverbend.importing.parquet_source import PARQUET_MAGIC, ParquetSource
+from riverbend.importing.sources import (
+    MAX_PROBLEM_COUNT,
+    RecordError,
+    SourceChunk,
+    format_names,
+    list_unused_names,
+    normalize_name,
+)
+from riverbend.importing.texts import group_spellings, is_code
+from riverbend.model.schema import Column, Schema
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import escape_for_terminal
+from riverbend.system.threads import run_tasks
+
+_READ_ERRORS = (
+    OSError,
+    EOFError,
+    UnicodeError,
+    NotImplementedError,
+    csv.Error,
+    lzma.LZMAError,
+    zlib.error,
+    zipfile.BadZipFile,
+    pa.ArrowException,
+)
+
+# A position within a chunk, and the text that follows it in a message.
+_Problem = tuple[int, str]
+
+
+@dataclass
+class _ConvertedChunk:
+    file: "_FileReader"
+    byte_count: int
+    end_position: int = 0
+    rows: pa.RecordBatch = None
+    skipped_row_count: int = 0
+    problems: list[_Problem] = field(default_factory=list)
+    # These stop the import even if rows may be skipped.
+    fatal_problems: list[_Problem] = field(default_factory=list)
+    # The distinct values of each text column.
+    texts: dict[str, pa.Array] = field(default_factory=dict)
+
+
+class TableReader:
+    """The files of one table. The header of each is checked before any row is read."""
+
+    def __init__(
+        self, files: list[DataFile], schema: Schema, mapping: Mapping, may_skip: bool
+    ) -> None:
+        self._may_skip = may_skip
+        self._files = [_FileReader(file, schema, mapping) for file in files]
+        self._texts: dict[str, set[str]] = {
+            column.name: set()
+            for column in schema.columns
+            if column.type == "text"
+            and not (column.values or column.name in mapping.verbatim_columns)
+            and (column.allows_other_text or not column.pattern)
+        }
+        self.byte_count = sum(file.byte_count for file in self._files)
+        self.row_count = 0
+        self.skipped_row_count = 0
+        self.problems: list[str] = []
+        paths_by_note = {note: f.source.path for f in reversed(self._files) for note in f.notes}
+        self.notes = [f"{path}: {note}" for note, path in paths_by_note.items()]
+
+    def read_rows(
+        self, pool: Executor, max_pending_count: int, on_bytes: Callable[[int], None]
+    ) -> Generator[pa.RecordBatch]:
+        """Yield the valid rows. on_bytes receives the size of each part of the input."""
+        positions = {file: file.source.first_position for file in self._files}
+        byte_counts = dict.fromkeys(self._files, 0)
+        tasks = (task for file in self._files for task in file.list_tasks())
+        chunks = run_tasks(pool, tasks, max_pending_count)
+        with contextlib.closing(tasks), contextlib.closing(chunks):
+            for chunk in chunks:
+                self._add_problems(chunk, positions[chunk.file])
+                positions[chunk.file] += chunk.end_position
+                self.row_count += chunk.rows.num_rows
+                for name, texts in self._texts.items():
+                    texts.update(chunk.texts[name].to_numpy(zero_copy_only=False))
+                yield chunk.rows
+                on_bytes(chunk.byte_count - byte_counts[chunk.file])
+                byte_counts[chunk.file] = chunk.byte_count
+        on_bytes(self.byte_count - sum(byte_counts.values()))
+        if self.skipped_row_count and not self.row_count:
+            raise InvalidRequestError(f"every row is invalid. The first: {self.problems[0]}")
+        self._check_spellings()
+
+    def _add_problems(self, chunk: _ConvertedChunk, first_position: int) -> None:
+        def describe_problem(problem: _Problem) -> str:
+            source, (position, text) = chunk.file.source, problem
+            return f"{source.path}, {source.position_name} {first_position + position}{text}"
+
+        if fatal_problems := chunk.fatal_problems + ([] if self._may_skip else chunk.problems):
+            raise InvalidRequestError(describe_problem(min(fatal_problems)))
+        self.problems += map(describe_problem, sorted(chunk.problems))
+        del self.problems[MAX_PROBLEM_COUNT:]
+        self.skipped_row_count += chunk.skipped_row_count
+
+    def _check_spellings(self) -> None:
+        """Refuse one code in several spellings. In other text, case can matter, as in mm and mM."""
+        for name, texts in self._texts.items():
+            groups = group_spellings(texts)
+            if codes := next((group for group in groups if any(map(is_code, group))), None):
+                raise InvalidRequestError(
+                    f"column {name} has the spellings {format_names(codes)}, of which a filter "
+                    "would find one. Declare the codes' pattern in the schema; or in a mapping, "
+                    f"translate them under [values.{name}] or list the column in verbatim_columns."
+                )
+            if groups:
+                self.notes.append(
+                    f"column {name} has texts that differ only in letter case, such as "
+                    f"{format_names(groups[0])}; they stay distinct"
+                )
+
+
+class _FileReader:
+    """One file, with the converters of its columns."""
+
+    def __init__(self, file: DataFile, schema: Schema, mapping: Mapping) -> None:
+        source_names = mapping.get_source_names(schema)
+        partitions = {normalize_name(name): text for name, text in file.partition_values.items()}
+        defaults = {
+            name: partitions[normalize_name(source_name)]
+            for name, source_name in source_names.items()
+            if normalize_name(source_name) in partitions
+        }
+        self._text_names = {column.name for column in schema.columns if column.type == "text"}
+        with _translate_read_errors(file.path), file.path.open("rb") as stream:
+            self.byte_count = file.path.stat().st_size
+            self.source = (
+                ParquetSource(file.path, source_names, set(defaults), self._text_names)
+                if stream.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
+                else CsvSource(file.path, source_names, set(defaults), mapping)
+            )
+        self._schema = schema
+        self._mapping = mapping
+        self._constants = {
+            name: _convert_constant(file.path, schema.get_column(name), str(value), mapping)
+            for name, value in {**defaults, **mapping.constants}.items()
+            if name not in self.source.column_indexes
+        }
+        unused_names = list_unused_names(self.source.header, self.source.column_indexes)
+        self.notes = [f"ignored the columns {format_names(unused_names)}"] if unused_names else []
+
+    def list_tasks(self) -> Iterator[Callable[[], _ConvertedChunk]]:
+        """Yield a function for each chunk, which converts it."""
+        converters = {
+            name: ColumnConverter(
+                self._schema.get_column(name),
+                self._mapping,
+                self.source.delimiter,
+                functools.partial(self._read_column, name),
+            )
+            for name in self.source.column_indexes
+        }
+        with _translate_read_errors(self.source.path):
+            for chunk in self.source.read_chunks():
+                yield functools.partial(self._convert_chunk, converters, chunk)
+
+    def _read_column(self, name: str) -> Iterator[pa.Array]:
+        # The task of the faulty chunk reports its error.
+        with contextlib.suppress(RecordError):
+            for chunk in self.source.read_chunks():
+                yield chunk.read_batch().columns[name]
+
+    def _convert_chunk(
+        self, converters: dict[str, ColumnConverter], chunk: SourceChunk
+    ) -> _ConvertedChunk:
+        source, result = self.source, _ConvertedChunk(self, chunk.byte_count)
+        with _translate_read_errors(source.path):
+            try:
+                batch = chunk.read_batch()
+            except RecordError as error:
+                result.fatal_problems.append((error.position, f": {error}"))
+                return result
+            columns = {
+                name: converters[name].convert_column(a) for name, a in batch.columns.items()
+            }
+        is_valid = np.ones(len(batch.positions), bool)
+        problems = {position: f": {cause}" for position, cause in batch.malformed_records}
+        for name, column in columns.items():
+            is_valid[column.invalid_rows] = False
+            source_name = escape_for_terminal(source.header[source.column_indexes[name]].strip())
+            for row, cause in column.problems.items():
+                problem = int(batch.positions[row]), f", column {source_name}: {cause}"
+                problems.setdefault(*problem)
+                if row == column.ambiguous_row:
+                    result.fatal_problems.append(problem)
+        arrays = {name: column.values for name, column in columns.items()}
+        for name, value in self._constants.items():
+            arrays[name] = value.take(np.zeros(len(is_valid), np.int8))
+        rows = pa.RecordBatch.from_pydict(arrays)
+        result.rows = rows if is_valid.all() else rows.filter(is_valid)
+        for name in self._text_names:
+            result.texts[name] = result.rows[name].unique().dictionary_decode().drop_null()
+        result.end_position = batch.end_position
+        result.problems = list(problems.items())
+        result.skipped_row_count = len(rows) - len(result.rows) + batch.malformed_record_count
+        return result
+
+
+def _convert_constant(path: Path, column: Column, text: str, mapping: Mapping) -> pa.Array:
+    constant = ColumnConverter(column, mapping).convert_column(pa.array([text]))
+    if constant.problems:
+        raise InvalidRequestError(f"{path}, constant {column.name}: {constant.problems[0]}")
+    return constant.values
+
+
+@contextlib.contextmanager
+def _translate_read_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except _READ_ERRORS as error:
+        cause = escape_for_terminal(str(error)[:300])
+        raise InvalidRequestError(f"cannot read {path}: {cause}") from None

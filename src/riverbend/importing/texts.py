@@ -1,0 +1,201 @@
+"""Parses text columns, whose values are mostly codes, and identifiers."""
+
+import re
+import unicodedata
+from collections.abc import Iterable
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from riverbend.importing.distinct_values import Evidence, Problems, has_match, match_texts
+from riverbend.model.schema import Column
+from riverbend.system.errors import InvalidRequestError
+
+_FLOAT_INTEGER_PATTERN = r"(-?(?:0|[1-9]\d*))\.0+"
+# ICD-9 has codes such as 250.0, but none with more digits before the point.
+_LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})\.0+"
+_MIN_FLOAT_CODE_COUNT = 10
+# Without a letter, a number may have lost its leading zeros, so no dot can be placed in it.
+_LETTER_CODE_PATTERN = re.compile(r"[A-Za-z]{1,3}[0-9][0-9A-Za-z]{0,8}(\.[0-9A-Za-z]{0,8})?")
+_NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
+_UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
+
+
+class TextParser:
+    """Parses one text column of one file."""
+
+    def __init__(
+        self, column: Column, evidence: Evidence, is_verbatim: bool, has_numeric_codes: bool
+    ) -> None:
+        self._column = column
+        self._evidence = evidence
+        self._is_verbatim = is_verbatim
+        self._has_numeric_codes = has_numeric_codes
+        self._declared_values = index_spellings(column.values)
+        try:
+            match_texts(pa.array([""]), column.pattern)
+        except pa.ArrowInvalid as error:
+            raise InvalidRequestError(f"the pattern of column {column.name}: {error}") from None
+
+    def parse_values(
+        self, texts: pa.Array, source_type: pa.DataType, problems: Problems
+    ) -> pa.Array:
+        """Return the canonical spelling of texts."""
+        if self._column.values:
+            return problems.parse_texts(texts, self._find_declared_value, pa.string())
+        if source_type != pa.string() and not self._is_verbatim:
+            texts = problems.reject_texts(
+                texts,
+                match_texts(texts, r"-?\d+\.\d+"),
+                "is stored as a number, in which codes such as 250.1 and 250.10 are equal; export "
+                "it as text, or list the column in verbatim_columns",
+                is_ambiguous=True,
+            )
+        is_ascii = pc.string_is_ascii(texts)
+        composed = problems.parse_texts(
+            pc.if_else(is_ascii, None, texts), _compose_text, pa.string()
+        )
+        texts = pc.coalesce(composed, texts)
+        is_open = not self._column.pattern or self._column.allows_other_text
+        if is_open and self._is_verbatim:
+            return texts
+        if is_open or self._has_numeric_codes:
+            texts = self._restore_numeric_codes(texts, problems)
+        return self._apply_pattern(texts, problems) if self._column.pattern else texts
+
+    def _find_declared_value(self, text: str) -> str:
+        column = self._column
+        for spelling in (text, fold_text(text), re.sub(f"^{_FLOAT_INTEGER_PATTERN}$", r"\1", text)):
+            if spelling in self._declared_values:
+                return self._declared_values[spelling]
+        listed_values = ", ".join(column.values[:10]) + (", ..." if column.values[10:] else "")
+        raise ValueError(
+            f"is not one of {listed_values}; translate it under [values.{column.name}] in a mapping"
+        )
+
+    def _restore_numeric_codes(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        """Read 99213.0 as 99213, and 470.0 as 470 if the column was exported as floats."""
+        if not has_match(texts, _FLOAT_INTEGER_PATTERN):
+            return texts
+        if self._has_numeric_codes:
+            return _remove_fraction(texts, _FLOAT_INTEGER_PATTERN)
+        restored = _remove_fraction(texts, _LONG_FLOAT_INTEGER_PATTERN)
+        is_ambiguous = match_texts(restored, _FLOAT_INTEGER_PATTERN)
+        if not is_ambiguous.true_count:
+            return restored
+        code_type = self._evidence.find_reading("code type", _list_code_types, texts)
+        if code_type:
+            return (
+                _remove_fraction(texts, _FLOAT_INTEGER_PATTERN) if code_type == "float" else texts
+            )
+        cause = (
+            "may be a code with a dot, or an integer code exported as a float; in a mapping, list "
+            "the column in verbatim_columns or in integer_code_columns"
+        )
+        return problems.reject_texts(restored, is_ambiguous, cause, is_ambiguous=True)
+
+    def _apply_pattern(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        """Replace each text that does not match the pattern with its one spelling that does."""
+        column = self._column
+        is_match = match_texts(texts, column.pattern)
+        others = texts.filter(pc.invert(is_match)).unique()
+        spellings = pa.array(map(_list_spellings, others.to_pylist()), pa.list_(pa.string()))
+        is_candidate = match_texts(spellings.flatten(), column.pattern)
+        candidates: list[list[str]] = [[] for _ in range(len(others))]
+        for index, spelling in zip(
+            spellings.value_parent_indices().filter(is_candidate).to_pylist(),
+            spellings.flatten().filter(is_candidate).to_pylist(),
+            strict=True,
+        ):
+            candidates[index].append(spelling)
+        repairs = pa.array([c[0] if len(c) == 1 else None for c in candidates], pa.string())
+        values = pc.if_else(is_match, texts, repairs.take(pc.index_in(texts, others)))
+        if column.allows_other_text:
+            return pc.coalesce(values, texts)
+        cause = (
+            f"does not match the column's pattern {column.pattern}; correct the export, or "
+            f"translate it under [values.{column.name}] in a mapping"
+        )
+        return problems.reject_texts(values, pc.and_(texts.is_valid(), values.is_null()), cause)
+
+
+def parse_identifiers(texts: pa.Array, problems: Problems) -> pa.Array:
+    """Undo the formatting of numbers and UUIDs, which would split one patient in two."""
+    if (is_uuid := match_texts(texts, _UUID_PATTERN)).true_count:
+        digits = pc.replace_substring(pc.ascii_trim(pc.ascii_lower(texts), "{}"), "-", "")
+        texts = pc.if_else(is_uuid, digits, texts)
+    if not is_uuid.false_count:
+        return texts
+    is_total = match_texts(texts, "(?i)(grand |sub)?totals?:?")
+    texts = problems.reject_texts(texts, is_total, "marks a row of totals; remove that row")
+    if not has_match(texts, r"-?\d+([.,]|[eE]\+).*"):
+        return texts
+    for pattern, cause in (
+        (r"-?\d([.,]\d+)?[eE]\+\d+|-?\d[.,]\d+[eE]\d+", "is in scientific notation"),
+        (r"-?(9\d{15}|\d{17,})\.0", "was exported as a float"),
+    ):
+        cause += ", which drops digits and merges identifiers; export it as text"
+        texts = problems.reject_texts(texts, match_texts(texts, pattern), cause)
+    texts = problems.reject_texts(
+        texts,
+        match_texts(texts, r"-?[1-9]\d{0,2}([.,]\d{3})+"),
+        "may be a number with a thousands separator; export it without one, or list the column "
+        "in verbatim_columns",
+        is_ambiguous=True,
+    )
+    return _remove_fraction(texts, r"(-?\d+)[.,]0+")
+
+
+def group_spellings(texts: Iterable[str]) -> list[list[str]]:
+    """Return the groups of texts that differ only in letter case, or in the dot of a code."""
+    groups: dict[str, list[str]] = {}
+    for text in sorted(texts):
+        key = fold_text(text.replace(".", "") if is_code(text) else text)
+        groups.setdefault(key, []).append(text)
+    return [group for group in groups.values() if len(group) > 1]
+
+
+def is_code(text: str) -> bool:
+    """Return whether text has the form of a code such as E11.9 or 250.00."""
+    return bool(_LETTER_CODE_PATTERN.fullmatch(text) or _NUMERIC_CODE_PATTERN.fullmatch(text))
+
+
+def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
+    """Return each value by its own spelling and, if no other value shares it, its folded one."""
+    values_by_folded_text: dict[str, list[str]] = {}
+    for value in values:
+        values_by_folded_text.setdefault(fold_text(value), []).append(value)
+    unique = {text: group[0] for text, group in values_by_folded_text.items() if len(group) == 1}
+    return unique | {value: value for value in values}
+
+
+def fold_text(text: str) -> str:
+    """Return text without differences of case and Unicode composition."""
+    return _compose_text(text).casefold()
+
+
+def _compose_text(text: str) -> str:
+    return unicodedata.normalize("NFC", text)
+
+
+def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:
+    return pc.replace_substring_regex(texts, f"^{pattern}$", r"\1")
+
+
+def _list_code_types(texts: pa.Array) -> set[str]:
+    """Return "text" if texts prove that their codes have dots, or "float" if they are floats."""
+    is_float = match_texts(texts, _FLOAT_INTEGER_PATTERN)
+    if has_match(texts.filter(pc.invert(is_float)), r".*\d\.\d.*"):
+        return {"text"}
+    has_many = is_float.true_count >= _MIN_FLOAT_CODE_COUNT
+    return {"float"} if has_many or has_match(texts, _LONG_FLOAT_INTEGER_PATTERN) else set()
+
+
+def _list_spellings(text: str) -> list[str]:
+    forms = {text, re.sub(f"^{_FLOAT_INTEGER_PATTERN}$", r"\1", text)}
+    if _LETTER_CODE_PATTERN.fullmatch(text):
+        code = text.replace(".", "")
+        forms.add(code)
+        if code == text:
+            forms.update(f"{code[:index]}.{code[index:]}" for index in range(1, len(code)))
+    return list({spelling for form in forms for spelling in (form, form.upper(), form.lower())})
