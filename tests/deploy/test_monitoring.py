@@ -22,7 +22,9 @@ def test_endpoints_report_current_metrics_and_problems():
     ]
 
     async def check_endpoints(address):
-        stop_monitoring = await start_monitoring(address, lambda: metrics, lambda: problems)
+        stop_monitoring = await start_monitoring(
+            address, lambda: metrics, lambda: problems, lambda: ["low"]
+        )
         async with aiohttp.ClientSession(f"http://{address}") as session:
             text = await (await session.get("/metrics")).text()
             samples = {
@@ -37,7 +39,11 @@ def test_endpoints_report_current_metrics_and_problems():
             problems.append("no leader")
             response = await session.get("/health")
             assert response.status == 503
-            assert await response.json() == {"healthy": False, "problems": ["no leader"]}
+            assert await response.json() == {
+                "healthy": False,
+                "problems": ["no leader"],
+                "warnings": ["low"],
+            }
         await stop_monitoring()
 
     asyncio.run(check_endpoints(choose_addresses(1)[0]))

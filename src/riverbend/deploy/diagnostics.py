@@ -172,7 +172,8 @@ async def _check_own_node(
     if not isinstance(reply, NodeStatus):
         return Finding("node", "failed", f"running, but {reply}"), config.members
     members = [Member(item.name, item.address, item.peer_address) for item in reply.replica.members]
-    finding = Finding("node", "warning" if reply.problems else "ok", _describe_status(reply))
+    needs_attention = reply.problems or reply.warnings
+    finding = Finding("node", "warning" if needs_attention else "ok", _describe_status(reply))
     return finding, members or config.members
 
 
@@ -196,7 +197,7 @@ async def _check_peer(
 
 def _describe_status(status: NodeStatus) -> str:
     summary = f"{status.replica.role}, version {status.software_version}"
-    return "; ".join([summary, *status.problems])
+    return "; ".join([summary, *status.problems, *status.warnings])
 
 
 def _check_clock(offsets: list[float]) -> Finding:

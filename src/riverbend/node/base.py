@@ -26,13 +26,12 @@ from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
-    UnavailableError,
 )
 from riverbend.system.monitoring import Metric, Sample, start_monitoring
+from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.identity import ROLES, Credentials, Identity
 
 _logger = logging.getLogger(__name__)
-_CATCH_UP_RETRY_SECONDS = 0.1
 # A burst allocates many short-lived objects, and few cycles.
 GC_THRESHOLDS = (50_000, 20, 20)
 
@@ -108,14 +107,14 @@ class Node(abc.ABC):
             return [f"the replica is {status.role} and knows no leader"]
         return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
 
+    def get_warnings(self) -> list[str]:
+        """Return what needs attention, although this node makes progress."""
+        return []
+
     async def _wait_until_caught_up(self) -> None:
         """Until then the state can lack what a health check needs, such as the datasets."""
-        while not self._has_caught_up:
-            try:
-                await self.replica.read_barrier()
-                self._has_caught_up = True
-            except UnavailableError:
-                await asyncio.sleep(_CATCH_UP_RETRY_SECONDS)
+        await retry_while_unavailable(self.replica.read_barrier)
+        self._has_caught_up = True
 
     def collect_metrics(self) -> list[Metric]:
         """Return this node's metrics. None derives from patient data."""
@@ -183,7 +182,9 @@ class Node(abc.ABC):
         await self.replica.start()
         self.credentials.adopt_revocations(self._state.store.revocations)
         await self.start_serving()
-        await start_monitoring(self.config.metrics_address, self.collect_metrics, self.get_problems)
+        await start_monitoring(
+            self.config.metrics_address, self.collect_metrics, self.get_problems, self.get_warnings
+        )
         self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())
         gc.freeze()
@@ -208,6 +209,7 @@ class Node(abc.ABC):
             clock=time.time(),
             certificate_expires_at=self.credentials.identity.expires_at,
             problems=self.get_problems(),
+            warnings=self.get_warnings(),
             hub_silence_seconds=self.get_hub_silence_seconds(),
         )
 

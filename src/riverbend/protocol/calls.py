@@ -37,6 +37,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     problems: list[str]
     # On an owner's leader: the seconds since the hub last answered. Otherwise None.
     hub_silence_seconds: float | None = None
+    warnings: list[str] = []
 
 
 class GetNodeStatus(Call[NodeStatus], frozen=True):

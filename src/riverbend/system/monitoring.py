@@ -88,10 +88,11 @@ async def start_monitoring(
     address: str,
     collect_metrics: Callable[[], list[Metric]],
     get_problems: Callable[[], list[str]],
+    get_warnings: Callable[[], list[str]] = list,
 ) -> Callable[[], Awaitable[None]] | None:
     """Serve /metrics and /health at address, and return the coroutine function that stops them.
 
-    Both callbacks run on the event loop, so a blocked loop also fails the health check.
+    The callbacks run on the event loop, so a blocked loop also fails the health check.
     An empty address starts nothing and returns None.
     """
     if not address:
@@ -111,9 +112,8 @@ async def start_monitoring(
 
     async def get_health(_: web.Request) -> web.Response:
         problems = get_problems()
-        return web.json_response(
-            {"healthy": not problems, "problems": problems}, status=503 if problems else 200
-        )
+        body = {"healthy": not problems, "problems": problems, "warnings": get_warnings()}
+        return web.json_response(body, status=503 if problems else 200)
 
     application = web.Application()
     application.add_routes([web.get("/metrics", get_metrics), web.get("/health", get_health)])
