@@ -14,7 +14,13 @@ from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.aggregator.test_examples import DATA_MULTIPLIER, index_rows
-from tests.query.harness import NOISELESS_EPSILON, assert_same_rows, remove_bound, run_plain
+from tests.query.harness import (
+    NOISELESS_EPSILON,
+    assert_same_rows,
+    get_bin_width,
+    remove_bound,
+    run_plain,
+)
 
 PATHS = sorted((Path(__file__).parent / "statistics").rglob("*.toml"))
 # A window over the cells gives values to empty cells, which plain DuckDB does not have.
@@ -68,13 +74,6 @@ def list_interval_hits(release, table, exact_table):
     return hits
 
 
-def get_bin_width(release):
-    """Return the documented error of a quantile before noise, or 0 if all quantiles are exact."""
-    components = [item for table in release.tables for item in table.components]
-    histograms = [item for item in components if item.kind == "histogram" and item.divisor > 1]
-    return max((item.divisor / 10**item.scale for item in histograms), default=0)
-
-
 def select_integers(rows):
     return [[value for value in row if isinstance(value, int)] for row in rows]
 
@@ -90,7 +89,7 @@ def test_statistic_equals_duckdb_on_the_pooled_rows(path, is_last, snapshots, po
     column_names, expected_rows = run_plain(pooled_database, sql, parameters)
     assert partials.any() and expected_rows
     assert table.columns == column_names
-    bin_width = get_bin_width(plan.release)
+    bin_width = get_bin_width(table)
     assert_same_rows(plan, table, expected_rows, bin_width or 1e-5, path.stem in FILLED_CELL_NAMES)
     if bin_width:
         actual_rows = [row.values() for row in table.rows]

@@ -30,8 +30,10 @@ def test_check_reports_cost_shape_and_error():
     assert (check.cell_count, check.columns) == (18, ["age_band", "sex", "stays", "mean_days"])
     assert "total_cost" not in check.columns_read
     assert "diagnosis_code" in check.columns_read
-    # 9.689 scales for 12 owners. The scale is 3 rows per patient over one component's epsilon.
-    margin = 9.689 * 3 * (check.value_count / 18) / 0.1
+    # 9.689 scales for 12 owners. The scale is 3 rows per patient over one component's epsilon,
+    # which is half of the 0.09 that the cut-off counts leave.
+    margin = 9.689 * 3 / 0.045
+    assert check.value_count == 2 * 18 + 2
     assert {error.name: error.margin for error in check.errors} == pytest.approx(
         {"stays": margin, "mean_days": margin * 30 / 2 / 10_000}, rel=0.002
     )
@@ -63,19 +65,20 @@ def test_dry_run_counts_what_each_limit_cuts_off():
     )
     dry_run = dry_run_draft(draft, SCHEMA, row_count=5_000)
     visits = duckdb.from_arrow(pyarrow.Table.from_batches(generate_batches(SCHEMA, 5_000, 0)))
-    row_count, kept_count, value_count, clamped_count = (
+    row_count, kept_count, value_count, kept_value_count, clamped_count = (
         visits.filter("sex = 'F'")
         .aggregate(
             "count(*) AS n, count(systolic_bp) AS v, "
             "count(*) FILTER (systolic_bp NOT BETWEEN 100 AND 150) AS c",
             "patient_id",
         )
-        .aggregate("sum(n), sum(least(n, 3)), sum(v), sum(c)")
+        .aggregate("sum(n), sum(least(n, 3)), sum(v), sum(least(v, 3)), sum(c)")
         .fetchall()[0]
     )
     assert [(item.affected_count, item.total_count) for item in dry_run.cutoffs] == [
         (5_000 - row_count, 5_000),
         (row_count - kept_count, row_count),
+        (value_count - kept_value_count, value_count),
         (clamped_count, value_count),
     ]
     assert dry_run.rows[0]["n"] == 12 * kept_count

@@ -196,5 +196,5 @@ def test_plain_count_imports_no_heavy_library():
 )
 def test_numeric_function_carries_the_noise_of_its_argument(expression, equivalent):
     release = compile_sql(f"SELECT {expression} AS a, {equivalent} AS b FROM visits", 1).release
-    (intervals,) = combine_partials(release, [[500]], parse_epsilon("0.1"), {}).intervals
+    (intervals,) = combine_partials(release, [[500, 0]], parse_epsilon("0.1"), {}).intervals
     assert intervals["a"] == pytest.approx(intervals["b"])

@@ -106,7 +106,9 @@ def test_study_from_request_to_ledger(cli, study, monkeypatch):
     result = cli.read_json(*submit)
 
     assert result["contributors"] == ["hospital-01", "hospital-02"]
-    totals = [sum(values) for values in zip(*result["partials"].values(), strict=True)]
+    *totals, _cutoff_count = [
+        sum(values) for values in zip(*result["partials"].values(), strict=True)
+    ]
     assert [row["visits"] for row in result["rows"]] == totals
     output = cli.run("run", "show", result["id"][:8], study.rika, "--format=csv")
     assert [list(row.values())[:4] for row in csv.DictReader(io.StringIO(output.stdout))] == [

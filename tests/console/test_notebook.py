@@ -100,12 +100,14 @@ def test_released_values_are_labelled_in_their_order(cluster):
     sql = "SELECT sex, SUM(hba1c) AS total, MEDIAN(age) AS age FROM visits GROUP BY sex"
     result = run_study(cluster, approve_study(cluster, submit_study(cluster, sql=sql)))
     with cluster.connect("hospital-01-owner-1") as owner:
-        (rows,) = owner.label_debit(owner.list_debits(cluster.datasets[0], limit=1)[0]).tables
+        rows, (counts,) = owner.label_debit(
+            owner.list_debits(cluster.datasets[0], limit=1)[0]
+        ).tables
     header = next(name for name in rows[0] if name.startswith("total: "))
     unit = Decimal(header.partition(", in units of ")[2] or 1)
     expected = {row["sex"]: row["total"] for row in result.rows_by_owner["hospital-01"]}
     assert {row["sex"]: float(row[header] * unit) for row in rows} == expected
-    assert sum(len(row) - 1 for row in rows) == len(result.partials["hospital-01"])
+    assert sum(len(row) - 1 for row in rows) + len(counts) == len(result.partials["hospital-01"])
 
 
 def test_charge_follows_the_accountant(create_cluster):

@@ -143,7 +143,7 @@ def test_a_batch_shares_entries_that_are_not_in_row_order(
     batch = [{"min_age": age} for age in (0, 70, 0, 50)]
     oracle = reference.prepare_statistic(plan, synthetic_snapshot)
     expected = [oracle.execute(parameters) for parameters in batch]
-    assert expected[0] > expected[1] > 0
+    assert expected[0][0] > expected[1][0] > 0
     values = executor.prepare_statistic(plan, synthetic_snapshot).execute_batch(batch)
     np.testing.assert_array_equal(values, expected)
 
@@ -163,7 +163,7 @@ def test_a_batch_tests_a_predicate_without_parameters_once_per_block(
     # Nothing outlives a block, so a second batch makes the same calls.
     for batch_count in (1, 2):
         values = prepared.execute_batch([{"min_age": age} for age in (20, 40, 60)])
-        assert values[0] > values[1] > values[2] > 0
+        assert values[0][0] > values[1][0] > values[2][0] > 0
         assert len(calls) == batch_count * len(synthetic_snapshot.segments)
 
 
@@ -299,7 +299,7 @@ def test_a_lookup_accepts_codes_that_are_wider_than_their_encoding(synthetic_sna
         SELECT count(*) FROM (FROM visits QUALIFY
           row_number() OVER (PARTITION BY patient_id ORDER BY age) % 3 = 0
           OR sum(sex = 'F') OVER (PARTITION BY patient_id ORDER BY age) % 2 = 1)""")
-    assert assert_same_values(plan, synthetic_snapshot, {}) > 0
+    assert assert_same_values(plan, synthetic_snapshot, {})[0] > 0
 
 
 def test_an_empty_snapshot_gives_zeros(tmp_path):
@@ -317,8 +317,8 @@ def test_text_from_a_decimal_falls_back_and_says_so(synthetic_snapshot):
     with pytest.raises(UnsupportedError):
         prepared.execute_natively({})
     assert (
-        prepared.execute({})
-        == reference.prepare_statistic(plan, synthetic_snapshot).execute({})
+        prepared.execute({})[0]
+        == reference.prepare_statistic(plan, synthetic_snapshot).execute({})[0]
         > 0
     )
 
@@ -331,11 +331,11 @@ def test_parts_add_up_when_only_some_fall_back(tmp_path, monkeypatch):
     monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
     monkeypatch.setattr(ranges, "MAX_PATIENT_PAIR_COUNT", 1000)
     prepared = executor.prepare_statistic(plan, snapshot)
-    assert prepared.execute_natively({}, 0, 4) > 0
+    assert prepared.execute_natively({}, 0, 4)[0] > 0
     with pytest.raises(UnsupportedError):
         prepared.execute_natively({}, 3, 4)
     expected = reference.prepare_statistic(plan, snapshot).execute({})
-    assert sum(prepared.execute({}, index, 4) for index in range(4)) == expected
+    assert (sum(prepared.execute({}, index, 4) for index in range(4)) == expected).all()
 
 
 def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monkeypatch):
@@ -345,7 +345,7 @@ def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monk
         "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
     )
     monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
-    assert assert_same_values(plan, write_rows(rows, tmp_path), {}) == 50
+    assert assert_same_values(plan, write_rows(rows, tmp_path), {})[0] == 50
 
 
 def test_the_executor_imports_no_heavy_library():
@@ -365,6 +365,6 @@ def test_numpy_arrays_count_towards_the_size_of_a_block(synthetic_snapshot, monk
         add_block(aggregation, block)
 
     monkeypatch.setattr(Aggregation, "add_block", record_block)
-    assert assert_same_values(plan, synthetic_snapshot, {}) > 0
+    assert assert_same_values(plan, synthetic_snapshot, {})[0] > 0
     # Each row has at least 32 bytes. A block may be half as large again, to even out a range.
     assert max(lengths) <= 1.5 * 100_000 / 32

@@ -72,7 +72,7 @@ def _combine_contributors(result):
 
 def _is_single_count(release):
     return (
-        release.value_count == len(release.columns) == 1
+        release.value_count - len(release.cutoff_components) == len(release.columns) == 1
         and isinstance(release.output, Scan)
         and release.tables[0].measures[0].function == "count"
     )

@@ -34,7 +34,7 @@ REQUEST = {
     "epsilon": 0.1,
     "max_runs": 100,
     "max_rows_per_patient": 1,
-    "sql": "SELECT COUNT(*) AS n FROM visits WHERE age > 40",
+    "sql": "SELECT COUNT(DISTINCT patient_id) AS n FROM visits WHERE age > 40",
 }
 
 
@@ -240,6 +240,7 @@ def compute_partials(scenario, runs, **fields):
     """Call a replica of the target as its leader would."""
     config = scenario.cluster.load_node_config(f"{TARGET}-1")
     (snapshot_path,) = config.snapshot_directory.glob("?" * 64)
+    fields["noise_secret"] = bytes(32)
     call = tasks.ComputePartials(
         scenario.request_ids["12"], f"{TARGET}/visits", snapshot_path.name, runs, **fields
     )

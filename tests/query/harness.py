@@ -75,6 +75,16 @@ def run_noiseless(plan, snapshot, parameters):
     return combine_partials(plan.release, [values.tolist()], NOISELESS_EPSILON, parameters)
 
 
+def get_bin_width(table):
+    """Return the widest interval of a noiseless table: a quantile's bin, or 0 if all are exact."""
+    return max(
+        round(interval[1] - interval[0], 3)
+        for row, intervals in zip(table.rows, table.intervals, strict=True)
+        for name, interval in intervals.items()
+        if interval and row[name] is not None
+    )
+
+
 def normalize_value(value):
     if isinstance(value, datetime.datetime):
         return value.date()

@@ -11,7 +11,13 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import Bounds, decode_parameters
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
-from tests.query.harness import assert_same_rows, remove_bound, run_noiseless, run_plain
+from tests.query.harness import (
+    assert_same_rows,
+    get_bin_width,
+    remove_bound,
+    run_noiseless,
+    run_plain,
+)
 
 EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
 each_example = pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
@@ -56,8 +62,10 @@ def test_example_equals_plain_duckdb(path, snapshot, plain_database):
     names, expected_rows = run_plain(plain_database, statistic.sql, parameters)
     assert table.columns == names
     assert expected_rows
-    # A quantile is exact to one bin of its histogram.
+    # DuckDB truncates a quantile of decimals to their scale.
     components = [item for cells in plan.release.tables for item in cells.components]
-    bin_widths = [item.divisor / 10**item.scale for item in components if item.kind == "histogram"]
+    units = [10**-item.scale for item in components if item.kind == "histogram"]
     has_window = "OVER (ORDER BY" in statistic.sql
-    assert_same_rows(plan, table, expected_rows, max([1e-5, *bin_widths]), has_window)
+    assert_same_rows(
+        plan, table, expected_rows, max(get_bin_width(table), 1e-5, *units), has_window
+    )

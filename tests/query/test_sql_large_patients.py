@@ -5,8 +5,7 @@ from msgspec.structs import replace
 
 from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
-from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
-from riverbend.storage.encoding import MAX_PATIENT_ROW_COUNT
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 
@@ -40,24 +39,24 @@ def execute_everywhere(plan, snapshot, part_count=1):
 @pytest.mark.parametrize(
     ("sql", "expected_row_count"),
     [
-        (COUNT, MAX_PATIENT_RELATION_ROWS),
-        (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES})", MAX_PATIENT_RELATION_ROWS),
-        (f"{COUNT} WHERE (SELECT avg(b.age) {MATCHES}) > 1", MAX_PATIENT_RELATION_ROWS),
+        (COUNT, MAX_PATIENT_ROW_COUNT),
+        (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES})", MAX_PATIENT_ROW_COUNT),
+        (f"{COUNT} WHERE (SELECT avg(b.age) {MATCHES}) > 1", MAX_PATIENT_ROW_COUNT),
         (f"{COUNT} WHERE (SELECT median(b.age) {MATCHES}) > 1", 4096),
         (f"{COUNT} WHERE a.age = 1 OR EXISTS (SELECT 1 {MATCHES})", 4096),
         (SELF_JOIN, 4096),
         (f"{COUNT}, range(2000)", 8388),
-        (f"{SELF_JOIN}, range(400)", 204),
+        (f"{SELF_JOIN}, range(400)", 167),
     ],
 )
 def test_the_limit_follows_from_the_rows_that_an_operator_holds(sql, expected_row_count):
-    assert compile_sql(sql).aggregations[0].max_stored_rows == expected_row_count
+    assert compile_sql(sql).aggregations[0].max_unchecked_rows == expected_row_count
 
 
 def test_the_largest_importable_patient_changes_nothing_in_a_self_join(tmp_path):
     snapshot = write_patients([3, MAX_PATIENT_ROW_COUNT, 2], tmp_path)
-    assert execute_everywhere(compile_sql(SELF_JOIN), snapshot) == [[9 + 4]] * 2
-    assert execute_everywhere(compile_sql(COUNT), snapshot) == [[3 + 50 + 2]] * 2
+    assert execute_everywhere(compile_sql(SELF_JOIN), snapshot) == [[9 + 4, 0, 1]] * 2
+    assert execute_everywhere(compile_sql(COUNT), snapshot) == [[3 + 50 + 2, 1]] * 2
 
 
 @pytest.mark.parametrize("part_count", [1, 2, 5])
@@ -67,7 +66,10 @@ def test_exactly_the_patients_over_the_limit_are_left_out(tmp_path, max_stored_r
     snapshot = write_patients(row_counts, tmp_path, segment_row_count=40)
     assert len(snapshot.segments) > 1
     plan = compile_sql(SELF_JOIN)
-    aggregation = replace(plan.aggregations[0], max_stored_rows=max_stored_rows)
+    aggregation = replace(
+        plan.aggregations[0], max_unchecked_rows=0, max_row_product=max_stored_rows**2
+    )
     plan = replace(plan, aggregations=(aggregation,))
     expected = sum(count**2 for count in row_counts if count <= max_stored_rows)
-    assert execute_everywhere(plan, snapshot, part_count) == [[expected]] * 2
+    left_out_count = sum(count > max_stored_rows for count in row_counts)
+    assert execute_everywhere(plan, snapshot, part_count) == [[expected, 0, left_out_count]] * 2

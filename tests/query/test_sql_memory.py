@@ -35,7 +35,7 @@ def measure_case(case, executor_name, snapshot):
 @pytest.mark.parametrize("case", CASES)
 def test_the_largest_included_patients_stay_within_the_bounds(case, tmp_path, monkeypatch):
     divide_limits(LIMIT_DIVISOR, monkeypatch.setattr)
-    row_count = compile_sql(CASES[case]).aggregations[0].max_stored_rows
+    row_count = compile_sql(CASES[case]).aggregations[0].max_unchecked_rows
     assert 2 < row_count < limits.MAX_PATIENT_ROW_COUNT // 4
     snapshot = write_wide_patients([2, row_count, row_count, row_count, 4 * row_count], tmp_path)
     expected, actual = (measure_case(case, name, snapshot) for name in ("reference", "native"))
@@ -48,7 +48,7 @@ def test_the_largest_included_patients_stay_within_the_bounds(case, tmp_path, mo
 def test_width_leaves_no_patient_out_of_an_example(monkeypatch):
     def list_limits():
         plans = [load_case(path)[0] for path in REQUEST_PATHS]
-        return [item.max_stored_rows for plan in plans for item in plan.aggregations]
+        return [item.max_unchecked_rows for plan in plans for item in plan.aggregations]
 
     row_counts = list_limits()
     monkeypatch.setattr(limits, "MAX_PATIENT_BYTES", 2**100)
@@ -62,8 +62,8 @@ def test_a_low_limit_is_a_warning():
 
     assert list_case_warnings("self-join") == []
     [warning] = list_case_warnings("long texts of pairs")
-    row_count = compile_sql(CASES["long texts of pairs"]).aggregations[0].max_stored_rows
-    assert warning.startswith(f"Patients with more than {row_count} rows are left out")
+    row_count = compile_sql(CASES["long texts of pairs"]).aggregations[0].max_unchecked_rows
+    assert warning.startswith(f"Patients with more than {row_count} rows may be left out")
 
 
 def test_one_patient_may_exceed_the_memory_limit_of_duckdb(tmp_path, monkeypatch):
@@ -71,7 +71,7 @@ def test_one_patient_may_exceed_the_memory_limit_of_duckdb(tmp_path, monkeypatch
     monkeypatch.setattr(reference, "_CACHE_MEMORY_LIMIT", "20MB")
     create_cache_file(snapshot)
     statistic = reference.prepare_statistic(compile_sql(f"SELECT COUNT(*) FROM {PAIRS}"), snapshot)
-    assert statistic.execute({}).tolist() == [4 + 50 + 50]
+    assert statistic.execute({}).tolist() == [4 + 50 + 50, 2, 0]
 
 
 def test_lookup_tables_past_the_limit_are_not_kept(tmp_path, monkeypatch):
@@ -80,5 +80,5 @@ def test_lookup_tables_past_the_limit_are_not_kept(tmp_path, monkeypatch):
     assert executor.prepare_statistic(plan, snapshot)._static_cache
     monkeypatch.setattr(memory, "MAX_STATIC_TABLE_BYTES", 100_000)
     statistic = executor.prepare_statistic(plan, snapshot)
-    assert statistic.execute({}).tolist() == [50]
+    assert statistic.execute({}).tolist() == [50, 1]
     assert not statistic._static_cache

@@ -28,11 +28,13 @@ def write_visits(tmp_path):
 
 
 def execute_plan(plan, snapshot):
-    return reference.prepare_statistic(plan, snapshot).execute({}).tolist()
+    """Return the exact values of the aggregates. test_sql_cutoffs.py has the cut-off counts."""
+    values = reference.prepare_statistic(plan, snapshot).execute({}).tolist()
+    return values[: len(values) - len(plan.release.cutoff_components)]
 
 
 def get_sensitivities(plan):
-    components = (item for table in plan.release.tables for item in table.components)
+    components = (item for table in plan.release.aggregate_tables for item in table.components)
     return [item.max_contributions * item.max_magnitude for item in components]
 
 
@@ -117,7 +119,7 @@ def test_every_declared_cell_is_released_in_order_and_no_other(write_visits):
 def test_keys_that_are_equal_after_conversion_are_one_cell():
     sql = "SELECT admit_date, count(*) FROM visits GROUP BY 1"
     plan = compile_sql(sql, keys={"admit_date": {"values": ["2020-01-01", " 2020-01-01"]}})
-    assert plan.release.value_count == 1
+    assert plan.release.tables[0].value_count == 1
 
 
 def test_an_unknown_literal_matches_nothing(write_visits):
@@ -191,7 +193,7 @@ def test_hidden_components_are_declared_once():
         WITH cells AS (SELECT sex, count(*) AS n, avg(age) AS mean, stddev(age) FROM visits
                        GROUP BY 1 HAVING count(hba1c) > 9 ORDER BY median(age))
         SELECT a.mean - b.mean FROM cells a JOIN cells b ON a.sex < b.sex""")
-    (table,) = plan.release.tables
+    (table,) = plan.release.aggregate_tables
     kinds = [component.kind for component in table.components]
     assert kinds == ["count", "centered_sum", "centered_square", "count", "histogram"]
 
@@ -216,7 +218,7 @@ def test_the_cache_file_gives_the_same_values_as_the_snapshot(tmp_path):
     plan = compile_sql(
         "SELECT sex, count(DISTINCT patient_id), avg(hba1c) FROM visits GROUP BY 1", 2
     )
-    expected = execute_plan(plan, snapshot)
+    expected = reference.prepare_statistic(plan, snapshot).execute({}).tolist()
     assert create_cache_file(snapshot) == create_cache_file(snapshot)
     snapshot.read_batches = None
     prepared = reference.prepare_statistic(plan, snapshot)

@@ -1,13 +1,12 @@
 """What a release discloses and how accurate it will be, from its public shape alone."""
 
+import bisect
 import math
-from decimal import Decimal
 
 import msgspec
 
 from riverbend.aggregator.margins import compute_margin
 from riverbend.model.release import CellTable, Component, Measure, ReleaseSpec
-from riverbend.model.scalars import format_scalar
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.system.text import format_count
 
@@ -19,16 +18,24 @@ class ErrorEstimate(msgspec.Struct, frozen=True):
 
     The margin of a mean, variance or quantile is inversely proportional to the rows in the cell;
     it is given for at_row_count rows. An expression over aggregates has no margin before a run.
+    A quantile's margin includes its bin, and assumes values spread evenly over their bounds.
     """
 
     name: str
     margin: float | None
     at_row_count: int | None = None
+    # For a quantile, whatever the distribution: the noise in its level, and the width of its bins.
+    percentile_margin: float | None = None
+    bin_width: str | None = None
 
     def describe_margin(self) -> str:
         """Return the margin in plain words."""
         if self.margin is None:
             return "depends on the data; a dry run shows an example"
+        if self.percentile_margin is not None:
+            text = f"±{self.percentile_margin:.3g} percentiles"
+            text += f" in a cell of {self.at_row_count:,} rows"
+            return f"a bin width of {self.bin_width}, and {text}" if self.bin_width else text
         text = f"±{self.margin:,.0f}" if self.margin >= 100 else f"±{self.margin:.3g}"
         return f"{text} in a cell of {self.at_row_count:,} rows" if self.at_row_count else text
 
@@ -44,28 +51,38 @@ def estimate_errors(release: ReleaseSpec, epsilon: int, owner_count: int) -> lis
             name = measure.name
             if name not in output_names:
                 name = _describe_measure(measure, component)
-            margin = _estimate_margin(measure, component, scales[index], owner_count)
-            is_sum = measure.function in ("count", "sum")
-            estimates.append(ErrorEstimate(name, margin, None if is_sum else REFERENCE_ROW_COUNT))
+            margin = compute_margin(scales[index], owner_count * component.bin_count)
+            estimates.append(_estimate_error(name, measure, component, margin))
     names = {estimate.name for estimate in estimates}
     return estimates + [ErrorEstimate(name, None) for name in output_names if name not in names]
 
 
-def _estimate_margin(
-    measure: Measure, component: Component, scale: float, owner_count: int
-) -> float:
-    """Assume that values are spread evenly over their bounds."""
-    unit = 10.0**-component.scale
-    margin = compute_margin(scale, owner_count * component.bin_count)
+def _estimate_error(
+    name: str, measure: Measure, component: Component, margin: int
+) -> ErrorEstimate:
+    """Return the error of measure, given the margin of the sum of a cell's values of component."""
+    unit, row_count = 10.0**-component.scale, REFERENCE_ROW_COUNT
     match measure.function:
         case "count" | "sum":
-            return margin * unit
+            return ErrorEstimate(name, margin * unit)
         case "mean":
-            return margin * unit / (2 * REFERENCE_ROW_COUNT)
+            return ErrorEstimate(name, margin * unit / (2 * row_count), row_count)
         case "var_pop" | "var_samp":
-            return margin * component.divisor * unit**2 / (4 * REFERENCE_ROW_COUNT)
-    rank_margin = margin * math.sqrt(measure.fraction * (1 - measure.fraction))
-    return min(rank_margin / REFERENCE_ROW_COUNT, 1) * (component.upper - component.lower) * unit
+            variance_margin = margin * component.divisor * unit**2 / (4 * row_count)
+            return ErrorEstimate(name, variance_margin, row_count)
+    share = min(margin * math.sqrt(measure.fraction * (1 - measure.fraction)) / row_count, 1)
+    width, starts = component.upper - component.lower, component.bin_starts
+    index = bisect.bisect_right(starts, component.lower + measure.fraction * width) - 1
+    value_margin = (share * width + component.bin_ends[index] - starts[index]) * unit
+    return ErrorEstimate(name, value_margin, row_count, 100 * share, _describe_bins(component))
+
+
+def _describe_bins(component: Component) -> str | None:
+    """Return the width of a histogram's bins, or None if each holds one value."""
+    widths = [component.format_amount(component.divisor)] if component.divisor > 1 else []
+    if component.octave_bins:
+        widths.append(f"up to {100 / component.octave_bins:.2g}% of the value")
+    return " or ".join(widths) or None
 
 
 def _describe_measure(measure: Measure, component: Component) -> str:
@@ -82,9 +99,13 @@ def describe_release(release: ReleaseSpec) -> list[str]:
         f"Each run releases {format_count(release.value_count, 'number')} per dataset, "
         "with noise added, and no patient records."
     ]
-    for table in release.tables:
+    for table in release.aggregate_tables:
         sentences += _describe_table(table)
-    return sentences
+    return sentences + [
+        f"A cut-off count for {', '.join(component.affected_columns) or 'the choice of rows'}: "
+        f"the patients with {component.label}. A patient counts once."
+        for component in release.cutoff_components
+    ]
 
 
 def _describe_table(table: CellTable) -> list[str]:
@@ -113,13 +134,4 @@ def _describe_component(component: Component) -> str:
         "centered_square": "A total of squares for a variance",
         "histogram": f"A histogram of {component.bin_count:,} bins",
     }[component.kind]
-    return f"{subject}: {component.label}. {limit}, each limited to {describe_range(component)}."
-
-
-def describe_range(component: Component) -> str:
-    """Return the range to which component's values are clamped, in their natural unit."""
-    lower, upper = (
-        format_scalar(Decimal(end).scaleb(-component.scale))
-        for end in (component.lower, component.upper)
-    )
-    return f"the range {lower} to {upper}"
+    return f"{subject}: {component.label}. {limit}, each limited to {component.describe_range()}."

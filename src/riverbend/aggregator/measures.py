@@ -10,6 +10,7 @@ Arrays have the estimate at index 0 of their last axis, followed by the replicat
 
 import functools
 import math
+import zlib
 from collections.abc import Sequence
 
 import numpy as np
@@ -129,17 +130,23 @@ def compute_discrete_ranks(counts: Floats, fraction: float) -> Floats:
 def _estimate_quantile(histograms: Floats, component: Component, measure: Measure) -> Floats:
     cumulative_counts = np.cumsum(histograms, axis=1)
     counts = np.round(cumulative_counts[:, -1])
+    # A row can lie anywhere in its bin, so each replicate takes one end of the bin. The choice
+    # differs by measure and cell, or the widths would cancel in a difference of quantiles.
+    seed = zlib.crc32(histograms[0, :, 0].tobytes(), zlib.crc32(measure.name.encode()))
+    takes_end = default_rng(seed).random(counts.shape) < 0.5
     if measure.function == "quantile_disc":
         ranks = compute_discrete_ranks(counts, measure.fraction)
-        return _find_ranked_value(cumulative_counts, ranks, component)
+        return _find_ranked_value(cumulative_counts, ranks, component, takes_end)
     positions = (counts - 1) * measure.fraction
     ranks = np.floor(positions)
-    low = _find_ranked_value(cumulative_counts, ranks, component)
-    high = _find_ranked_value(cumulative_counts, np.ceil(positions), component)
+    low = _find_ranked_value(cumulative_counts, ranks, component, takes_end)
+    high = _find_ranked_value(cumulative_counts, np.ceil(positions), component, takes_end)
     return np.asarray(low + (high - low) * (positions - ranks))
 
 
-def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Component) -> Floats:
+def _find_ranked_value(
+    cumulative_counts: Floats, ranks: Floats, component: Component, takes_end: NDArray[np.bool_]
+) -> Floats:
     """Return the value of the row at each 0-based rank.
 
     Noised cumulative counts are not monotonic. Counting the bins below the rank sorts them in
@@ -148,14 +155,14 @@ def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Comp
     targets = ranks[:, None, :] + 0.5
     is_below = cumulative_counts < targets
     bins = np.minimum(is_below.sum(axis=1), component.bin_count - 1)
-    if component.divisor == 1:
-        return np.asarray(component.lower + bins, np.float64)
-    starts = np.where(is_below, cumulative_counts, 0).max(axis=1)
-    ends = np.where(is_below, math.inf, cumulative_counts).min(axis=1)
-    fractions = np.clip(_divide(targets[:, 0] - starts, ends - starts), 0, 1)
-    return np.asarray(
-        component.lower + bins * component.divisor + fractions * (component.divisor - 1)
-    )
+    # Only the estimate is interpolated within its bin.
+    is_below, counts = is_below[:, :, 0], cumulative_counts[:, :, 0]
+    counts_before = np.where(is_below, counts, 0).max(axis=1)
+    counts_after = np.where(is_below, math.inf, counts).min(axis=1)
+    fractions = takes_end.astype(np.float64)
+    fractions[:, 0] = _divide(targets[:, 0, 0] - counts_before, counts_after - counts_before)
+    starts, ends = np.array(component.bin_starts)[bins], np.array(component.bin_ends)[bins]
+    return np.asarray(starts + np.clip(fractions, 0, 1) * (ends - starts))
 
 
 def compute_intervals(values: Floats) -> tuple[Floats, Floats]:

@@ -5,11 +5,10 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from riverbend.aggregator.description import describe_range
 from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, Operator
 from riverbend.model.release import CellTable, Component
 from riverbend.model.statistic import ParameterValue
-from riverbend.query.plan import Aggregation, Contribution, Plan
+from riverbend.query.plan import Aggregation, Contribution, Plan, Sample
 
 if TYPE_CHECKING:
     from riverbend.storage.snapshot import Snapshot
@@ -35,11 +34,14 @@ def count_cutoffs(
 ) -> list[Cutoff]:
     """Return one entry for each limit of each aggregation, whether or not it cuts anything."""
     from riverbend.engine.executor import prepare_statistic
+    from riverbend.query.samples import list_cutoff_components
 
     def execute_count(aggregation: Aggregation) -> int:
-        release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
+        counts = CellTable((), tuple(list_cutoff_components(aggregation, 0, {})), ())
+        release = msgspec.structs.replace(plan.release, tables=(aggregation.table, counts))
         count_plan = Plan((aggregation,), release, plan.columns_read, plan.cost_class)
-        return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
+        values = prepare_statistic(count_plan, snapshot).execute(parameters)
+        return int(values[: aggregation.table.value_count].sum())
 
     cutoffs = []
     for aggregation in plan.aggregations:
@@ -57,27 +59,38 @@ def _build_comparisons(aggregation: Aggregation) -> dict[str, tuple[Aggregation,
         table = msgspec.structs.replace(all_rows.table, keys=())
         without_keys = msgspec.structs.replace(all_rows, keys=(), table=table)
         comparisons["Rows outside the declared keys"] = without_keys, all_rows
-    components = aggregation.table.components
+    for sample in aggregation.samples:
+        comparisons |= _compare_sample(aggregation, sample)
+    return comparisons
+
+
+def _compare_sample(
+    aggregation: Aggregation, sample: Sample
+) -> dict[str, tuple[Aggregation, Aggregation]]:
+    comparisons, in_sample = {}, [sample.condition]
+    components = [aggregation.table.components[index] for index in sample.component_indexes]
+    suffix = f" in {components[0].label}" if len(aggregation.samples) > 1 else ""
     if any(component.kind != "patient_count" for component in components):
-        comparisons[f"Rows beyond {aggregation.max_rows} per patient"] = (
-            all_rows,
-            _build_count(aggregation, "count", bound=aggregation.max_rows),
+        comparisons[f"Rows beyond {aggregation.max_rows} per patient{suffix}"] = (
+            _build_count(aggregation, "count", conditions=in_sample),
+            _build_count(aggregation, "count", aggregation.max_rows, in_sample),
         )
     if aggregation.keys and any(component.kind == "patient_count" for component in components):
-        comparisons[f"Groups beyond {aggregation.max_cells} per patient"] = (
-            _build_count(aggregation, "patient_count"),
-            _build_count(aggregation, "patient_count", bound=aggregation.max_cells),
+        comparisons[f"Groups beyond {aggregation.max_cells} per patient{suffix}"] = (
+            _build_count(aggregation, "patient_count", conditions=in_sample),
+            _build_count(aggregation, "patient_count", aggregation.max_cells, in_sample),
         )
-    for component, contribution in zip(components, aggregation.contributions, strict=True):
+    for index, component in zip(sample.component_indexes, components, strict=True):
+        contribution = aggregation.contributions[index]
         if (value := contribution.value) is None:
             continue
-        conditions = [] if contribution.condition is None else [contribution.condition]
+        conditions = [sample.condition, contribution.condition]
         in_range = [
             _build_condition("greater_equal", value, Constant(component.lower, value.type)),
             _build_condition("less_equal", value, Constant(component.upper, value.type)),
         ]
         is_present = _build_condition("not", _build_condition("is_null", value))
-        comparisons[f"Values of {component.label} clamped to {describe_range(component)}"] = (
+        comparisons[f"Values of {component.label} clamped to {component.describe_range()}"] = (
             _build_count(aggregation, "count", conditions=[*conditions, is_present]),
             _build_count(aggregation, "count", conditions=[*conditions, *in_range]),
         )
@@ -88,18 +101,23 @@ def _build_condition(operator: Operator, *arguments: Expression) -> Expression:
     return Operation(operator, arguments, BOOLEAN)
 
 
+def _join_conditions(conditions: Sequence[Expression | None]) -> Expression | None:
+    tests = [item for item in conditions if item is not None]
+    return _build_condition("and", *tests) if len(tests) > 1 else next(iter(tests), None)
+
+
 def _build_count(
     aggregation: Aggregation,
     kind: Literal["count", "patient_count"],
     bound: int = _NO_BOUND,
-    conditions: Sequence[Expression] = (),
+    conditions: Sequence[Expression | None] = (),
 ) -> Aggregation:
     """Return aggregation with one count, of the rows that satisfy conditions, as its component."""
-    condition = _build_condition("and", *conditions) if len(conditions) > 1 else None
     return msgspec.structs.replace(
         aggregation,
         table=CellTable(aggregation.table.keys, (Component(kind, kind, bound),), ()),
-        contributions=(Contribution(conditions[0] if len(conditions) == 1 else condition, None),),
+        contributions=(Contribution(None, None),),
         max_rows=bound,
         max_cells=bound,
+        samples=(Sample(_join_conditions(conditions), (0,)),),
     )

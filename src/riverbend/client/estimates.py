@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.model.epsilon import to_decimal
@@ -63,6 +64,9 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     intervals: list[dict[str, Any]]
     # Counted on one copy of the synthetic table. No interval includes these biases.
     cutoffs: list[Cutoff]
+    # As in a Result: noised, and over all datasets.
+    cutoff_counts: list[CutoffCount]
+    cutoff_notices: list[str]
 
     def _repr_html_(self) -> str:
         return display.render_dry_run(self)
@@ -82,7 +86,7 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
         epsilon_per_run=to_decimal(draft.epsilon),
         max_runs=draft.max_runs,
         total_epsilon=to_decimal(draft.epsilon * draft.max_runs),
-        cell_count=sum(table.cell_count for table in release.tables),
+        cell_count=sum(table.cell_count for table in release.aggregate_tables),
         value_count=release.value_count,
         columns=[column.name for column in release.columns],
         columns_read=list(plan.columns_read),
@@ -121,6 +125,7 @@ def dry_run_draft(
         for _ in draft.datasets
     ]
     table = combine_partials(plan.release, partials, draft.epsilon, decoded)
+    cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
     return DryRun(
         row_count=row_count,
         dataset_count=len(draft.datasets),
@@ -129,6 +134,8 @@ def dry_run_draft(
         rows=table.rows,
         intervals=table.intervals,
         cutoffs=cutoffs,
+        cutoff_counts=cutoff_counts,
+        cutoff_notices=list_cutoff_notices(cutoff_counts),
     )
 
 

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-from decimal import Decimal
 from typing import Any
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
@@ -10,7 +9,6 @@ from riverbend.client.models import Debit
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.expressions import decode_value
 from riverbend.model.release import Component
-from riverbend.model.scalars import format_scalar
 from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import RequestDocument
 from riverbend.views import display
@@ -70,12 +68,10 @@ class Release:
 
 def _list_headers(component: Component) -> list[str]:
     """Return the meaning of each value that component has in one cell."""
-
-    def format_amount(amount: int) -> str:
-        return format_scalar(Decimal(amount).scaleb(-component.scale))
-
+    if component.cutoff_cause:
+        return [f"patients with {component.label}"]
     if component.kind == "histogram":
-        starts = range(component.lower, component.upper + 1, component.divisor)
-        return [f"count: {component.label} from {format_amount(start)}" for start in starts]
-    unit = f", in units of {format_amount(1)}" if component.scale else ""
+        starts = map(component.format_amount, component.bin_starts)
+        return [f"count: {component.label} from {start}" for start in starts]
+    unit = f", in units of {component.format_amount(1)}" if component.scale else ""
     return [f"{_COMPONENT_NOUNS[component.kind]}: {component.label}{unit}"]

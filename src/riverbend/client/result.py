@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combiner import Combination, Combiner
+from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.verification import verify_partial
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RequestDocument, RunDocument
@@ -28,6 +29,9 @@ class Result:
 
     state is "complete", "incomplete" or "failed". It is "delivering" only for a provisional
     result, whose excluded then also names the owners that are still "delivering".
+
+    cutoff_counts estimates how many patients each limit of the request affected, and
+    cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     """
 
     def __init__(
@@ -67,9 +71,12 @@ class Result:
         self.rows: list[dict[str, Any]] = []
         self.intervals: list[dict[str, Any]] = []
         self._epsilon = decode(status.run.payload, RunDocument).epsilon
-        if self.partials:
-            table = combiner.combine_partials(self._build_combination(list(self.partials.values())))
+        if partials := list(self.partials.values()):
+            table = combiner.combine_partials(self._build_combination(partials))
             self.rows, self.intervals = table.rows, table.intervals
+        self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
+        is_version_1 = bool(partials) and request.draft.statistic.is_version_1
+        self.cutoff_notices = list_cutoff_notices(self.cutoff_counts, is_version_1)
 
     def _build_combination(self, partials: list[list[int]]) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters
@@ -86,7 +93,8 @@ class Result:
     @property
     def caveats(self) -> Caveats:
         """What every display and export of this result states beside its rows."""
-        return Caveats(len(self.run.datasets), self.excluded)
+        is_detected = any(count.is_detected for count in self.cutoff_counts)
+        return Caveats(len(self.run.datasets), self.excluded, self.cutoff_notices, is_detected)
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows as a data frame. This needs the notebook extra.

@@ -4,6 +4,7 @@ import contextlib
 import gc
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +15,6 @@ from riverbend.engine.memory import limit_allocations, limit_static_cache
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block, BlockTooLargeError
 from riverbend.engine.operators.cells import create_key_indexes
-from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.sharing import SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
 from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
@@ -124,6 +124,7 @@ class PreparedStatistic:
         self, batch: Sequence[Parameters], part_index: int, part_count: int
     ) -> list[NDArray[np.int64]]:
         values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
+        cutoff_counts: list[list[int]] = [[] for _ in batch]
         ranges = self._storage.split_patients(
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
@@ -139,9 +140,13 @@ class PreparedStatistic:
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
                 self._scan_ranges(_Scan(group, min_serial_number), index, cost_class, ranges)
-            for run_values, aggregation in zip(values, aggregations, strict=True):
-                run_values += aggregation.collect_values()
-        return list(map(np.concatenate, values))
+            for run_index, aggregation in enumerate(aggregations):
+                values[run_index] += aggregation.collect_values()
+                cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
+        return [
+            np.concatenate([*arrays, np.array(counts, np.int64)])
+            for arrays, counts in zip(values, cutoff_counts, strict=True)
+        ]
 
     def _scan_ranges(
         self,
@@ -155,10 +160,7 @@ class PreparedStatistic:
         row_count = self._block_row_counts.get(key) or max(
             int(self._first_block_row_count / 4**cost_class), 1
         )
-        max_stored_rows = self._plan.aggregations[index].max_stored_rows
         for segment, first, end in ranges:
-            if max_stored_rows < self._storage.max_patient_row_count:
-                end = min(end, segment.count_small_patients(max_stored_rows))
             if first < end:
                 # The next segment starts with small patients, so it takes the first block's size.
                 row_count = _add_range(scan, segment, first, end, row_count)
@@ -168,9 +170,8 @@ class PreparedStatistic:
         for aggregation, key_indexes in zip(
             self._plan.aggregations, self._key_indexes, strict=True
         ):
-            binder = Binder(parameters, self._static_cache)
-            source = bind_relation(binder, self._storage, aggregation.input)
-            yield Aggregation(binder, aggregation, key_indexes, source)
+            create_binder = partial(Binder, parameters, self._static_cache)
+            yield Aggregation(create_binder, self._storage, aggregation, key_indexes)
 
 
 def _create_sample_parameters(plan: Plan) -> Parameters:

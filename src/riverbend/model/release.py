@@ -4,15 +4,22 @@ Each aggregation across patients in the SQL is one CellTable; most statistics ha
 a flat list of integers: by table, then component, then cell, then (for a histogram) bin. Cells are
 the cross product of the keys' values with the last key varying fastest, as in itertools.product.
 A table without keys has one cell.
+
+If a limit of the statistic can affect a patient, a last table without keys or measures holds the
+cut-off counts: for each such limit, the number of patients whom it affected.
 """
 
 import math
+from collections.abc import Sequence
+from decimal import Decimal
 from typing import Literal
 
 import msgspec
 
+from riverbend.model.bins import MAX_BIN_COUNT, list_bin_starts
 from riverbend.model.expressions import Column, Value, ValueType
 from riverbend.model.relations import Relation, SortKey
+from riverbend.model.scalars import format_scalar
 from riverbend.system.errors import InvalidRequestError
 
 # A component's sensitivity is at most MAX_SENSITIVITY, so that its exact value fits in 64 bits on
@@ -20,10 +27,15 @@ from riverbend.system.errors import InvalidRequestError
 MAX_SENSITIVITY = 2**36 - 1
 MAX_PATIENT_COUNT = 2**27
 MAX_BOUND_MAGNITUDE = 2**30
+# These three do not include the cut-off counts.
 MAX_CELL_TABLES = 32
 MAX_COMPONENTS = 128
 MAX_PARTIAL_VALUES = 100_000
+_MAX_CUTOFF_COUNTS = 2 * MAX_COMPONENTS + MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
+
+# The bound on a patient's rows, the bound on her cells, the bounds of a value, or a row limit.
+CutoffCause = Literal["rows", "groups", "clamping", "join"]
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -47,10 +59,13 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     sum              x
     centered_sum     y
     centered_square  y*y // divisor - w*w // divisor // 2
-    histogram        1 in bin (x - lower) // divisor
+    histogram        1 in the last bin whose start is at most x
 
     `lower` is less than `upper`, and both are within MAX_BOUND_MAGNITUDE. `scale` may be
     negative. `label` is SQL text for people to read.
+
+    A cut-off count has a `cutoff_cause`. It counts the patients who have what `label` says, and
+    `affected_columns` are the output columns that their rows would otherwise have changed.
     """
 
     kind: Literal["count", "patient_count", "sum", "centered_sum", "centered_square", "histogram"]
@@ -60,11 +75,27 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     upper: int = 1
     scale: int = 0
     divisor: int = 1
+    # If positive, bins grow as model/bins.py defines. Otherwise each has the width `divisor`.
+    octave_bins: int = 0
+    cutoff_cause: CutoffCause | None = None
+    affected_columns: tuple[str, ...] = ()
+
+    @property
+    def bin_starts(self) -> Sequence[int]:
+        """The least x of each bin of a histogram."""
+        if self.octave_bins:
+            return list_bin_starts(self.lower, self.upper, self.divisor, self.octave_bins)
+        return range(self.lower, self.upper + 1, self.divisor)
+
+    @property
+    def bin_ends(self) -> list[int]:
+        """The greatest x of each bin of a histogram."""
+        return [*(start - 1 for start in self.bin_starts[1:]), self.upper]
 
     @property
     def bin_count(self) -> int:
         """The number of values per cell."""
-        return (self.upper - self.lower) // self.divisor + 1 if self.kind == "histogram" else 1
+        return len(self.bin_starts) if self.kind == "histogram" else 1
 
     @property
     def max_magnitude(self) -> int:
@@ -79,6 +110,14 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
                 return (width * width // self.divisor + 1) // 2
         return 1
 
+    def format_amount(self, amount: int) -> str:
+        """Return an x in the natural unit of the values."""
+        return format_scalar(Decimal(amount).scaleb(-self.scale))
+
+    def describe_range(self) -> str:
+        """Return the range to which the values are clamped."""
+        return f"the range {self.format_amount(self.lower)} to {self.format_amount(self.upper)}"
+
 
 class Measure(msgspec.Struct, frozen=True, omit_defaults=True):
     """One SQL aggregate per cell, estimated from the table's components at the given indexes.
@@ -87,8 +126,8 @@ class Measure(msgspec.Struct, frozen=True, omit_defaults=True):
     sum                           (sum,), divided by 10**scale
     mean                          (count, centered_sum)
     var_pop, var_samp             (count, centered_sum, centered_square)
-    quantile_cont, quantile_disc  (histogram,), at `fraction`. A bin stands for its lowest value if
-                                  divisor is 1, and otherwise for values spread over its width
+    quantile_cont, quantile_disc  (histogram,), at `fraction`. A bin stands for values spread
+                                  over its width
 
     A count has type integer, a sum its argument's type, and the others double. `name` is unique
     among the table's keys and measures, and is the output column's name where there is one.
@@ -148,19 +187,32 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
         """The number of integers in a partial."""
         return sum(table.value_count for table in self.tables)
 
+    @property
+    def cutoff_components(self) -> tuple[Component, ...]:
+        """The cut-off counts, which are the last values of a partial."""
+        components = self.tables[-1].components if self.tables else ()
+        return components if components and components[0].cutoff_cause else ()
+
+    @property
+    def aggregate_tables(self) -> tuple[CellTable, ...]:
+        """The tables other than that of the cut-off counts."""
+        return self.tables[:-1] if self.cutoff_components else self.tables
+
 
 def validate_release(release: ReleaseSpec) -> None:
     """Raise InvalidRequestError unless a researcher's release is safe to describe to a data owner.
 
     Whether it follows from the SQL is checked by each owner, before it integrates the request.
     """
-    components = [component for table in release.tables for component in table.components]
+    tables = release.aggregate_tables
+    components = [component for table in tables for component in table.components]
     if not (
         len(components) <= MAX_COMPONENTS
-        and 1 <= len(release.tables) <= MAX_CELL_TABLES
+        and 1 <= len(tables) <= MAX_CELL_TABLES
         and all(map(_is_valid_component, components))
-        and all(map(_is_valid_table, release.tables))
-        and release.value_count <= MAX_PARTIAL_VALUES
+        and all(map(_is_valid_table, tables))
+        and sum(table.value_count for table in tables) <= MAX_PARTIAL_VALUES
+        and all(map(_is_valid_cutoff_table, release.tables[len(tables) :]))
     ):
         raise InvalidRequestError("the request's release is not one that any SQL compiles to")
 
@@ -170,8 +222,23 @@ def _is_valid_component(component: Component) -> bool:
         -MAX_BOUND_MAGNITUDE <= component.lower < component.upper <= MAX_BOUND_MAGNITUDE
         and abs(component.scale) <= _MAX_SCALE_MAGNITUDE
         and component.divisor >= 1
+        and component.octave_bins >= 0
+        and component.bin_count <= MAX_BIN_COUNT
+        and component.cutoff_cause is None
         and component.max_contributions >= 1
         and 1 <= component.max_contributions * component.max_magnitude <= MAX_SENSITIVITY
+    )
+
+
+def _is_valid_cutoff_table(table: CellTable) -> bool:
+    return (
+        not (table.keys or table.measures)
+        and len(table.components) <= _MAX_CUTOFF_COUNTS
+        and all(
+            item.cutoff_cause and (item.kind, item.max_contributions) == ("patient_count", 1)
+            for item in table.components
+        )
+        and not any(item.scale for item in table.components)
     )
 
 

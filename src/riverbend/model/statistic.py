@@ -10,7 +10,7 @@ import itertools
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from decimal import Decimal
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -93,6 +93,13 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     bounds: dict[str, Bounds] = {}
     # By output column.
     keys: dict[str, KeyDomain] = {}
+    # The rules by which the SQL becomes a release. The encoding of version 1 has no such field.
+    version: Literal[2] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def is_version_1(self) -> bool:
+        """Whether it has equal bins, one sample per aggregation and no cut-off counts."""
+        return self.version is msgspec.UNSET
 
 
 def check_count(count: int, name: str, maximum: int, minimum: int = 1) -> None:

@@ -1,8 +1,8 @@
 """The Laplace scale of each component of a release.
 
-A run's epsilon is split equally among the m components of all tables. One patient moves a
-component's vector, over all its cells and bins, by at most its sensitivity in L1 norm, so noise of
-scale sensitivity * m / epsilon makes that vector (epsilon / m)-DP and the partial epsilon-DP.
+A run's epsilon is split among the components of all tables. One patient moves a component's vector,
+over all its cells and bins, by at most its sensitivity in L1 norm, so noise of scale
+sensitivity / e makes that vector e-DP, and the partial is DP at the sum of the components' e.
 """
 
 import math
@@ -10,6 +10,9 @@ import math
 from riverbend.model.epsilon import UNITS_PER_EPSILON, validate_epsilon
 from riverbend.model.release import Component, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
+
+# The aggregates together get this many times the epsilon of the cut-off counts together.
+_AGGREGATE_WEIGHT = 9
 
 
 def compute_sensitivity(component: Component) -> int:
@@ -21,16 +24,27 @@ def compute_sensitivity(component: Component) -> int:
     return component.max_contributions * component.max_magnitude
 
 
+def compute_epsilon_shares(release: ReleaseSpec) -> list[list[int]]:
+    """Return each component's share, by table. It spends epsilon * share / the sum of all shares.
+
+    The cut-off counts split a tenth of epsilon equally, and the other components the remainder.
+    """
+    tables, cutoff_count = release.aggregate_tables, len(release.cutoff_components)
+    shares = [[_AGGREGATE_WEIGHT * cutoff_count or 1] * len(table.components) for table in tables]
+    return [*shares, [sum(map(len, shares))] * cutoff_count] if cutoff_count else shares
+
+
 def compute_noise_scales(release: ReleaseSpec, epsilon: int) -> list[list[float]]:
     """Return the scale of each component, by table. epsilon is in units of 1e-9."""
     validate_epsilon(epsilon)
-    multiplier = UNITS_PER_EPSILON * sum(len(table.components) for table in release.tables)
+    shares = compute_epsilon_shares(release)
+    multiplier = UNITS_PER_EPSILON * sum(map(sum, shares))
     return [
         [
-            _divide_rounding_up(compute_sensitivity(component) * multiplier, epsilon)
-            for component in table.components
+            _divide_rounding_up(compute_sensitivity(component) * multiplier, epsilon * share)
+            for component, share in zip(table.components, table_shares, strict=True)
         ]
-        for table in release.tables
+        for table, table_shares in zip(release.tables, shares, strict=True)
     ]
 
 

@@ -1,7 +1,7 @@
 """Compiles a statistic's SQL to a checked plan."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -11,16 +11,16 @@ from riverbend.model.release import (
     MAX_CELL_TABLES,
     MAX_COMPONENTS,
     MAX_PARTIAL_VALUES,
+    CellTable,
     OutputColumn,
     ReleaseSpec,
 )
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits
-from riverbend.query.analysis.cardinality import list_coefficients
 from riverbend.query.analysis.costs import CostAnalysis
-from riverbend.query.analysis.memory import MemoryAnalysis
-from riverbend.query.analysis.noise_flow import find_noised_names
+from riverbend.query.analysis.noise_flow import NoiseFlow
+from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
 from riverbend.query.binder.normalization import normalize_query
@@ -33,6 +33,7 @@ from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.rewriting import list_expressions
+from riverbend.query.samples import list_cutoff_components, merge_samples
 from riverbend.query.syntax.parsing import parse_sql
 
 
@@ -57,15 +58,25 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
         )
     compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
+    flow = NoiseFlow(query.relation, compilation.noised_names)
+    for part in (*(item.expression for item in query.fields), *list_expressions(query.order_by)):
+        flow.trace_expressions([part])
     aggregations = []
-    for select, aggregation in compilation.aggregations.values():
+    for index, (select, aggregation) in enumerate(compilation.aggregations.values()):
+        if not statistic.is_version_1:
+            aggregation = merge_samples(aggregation, index, flow.combinations)
         with locate_refusals(select):
             aggregations.append(_finish_aggregation(aggregation, compilation))
     inputs = [aggregation.input for aggregation in aggregations]
     sources = {source for scan in _list_scans(inputs) for source in scan.sources}
     columns_read = tuple(column.name for column in schema.columns if column.name in sources)
     cost_class = CostAnalysis(schema, compilation.cardinalities).find_cost_class(aggregations)
-    return Plan(tuple(aggregations), _build_release(query, compilation), columns_read, cost_class)
+    return Plan(
+        tuple(aggregations),
+        _build_release(query, aggregations, compilation),
+        columns_read,
+        cost_class,
+    )
 
 
 def _list_scans(relations: Iterable[Relation]) -> list[Scan]:
@@ -100,17 +111,17 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     names = get_column_names(*list_expressions(aggregation))
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
-    aggregation = replace(aggregation, input=relation)
-    memory = MemoryAnalysis(aggregation, compilation.cardinalities, compilation.checks.text_lengths)
-    patient_bytes = memory.compute_patient_bytes()
-    return replace(
-        aggregation,
-        max_stored_rows=compilation.cardinalities.compute_max_stored_rows(relation, patient_bytes),
-        byte_coefficients=list_coefficients(patient_bytes),
+    return add_row_limits(
+        replace(aggregation, input=relation),
+        compilation.cardinalities,
+        compilation.checks.text_lengths,
+        compilation.declarations.is_version_1,
     )
 
 
-def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:
+def _build_release(
+    query: BoundQuery, aggregations: Sequence[Aggregation], compilation: Compilation
+) -> ReleaseSpec:
     block = open_block(query, Environment(compilation))
     fields = block.project_fields(query.fields, keeps_constants=False)
     relation = optimizer.push_filters(block.relation, [])
@@ -119,7 +130,7 @@ def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:
     )
     relation = optimizer.prune_columns(relation, names)
     compilation.cardinalities.check_output_work(relation)
-    noised_names = find_noised_names(relation, compilation.noised_names)
+    flow, column_measures = NoiseFlow(relation, compilation.noised_names), {}
     columns: dict[str, OutputColumn] = {}
     for item in fields:
         assert isinstance(item.expression, Column)
@@ -127,7 +138,15 @@ def _build_release(query: BoundQuery, compilation: Compilation) -> ReleaseSpec:
         while name in columns:
             suffix += 1
             name = f"{item.name}_{suffix}"
-        columns[name] = OutputColumn(name, item.expression, item.expression.name in noised_names)
-    tables = tuple(aggregation.table for _, aggregation in compilation.aggregations.values())
+        column_measures[name] = flow.trace_expressions([item.expression])
+        columns[name] = OutputColumn(name, item.expression, bool(column_measures[name]))
+    tables = tuple(aggregation.table for aggregation in aggregations)
+    cutoff_components = tuple(
+        component
+        for index, aggregation in enumerate(aggregations)
+        for component in list_cutoff_components(aggregation, index, column_measures)
+    )
+    if cutoff_components:
+        tables += (CellTable((), cutoff_components, ()),)
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
     return ReleaseSpec(tables, output, tuple(columns.values()), query.order_by)

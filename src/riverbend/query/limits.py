@@ -14,14 +14,13 @@ MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
 MAX_INFERENCE_STEPS = 300_000
 MAX_OPERATORS = 600
-MAX_HISTOGRAM_BINS = 512
 MAX_CONSTANT_ROWS = 2_000
 MAX_TEXT_LENGTH = 4_096
 MAX_LIKE_WILDCARDS = 4
 # The most row pairs that one operator may examine for a patient with n rows is
 # MAX_WORK_FACTORS[d] * n**d, for one of d = 0, 1, 2.
 MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
-# The most rows that one operator may hold for one patient. See Aggregation.max_stored_rows.
+# The most rows that one operator may hold for one patient. See Aggregation.row_limits.
 MAX_PATIENT_RELATION_ROWS = 2**24
 # The most memory that DuckDB may need for the patients of one statement, as memory.py bounds it,
 # and for the intermediate results of its expressions.

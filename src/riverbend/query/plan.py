@@ -10,9 +10,9 @@ from typing import Literal, get_args
 import msgspec
 
 from riverbend.model.expressions import Expression
-from riverbend.model.relations import Relation
-from riverbend.model.release import CellTable, ReleaseSpec
-from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
+from riverbend.model.relations import Relation, Values, walk_relation
+from riverbend.model.release import CellTable, CutoffCause, ReleaseSpec
+from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_COUNT
 
 # How the work for a patient with n rows grows, in ascending order:
 #   single_pass       n, in one pass over the stored rows
@@ -35,19 +35,44 @@ class Contribution(msgspec.Struct, frozen=True):
     value: Expression | None
 
 
+class CutoffTest(msgspec.Struct, frozen=True):
+    """Counts the patients for whom a limit affects the components at `component_indexes`.
+
+    rows      the patient has more than `max_rows` rows in the sample
+    groups    her rows in the sample have more than `max_cells` distinct cells
+    clamping  one of her rows in the sample, kept or not, satisfies `condition`
+    """
+
+    cause: CutoffCause
+    component_indexes: tuple[int, ...]
+    condition: Expression | None = None
+
+
+class Sample(msgspec.Struct, frozen=True):
+    """Components that are bounded together, over the rows whose `condition` is absent or TRUE."""
+
+    condition: Expression | None
+    component_indexes: tuple[int, ...]
+    cutoff_tests: tuple[CutoffTest, ...] = ()
+
+
 class Aggregation(msgspec.Struct, frozen=True):
     """Computes the exact components of `table`. This is the privacy boundary.
 
-    A patient with more than `max_stored_rows` rows in the dataset is left out, because she
-    might exhaust memory, and that failure would reveal her without noise. For each other patient:
+    A patient is left out if, for one of `row_limits`, the product of her row counts in its
+    relations exceeds `max_row_product`. She might exhaust memory, and that failure would reveal
+    her without noise. For each other patient, and each of `samples`:
 
     1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
-       Drop the rows that have no cell.
-    2. For patient_count components: order the patient's distinct cells by their first row in row
-       order, and keep `max_cells` of them. Add 1 to each kept cell in which any of the patient's
-       rows satisfies the contribution's condition.
-    3. For the other components: keep `max_rows` of the rows in row order, whatever the
+       Drop the rows that have no cell or are not in the sample.
+    2. For its patient_count components: order the patient's distinct cells by their first row in
+       row order, and keep `max_cells` of them. Add 1 to each kept cell in which any of the
+       patient's rows satisfies the contribution's condition.
+    3. For its other components: keep `max_rows` of the rows in row order, whatever the
        contributions' conditions. Clamp each kept row's value, and add its contribution to its cell.
+
+    Each component is in one sample. The aggregation's cut-off counts are those of the samples'
+    tests and then, if there are `row_limits`, the number of patients who were left out.
 
     To keep k of n items, let start = (_seed * n) >> 16, where _seed is a 16-bit hash of the
     patient's identifier. The item of 0-based rank r is kept if (r - start + n) % n < k. So each
@@ -65,12 +90,26 @@ class Aggregation(msgspec.Struct, frozen=True):
     contributions: tuple[Contribution, ...]
     max_rows: int
     max_cells: int
-    max_stored_rows: int = MAX_PATIENT_RELATION_ROWS
+    samples: tuple[Sample, ...]
+    # Each limit holds indexes into walk_relation(input), and follows the limits within its inputs.
+    row_limits: tuple[tuple[int, ...], ...] = ()
+    max_row_product: int = MAX_PATIENT_RELATION_ROWS
+    # A patient with at most this many stored rows is within every row limit.
+    max_unchecked_rows: int = MAX_PATIENT_ROW_COUNT
     byte_coefficients: tuple[int, ...] = ()
+
+    def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:
+        """Yield each row limit's relations, without constant tables, and their largest product."""
+        nodes = list(walk_relation(self.input))
+        for indexes in self.row_limits:
+            inputs, max_product = [nodes[index] for index in indexes], self.max_row_product
+            if isinstance(table := inputs[-1], Values):
+                inputs, max_product = inputs[:-1], max_product // len(table.rows)
+            yield inputs, max_product
 
 
 class Plan(msgspec.Struct, frozen=True):
-    """aggregations[i] computes release.tables[i]; a partial is their values, concatenated.
+    """aggregations[i] computes release.tables[i]; their cut-off counts are the last table.
 
     `columns_read` names the schema columns that the plan scans, in schema order.
     """

@@ -47,6 +47,14 @@ def count_bounded_rows(rows: Rows, limit: int) -> int:
     return kernels.count_bits(kernels.mark_last_rows(rows.starts, limit))
 
 
+def count_excess_patients(rows: Rows, limit: int) -> int:
+    """Return the number of patients with more than `limit` rows."""
+    starts = rows.starts
+    return kernels.count_bits(
+        kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
+    )
+
+
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:
     """Return rows without those that share their patient and cell with an excess first row."""
     is_dropped = kernels.expand_vector(excess, find_mask(first_rows, rows), 0)

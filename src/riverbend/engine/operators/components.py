@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from riverbend.engine.operators.bins import bind_bins
 from riverbend.engine.operators.cells import CellNumber
 from riverbend.engine.operators.totals import Passes, Total
 from riverbend.engine.scalars.arithmetic import clamp_operand
@@ -35,12 +36,15 @@ class Output(NamedTuple):
 
 
 def bind_outputs(
-    binder: Binder, aggregation: plan.Aggregation, cell: CellNumber
+    binder: Binder, aggregation: plan.Aggregation, sample: plan.Sample, cell: CellNumber
 ) -> tuple[list[Output], Passes]:
-    """Return the output of each component by `cell`, and the passes that compute their totals."""
+    """Return the output by `cell` of each component of sample, and the passes for their totals."""
     values: dict[object, Operand] = {}
-    pairs = zip(aggregation.table.components, aggregation.contributions, strict=True)
-    outputs = [_bind_component(binder, *pair, cell, values) for pair in pairs]
+    components, contributions = aggregation.table.components, aggregation.contributions
+    outputs = [
+        _bind_component(binder, components[index], contributions[index], cell, values)
+        for index in sample.component_indexes
+    ]
     totals = dict.fromkeys(total for output in outputs for total, _ in output.terms)
     return outputs, Passes(list(totals))
 
@@ -67,22 +71,22 @@ def _bind_component(
             _assume_valid(operand), component.lower, component.upper
         )
     value = clamped_values[key]
+    if component.kind == "histogram":
+        bins = bind_bins(value, component.bin_starts)
+        total = Total(conjuncts, CellNumber(cell.planes, [*cell.keys, bins]))
+        return Output([(total, 1)], bins.encoding.base)
     factor, constant = 1, 0
     if component.kind == "centered_sum":
         factor, constant = 2, -component.lower - component.upper
-    elif component.kind != "sum":
+    elif component.kind == "centered_square":
         binder.define_column(_CLAMPED, value)
         clamped, value = value, _assume_valid(binder.bind_operand(_describe_quotient(component)))
         # The quotient of a small domain is a table. Other squares are computed as they are added.
-        is_square = component.kind == "centered_square" and not clamped.encoding.is_small
-        if is_square and component.upper - component.lower < 2**31 and not value.encoding.base:
+        is_large = not clamped.encoding.is_small
+        if is_large and component.upper - component.lower < 2**31 and not value.encoding.base:
             center = component.lower + component.upper - 2 * clamped.encoding.base
             value.lookup = get_lookup(clamped)._replace(center=center, divisor=component.divisor)
         constant = -((component.upper - component.lower) ** 2 // component.divisor // 2)
-    if component.kind == "histogram":
-        value = clamp_operand(value, 0, component.bin_count - 1)
-        total = Total(conjuncts, CellNumber(cell.planes, [*cell.keys, value]))
-        return Output([(total, 1)], value.encoding.base)
     terms = [(Total(conjuncts, cell, value), factor)]
     if constant := constant + factor * value.encoding.base:
         terms.append((Total(conjuncts, cell), constant))
@@ -130,16 +134,11 @@ def _assume_valid(operand: Operand) -> Operand:
 
 
 def _describe_quotient(component: Component) -> Expression:
-    """Return the bin of a histogram, or y*y // divisor of a centered square."""
+    """Return y*y // divisor of a centered square."""
 
     def combine(operator: OperatorName, a: Expression, b: Expression | int) -> Expression:
         return Operation(operator, (a, Constant(b, INTEGER) if isinstance(b, int) else b), INTEGER)
 
-    if component.kind == "histogram":
-        dividend = combine("subtract", _CLAMPED, component.lower)
-    else:
-        centered = combine(
-            "subtract", combine("multiply", _CLAMPED, 2), component.lower + component.upper
-        )
-        dividend = combine("multiply", centered, centered)
-    return combine("integer_divide", dividend, component.divisor)
+    doubled = combine("multiply", _CLAMPED, 2)
+    centered = combine("subtract", doubled, component.lower + component.upper)
+    return combine("integer_divide", combine("multiply", centered, centered), component.divisor)

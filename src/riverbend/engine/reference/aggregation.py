@@ -1,5 +1,6 @@
 """Renders an Aggregation as DuckDB SQL, with the per-patient bound and the clamps."""
 
+import bisect
 import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from riverbend.engine.reference.relations import RelationRenderer, render_least_order
 from riverbend.model.relations import Filter, Group, Join, Project, Relation, Window
 from riverbend.model.release import CellTable, Component, Key
-from riverbend.query.plan import Aggregation
+from riverbend.query.plan import Aggregation, Sample
 from riverbend.query.render.expression_sql import (
     Parameters,
     render_expression,
@@ -21,25 +22,38 @@ from riverbend.query.render.expression_sql import (
 SEED_BITS = 16
 
 
-def render_aggregation(aggregation: Aggregation, table_sql: str, parameters: Parameters) -> str:
-    """Return SQL whose rows hold a cell's keys, then one value or NULL for each component.
+def render_sample(
+    aggregation: Aggregation, sample: Sample, table_sql: str, parameters: Parameters
+) -> str:
+    """Return SQL whose rows hold a cell's keys, then a value or NULL for each component of sample.
 
+    The last column is NULL, except in one row that has only the list of the cut-off counts.
     The low SEED_BITS bits of the table's `_patient` column are the patient's seed.
     """
     table = aggregation.table
+    components = [table.components[index] for index in sample.component_indexes]
+    table = CellTable(table.keys, tuple(components), ())
     source = RelationRenderer(table_sql, parameters).render_relation(aggregation.input)
     keys = [f"key_{index}" for index in range(len(table.keys))]
     items = [f"{source.patient} AS patient", *source.order]
     for name, expression in zip(keys, aggregation.keys, strict=True):
         items.append(f"{render_expression(expression, parameters)} AS {name}")
-    for index, contribution in enumerate(aggregation.contributions):
+    for index, component_index in enumerate(sample.component_indexes):
+        contribution = aggregation.contributions[component_index]
         value, condition = contribution.value, contribution.condition
         sql = "1" if value is None else render_expression(value, parameters)
         if condition is not None:
             sql = f"CASE WHEN {render_expression(condition, parameters)} THEN {sql} END"
         items.append(f"{sql} AS value_{index}")
+    for index, test in enumerate(sample.cutoff_tests):
+        if test.cause == "clamping":
+            sql = render_expression(test.condition, parameters) if test.condition else "TRUE"
+            items.append(f"{sql} AS clamped_{index}")
+    rows = f"SELECT {', '.join(items)} FROM ({source.sql})"
+    if sample.condition is not None:
+        rows += f" WHERE {render_expression(sample.condition, parameters)}"
     has_cell = " AND ".join(["TRUE", *map(_render_key_test, keys, table.keys)])
-    rows = f"SELECT * FROM (SELECT {', '.join(items)} FROM ({source.sql})) WHERE {has_cell}"
+    rows = f"SELECT * FROM ({rows}) WHERE {has_cell}"
     is_bounded = not _has_one_row_per_patient(aggregation.input)
     is_distinct = [component.kind == "patient_count" for component in table.components]
     selects = []
@@ -54,7 +68,38 @@ def render_aggregation(aggregation: Aggregation, table_sql: str, parameters: Par
         groups = ", ".join(["patient", *keys])
         cells = f"SELECT {groups}, {', '.join(values)} FROM cell_rows GROUP BY {groups} {bound}"
         selects.append(_render_totals(table, keys, cells, True))
+    if sample.cutoff_tests:
+        selects.append(_render_cutoff_counts(aggregation, sample, keys))
     return f"WITH cell_rows AS ({rows}) " + " UNION ALL ".join(selects)
+
+
+def _render_cutoff_counts(aggregation: Aggregation, sample: Sample, keys: list[str]) -> str:
+    flags, counts = [], []
+    for index, test in enumerate(sample.cutoff_tests):
+        sql = {
+            "rows": f"count(*) > {aggregation.max_rows}",
+            "groups": f"count(DISTINCT row({', '.join(keys)})) > {aggregation.max_cells}",
+            "clamping": f"bool_or(clamped_{index})",
+        }[test.cause]
+        flags.append(f"{sql} AS affected_{index}")
+        counts.append(f"count(CASE WHEN affected_{index} THEN 1 END)")
+    nulls = "NULL, " * (len(keys) + len(sample.component_indexes))
+    patients = f"SELECT {', '.join(flags)} FROM cell_rows GROUP BY patient"
+    return f"SELECT {nulls}[{', '.join(counts)}] FROM ({patients})"
+
+
+def render_row_limit(
+    inputs: Sequence[Relation], max_row_product: int, table_sql: str, parameters: Parameters
+) -> str:
+    """Return SQL for the patients whose row counts in `inputs` multiply to over max_row_product."""
+    factors, tables = [], []
+    for index, relation in enumerate(inputs):
+        source = RelationRenderer(table_sql, parameters).render_relation(relation)
+        items = f"{source.patient} AS patient, count(*) AS count_{index}"
+        factors.append(f"count_{index}")
+        tables.append(f"(SELECT {items} FROM ({source.sql}) GROUP BY 1)")
+    test = f"{' * '.join(factors)} > {max_row_product}"
+    return f"SELECT patient FROM {' NATURAL JOIN '.join(tables)} WHERE {test}"
 
 
 def _has_one_row_per_patient(relation: Relation) -> bool:
@@ -96,7 +141,7 @@ def _render_totals(table: CellTable, keys: list[str], rows_sql: str, is_distinct
     for index, component in enumerate(table.components):
         is_included = (component.kind == "patient_count") == is_distinct
         items.append(_render_total(component, f"value_{index}") if is_included else "NULL")
-    return f"SELECT {', '.join(items)} FROM ({rows_sql}) GROUP BY ({', '.join(keys)})"
+    return f"SELECT {', '.join(items)}, NULL FROM ({rows_sql}) GROUP BY ({', '.join(keys)})"
 
 
 def _render_total(component: Component, value: str) -> str:
@@ -116,18 +161,33 @@ def _render_total(component: Component, value: str) -> str:
             offset = (upper - lower) ** 2 // divisor // 2
             return f"sum({centered} * {centered} // {divisor} - {offset})"
         case "histogram":
-            return f"histogram(({clamped} - ({lower})) // {divisor})"
+            return f"histogram({clamped}::BIGINT, {component.bin_ends}::BIGINT[])"
     return f"count({value})"
 
 
-def collect_values(table: CellTable, rows: Iterable[tuple[Any, ...]]) -> NDArray[np.int64]:
-    """Return the flat values of `table` from the rows of the SQL of render_aggregation."""
+def add_sample_rows(
+    table: CellTable,
+    sample: Sample,
+    rows: Iterable[tuple[Any, ...]],
+    blocks: Sequence[NDArray[np.int64]],
+) -> list[int]:
+    """Add the rows of the SQL of render_sample to `blocks`, and return the cut-off counts.
+
+    blocks[i] holds the values of table.components[i], by cell and bin.
+    """
     cells = itertools.product(*(key.values for key in table.keys))
     cell_indexes = {cell: index for index, cell in enumerate(cells)}
-    blocks = [np.zeros((table.cell_count, item.bin_count), np.int64) for item in table.components]
+    cutoff_counts = []
     for row in rows:
+        if row[-1] is not None:
+            cutoff_counts = row[-1]
+            continue
         cell_index = cell_indexes[row[: len(table.keys)]]
-        for block, total in zip(blocks, row[len(table.keys) :], strict=True):
-            for bin_index, value in total.items() if isinstance(total, dict) else [(0, total or 0)]:
-                block[cell_index, bin_index] += value
-    return np.concatenate([block.ravel() for block in blocks])
+        for index, total in zip(sample.component_indexes, row[len(table.keys) : -1], strict=True):
+            if not isinstance(total, dict):
+                blocks[index][cell_index, 0] += total or 0
+                continue
+            starts = table.components[index].bin_starts
+            for bin_end, count in total.items():
+                blocks[index][cell_index, bisect.bisect_right(starts, bin_end) - 1] += count
+    return cutoff_counts

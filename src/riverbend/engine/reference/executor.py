@@ -15,7 +15,12 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.reference.aggregation import SEED_BITS, collect_values, render_aggregation
+from riverbend.engine.reference.aggregation import (
+    SEED_BITS,
+    add_sample_rows,
+    render_row_limit,
+    render_sample,
+)
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.model.schema import Schema
 from riverbend.query.limits import MAX_PATIENT_BYTES
@@ -85,14 +90,25 @@ class ReferenceStatistic:
     ) -> NDArray[np.int64]:
         low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
         rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
-        values = []
+        values, cutoff_counts = [], []
         for aggregation in self._plan.aggregations:
-            limit, limit_sql = aggregation.max_stored_rows, ""
-            if limit < self._snapshot.manifest.max_patient_row_count:
-                limit_sql = f" QUALIFY count(*) OVER (PARTITION BY _patient) <= {limit}"
-            sql = render_aggregation(aggregation, f"({rows_sql}{limit_sql})", parameters)
-            values.append(collect_values(aggregation.table, cursor.execute(sql).fetchall()))
-        return np.concatenate(values)
+            table, table_sql = aggregation.table, f"({rows_sql})"
+            left_out: list[str] = []
+            if aggregation.max_unchecked_rows < self._snapshot.manifest.max_patient_row_count:
+                for inputs, limit in aggregation.resolve_row_limits():
+                    sql = render_row_limit(inputs, limit, table_sql, parameters)
+                    left_out += (str(patient) for (patient,) in cursor.execute(sql).fetchall())
+                    if left_out:
+                        table_sql = f"({rows_sql} AND _patient NOT IN ({', '.join(left_out)}))"
+            shapes = [(table.cell_count, item.bin_count) for item in table.components]
+            blocks = [np.zeros(shape, np.int64) for shape in shapes]
+            for sample in aggregation.samples:
+                cursor.execute(render_sample(aggregation, sample, table_sql, parameters))
+                cutoff_counts += add_sample_rows(table, sample, cursor.fetchall(), blocks)
+            values += [block.ravel() for block in blocks]
+            if aggregation.row_limits:
+                cutoff_counts.append(len(left_out))
+        return np.concatenate([*values, np.array(cutoff_counts, np.int64)])
 
     def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
         """Yield cursors, each with a chunk of `patients` that its table `stored_rows` holds."""

@@ -72,11 +72,12 @@ def list_coefficients(bound: int) -> tuple[int, ...]:
     return (constant, *list_coefficients(higher_terms)) if higher_terms else (constant,)
 
 
-def _evaluate_bound(bound: int, patient_row_count: int) -> int:
+def evaluate_bound(bound: int, patient_row_count: int) -> int:
+    """Return the polynomial `bound` at n = `patient_row_count`."""
     higher_terms, constant = divmod(bound, ROW_COUNT)
     if not higher_terms:
         return constant
-    return _evaluate_bound(higher_terms, patient_row_count) * patient_row_count + constant
+    return evaluate_bound(higher_terms, patient_row_count) * patient_row_count + constant
 
 
 def holds_pairs(join: Join) -> bool:
@@ -101,6 +102,10 @@ class CardinalityAnalysis:
         if id(relation) not in self._cache:
             self._cache[id(relation)] = (relation, self._derive_cardinality(relation))
         return self._cache[id(relation)][1]
+
+    def count_rows(self, relation: Relation) -> int:
+        """Return a bound on the rows of `relation`."""
+        return self.get_cardinality(relation).row_count
 
     def _list_varying_keys(
         self, relation: Relation, keys: Iterable[Expression]
@@ -246,11 +251,11 @@ class CardinalityAnalysis:
                 bounds.add(self.count_pairs(node))
         limit = limits.MAX_PATIENT_RELATION_ROWS
         row_count = bisect.bisect_right(
-            range(1, limit + 1), limit, key=lambda n: max(_evaluate_bound(b, n) for b in bounds)
+            range(1, limit + 1), limit, key=lambda n: max(evaluate_bound(b, n) for b in bounds)
         )
         row_counts = range(1, min(row_count, limits.MAX_PATIENT_ROW_COUNT) + 1)
         fitting_count = bisect.bisect_right(
-            row_counts, limits.MAX_PATIENT_BYTES, key=lambda n: _evaluate_bound(patient_bytes, n)
+            row_counts, limits.MAX_PATIENT_BYTES, key=lambda n: evaluate_bound(patient_bytes, n)
         )
         return fitting_count if fitting_count < len(row_counts) else row_count
 

@@ -6,6 +6,7 @@ factors are measured by tests/query/test_sql_memory.py.
 """
 
 from collections.abc import Iterable, Sequence
+from typing import Protocol
 
 from riverbend.model.expressions import (
     TEXT,
@@ -31,11 +32,7 @@ from riverbend.model.relations import (
 )
 from riverbend.model.schema import MAX_TEXT_BYTES
 from riverbend.query import limits
-from riverbend.query.analysis.cardinality import (
-    STREAMING_AGGREGATES,
-    CardinalityAnalysis,
-    holds_pairs,
-)
+from riverbend.query.analysis.cardinality import STREAMING_AGGREGATES, holds_pairs
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
@@ -54,11 +51,21 @@ _SORT_COPY_COUNT = 3
 _VECTOR_LENGTH = 2048
 
 
+class RowCounts(Protocol):
+    """Bounds for one patient."""
+
+    def count_rows(self, relation: Relation) -> int:
+        """Return a bound on the rows of `relation`."""
+
+    def count_pairs(self, join: Join) -> int:
+        """Return a bound on the matching pairs of rows of `join`."""
+
+
 class MemoryAnalysis:
     """Adds up what each operator of one aggregation stores, since all may be alive at once."""
 
     def __init__(
-        self, aggregation: Aggregation, cardinalities: CardinalityAnalysis, texts: TextLengthCheck
+        self, aggregation: Aggregation, cardinalities: RowCounts, texts: TextLengthCheck
     ) -> None:
         self._aggregation = aggregation
         self._cardinalities = cardinalities
@@ -88,7 +95,7 @@ class MemoryAnalysis:
         return byte_count
 
     def _count_rows(self, relation: Relation) -> int:
-        return self._cardinalities.get_cardinality(relation).row_count
+        return self._cardinalities.count_rows(relation)
 
     def _count_evaluated_rows(self, relation: Relation) -> int:
         if isinstance(relation, Join):
@@ -219,6 +226,7 @@ class MemoryAnalysis:
             row_bytes += _TEXT_HEADER_BYTES + max(map(len, texts)) if texts else _VALUE_BYTES
         kinds = {component.kind == "patient_count" for component in aggregation.table.components}
         copy_count = _SORT_COPY_COUNT + len(kinds) - 1
+        copy_count += any(sample.cutoff_tests for sample in aggregation.samples)
         return self._count_rows(root) * (copy_count * row_bytes + _ROW_OVERHEAD_BYTES)
 
 

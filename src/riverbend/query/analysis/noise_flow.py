@@ -1,23 +1,49 @@
-"""Finds the columns of an output plan whose values carry noise."""
+"""Traces the noised measures through an output plan."""
 
-from riverbend.model.expressions import get_column_names
-from riverbend.model.relations import Relation, UnionAll, get_inputs
+from collections.abc import Iterable
+
+from riverbend.model.expressions import Column, Expression, get_column_names
+from riverbend.model.relations import Filter, Join, Relation, Scan, UnionAll, walk_relation
+from riverbend.query.builders import split_connective
 from riverbend.query.rewriting import list_expressions
 
+# The index of a cell table, and the name of one of its measures.
+MeasureId = tuple[int, str]
 
-def find_noised_names(relation: Relation, measure_names: set[str]) -> set[str]:
-    """Return `measure_names` and the names of the columns in `relation` computed from them."""
-    names = set(measure_names)
-    for item in get_inputs(relation):
-        names |= find_noised_names(item, measure_names)
-    if isinstance(relation, UnionAll):
-        for column, sources in zip(
-            relation.columns, zip(*relation.sources, strict=True), strict=True
-        ):
-            if not names.isdisjoint(get_column_names(*sources)):
-                names.add(column.name)
-    for field_name in ("definitions", "keys", "aggregates", "functions"):
-        for part in getattr(relation, field_name, ()):
-            if not names.isdisjoint(get_column_names(*list_expressions(part))):
-                names.add(part.output.name)
-    return names
+
+class NoiseFlow:
+    """Knows from which measures each column of `relation` derives.
+
+    `measure_names` are the scanned columns that hold measures.
+    """
+
+    def __init__(self, relation: Relation, measure_names: set[str]) -> None:
+        # For each expression, the measures that it combines.
+        self.combinations: set[frozenset[MeasureId]] = set()
+        self._measures: dict[str, frozenset[MeasureId]] = {}
+        for node in reversed(list(walk_relation(relation))):
+            match node:
+                case Scan():
+                    for column, source in zip(node.columns, node.sources, strict=True):
+                        if column.name in measure_names:
+                            self._measures[column.name] = frozenset({(node.table_index, source)})
+                            self.trace_expressions([column])
+                case UnionAll():
+                    for index, column in enumerate(node.columns):
+                        self._define_column(column, [row[index] for row in node.sources])
+                case Filter() | Join():
+                    for test in split_connective("and", node.condition):
+                        self.trace_expressions([test])
+            for field_name in ("definitions", "keys", "aggregates", "functions"):
+                for part in getattr(node, field_name, ()):
+                    self._define_column(part.output, list_expressions(part))
+
+    def _define_column(self, column: Column, expressions: Iterable[Expression]) -> None:
+        self._measures[column.name] = self.trace_expressions(expressions)
+
+    def trace_expressions(self, expressions: Iterable[Expression]) -> frozenset[MeasureId]:
+        """Return the measures that `expressions` read, and add them to `combinations`."""
+        names = get_column_names(*expressions)
+        measures = frozenset(item for name in names for item in self._measures.get(name, ()))
+        self.combinations.add(measures)
+        return measures

@@ -17,10 +17,10 @@ _MANY_ROWS = 1_000
 def list_warnings(plan: Plan, schema: Schema) -> list[str]:
     """Name each text that a column's declared values exclude, and a low limit on patients."""
     warnings = set()
-    row_count = min((item.max_stored_rows for item in plan.aggregations), default=_MANY_ROWS)
+    row_count = min((item.max_unchecked_rows for item in plan.aggregations), default=_MANY_ROWS)
     if row_count < _MANY_ROWS:
         warnings.add(
-            f"Patients with more than {row_count} rows are left out, to bound memory. "
+            f"Patients with more than {row_count} rows may be left out, to bound memory. "
             "Filter or aggregate before joining, and carry fewer columns and shorter texts."
         )
     for aggregation in plan.aggregations:

@@ -8,11 +8,13 @@ from typing import Any, NamedTuple
 import msgspec
 from sqlglot import exp
 
+from riverbend.model.bins import MAX_BIN_COUNT, choose_octave_bins
 from riverbend.model.expressions import (
     BOOLEAN,
     DOUBLE,
     INTEGER,
     Column,
+    Constant,
     Expression,
     Value,
     ValueType,
@@ -23,6 +25,7 @@ from riverbend.model.relations import Scan
 from riverbend.model.release import (
     MAX_BOUND_MAGNITUDE,
     MAX_COMPONENTS,
+    MAX_PARTIAL_VALUES,
     MAX_SENSITIVITY,
     CellTable,
     Component,
@@ -32,17 +35,20 @@ from riverbend.model.release import (
 from riverbend.model.scalars import Scalar, ScalarType, count_decimal_places, parse_scalar
 from riverbend.model.statistic import MAX_CELLS, KeyDomain, expand_key_domain
 from riverbend.query import builders as build
-from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
 from riverbend.query.binder.scopes import Block
-from riverbend.query.plan import Aggregation, Contribution
+from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
 _DOUBLE_SCALE = 6
+# Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
+_DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
+# A histogram with many cells gets no more bins than equal ones would take.
+_HISTOGRAM_VALUE_BUDGET = MAX_PARTIAL_VALUES // 16
 _SCALAR_TYPES: dict[str, ScalarType] = {
     "integer": "decimal",
     "decimal": "decimal",
@@ -72,6 +78,10 @@ class _ClampedValue(NamedTuple):
     lower: int
     upper: int
     scale: int
+    is_double: bool
+    # The tests for a row that enters the aggregate, and for a value that is clamped if any can be.
+    entry_condition: Expression | None
+    clamping_condition: Expression | None
 
 
 class CellTableBuilder:
@@ -85,6 +95,8 @@ class CellTableBuilder:
         self._keys: list[Key] = []
         self._names: set[str] = set()
         self._components: dict[tuple[Contribution, Component], Component] = {}
+        # One for each component. The compiler merges them once it knows the output plan.
+        self._samples: list[Sample] = []
         self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
         for group_key in group_keys:
             with locate_refusals(group_key.node):
@@ -99,6 +111,7 @@ class CellTableBuilder:
         row_bound = self._compilation.cardinalities.get_cardinality(block.relation).row_count
         self._max_rows = min(self._compilation.declarations.max_rows_per_patient, row_bound)
         self._max_cells = min(self._max_rows, self._cell_count)
+        self._may_drop_rows = row_bound > self._max_rows
 
     def _create_name(self, name: str) -> str:
         while name in self._names:
@@ -167,9 +180,8 @@ class CellTableBuilder:
         if call.name.startswith("quantile"):
             indexes = [self._add_value_component("histogram", argument_label, clamped, call)]
             return self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
-        condition = build.make_condition(call.condition, self._test_presence(clamped.value, call))
         count = Component("count", f"COUNT({argument_label})", self._max_rows)
-        indexes = [self._add_component(count, Contribution(condition, None))]
+        indexes = [self._add_component(count, Contribution(clamped.entry_condition, None))]
         indexes.append(self._add_value_component("centered_sum", argument_label, clamped, call))
         if call.name == "avg":
             return self._add_measure(name or label, "mean", indexes, DOUBLE)
@@ -238,27 +250,71 @@ class CellTableBuilder:
             scale -= 1
         unit = Fraction(10) ** -scale
         lower, upper = math.floor(low / unit), math.ceil(high / unit)
-        return _ClampedValue(_convert_units(argument, domain, scale), lower, upper, scale)
+        value = _convert_units(argument, domain, scale)
+        argument_unit = unit * 10**argument.type.scale
+        tests = []
+        if domain.low < lower * argument_unit:
+            tests.append(build.make_comparison("less", value, Constant(lower, value.type)))
+        if domain.high > upper * argument_unit:
+            tests.append(build.make_comparison("greater", value, Constant(upper, value.type)))
+        return _ClampedValue(
+            *(value, lower, upper, scale),
+            is_double=argument.type == DOUBLE and not domain.is_integral,
+            entry_condition=build.make_condition(call.condition, self._test_presence(value, call)),
+            clamping_condition=build.make_connective("or", tests) if tests else None,
+        )
 
     def _add_value_component(
         self, kind: Any, label: str, clamped: _ClampedValue, call: AggregateCall
     ) -> int:
-        width, divisor = clamped.upper - clamped.lower, 1
+        width, divisor, octave_bins = clamped.upper - clamped.lower, 1, 0
         if kind == "histogram":
-            steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
-            divisor = next(step for step in steps if width // step < limits.MAX_HISTOGRAM_BINS)
+            divisor, octave_bins = self._choose_bins(clamped)
         elif kind == "centered_square":
             divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
-        component = Component(kind, label, self._max_rows, *clamped[1:], divisor)
-        return self._add_component(component, Contribution(call.condition, clamped.value))
+        component = Component(kind, label, self._max_rows, *clamped[1:4], divisor, octave_bins)
+        return self._add_component(component, Contribution(call.condition, clamped.value), clamped)
 
-    def _add_component(self, component: Component, contribution: Contribution) -> int:
+    def _choose_bins(self, clamped: _ClampedValue) -> tuple[int, int]:
+        """Return the divisor and the octave_bins of the histogram of `clamped`."""
+        width = clamped.upper - clamped.lower
+        steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
+        divisor = next(step for step in steps if width // step < MAX_BIN_COUNT)
+        if divisor == 1 or self._compilation.declarations.is_version_1:
+            return divisor, 0
+        affordable_count = min(MAX_BIN_COUNT, _HISTOGRAM_VALUE_BUDGET // self._cell_count)
+        bin_count, min_width = max(affordable_count, width // divisor + 1), 1
+        if clamped.is_double:
+            min_width = _DOUBLE_BIN_WIDTH // 10 ** max(_DOUBLE_SCALE - clamped.scale, 0)
+            min_width = max(min(min_width, width >> _DOUBLE_BIN_SHIFT), 1)
+        return min_width, choose_octave_bins(clamped.lower, clamped.upper, min_width, bin_count)
+
+    def _add_component(
+        self, component: Component, contribution: Contribution, clamped: _ClampedValue | None = None
+    ) -> int:
         """Add `component` unless one differs from it only in its label; return its index."""
         key = (contribution, msgspec.structs.replace(component, label=""))
+        if key not in self._components and not self._compilation.declarations.is_version_1:
+            indexes, tests = (len(self._components),), []
+            if component.kind == "patient_count":
+                tests += [CutoffTest("groups", indexes)] if self._may_drop_cells() else []
+            elif self._may_drop_rows:
+                tests.append(CutoffTest("rows", indexes))
+            if clamped and clamped.clamping_condition is not None:
+                tests.append(CutoffTest("clamping", indexes, clamped.clamping_condition))
+            condition = clamped.entry_condition if clamped else contribution.condition
+            self._samples.append(Sample(condition, indexes, tuple(tests)))
         self._components.setdefault(key, component)
         if len(self._components) > MAX_COMPONENTS:
             raise RefusalError(f"a statistic has at most {MAX_COMPONENTS} components; split it")
         return list(self._components).index(key)
+
+    def _may_drop_cells(self) -> bool:
+        count_groups = self._compilation.cardinalities.count_groups
+        return (
+            self._cell_count > self._max_cells
+            and count_groups(self._block.relation, self._key_expressions) > self._max_cells
+        )
 
     def _add_measure(
         self,
@@ -294,6 +350,7 @@ class CellTableBuilder:
             contributions=tuple(contribution for contribution, _ in self._components),
             max_rows=self._max_rows,
             max_cells=self._max_cells,
+            samples=tuple(self._samples) or (Sample(None, tuple(range(len(self._components)))),),
         )
         aggregations = self._compilation.aggregations
         aggregations.setdefault(id(select), (select, aggregation))

@@ -1,0 +1,82 @@
+"""The noised counts of the patients whom a statistic's limits affected, and their notices."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from riverbend.aggregator.margins import compute_margin
+from riverbend.model.release import CutoffCause, ReleaseSpec
+from riverbend.privacy.sensitivity import compute_noise_scales
+
+VERSION_1_NOTICE = (
+    "This request was written for Riverbend 0.1, which does not count the patients whom "
+    "max_rows_per_patient, [bounds] or the join limit cut off, so any value may be biased. "
+    "To count them, submit it with a higher revision."
+)
+# The effect of each cause on a patient, and its remedy.
+_EXPLANATIONS: dict[CutoffCause, tuple[str, str]] = {
+    "rows": ("their other rows were cut off", "Raise max_rows_per_patient"),
+    "groups": ("their other groups were cut off", "Raise max_rows_per_patient"),
+    "clamping": ("it was cut off at that range", "Widen [bounds]"),
+    "join": ("all their rows were cut off", "Filter or aggregate before joining, or use EXISTS"),
+}
+
+
+class CutoffCount(msgspec.Struct, frozen=True):
+    """About `patient_count` patients have what `description` says, which biases `columns`.
+
+    `low` and `high` are the ends of the count's 95% noise interval. None of the three is negative.
+    """
+
+    cause: CutoffCause
+    description: str
+    columns: tuple[str, ...]
+    patient_count: int
+    low: int
+    high: int
+
+    @property
+    def is_detected(self) -> bool:
+        """Whether the count exceeds its noise. If not, up to `high` patients may be affected."""
+        return self.low > 0
+
+    def describe_count(self) -> str:
+        """Return the count, its effect and, if it exceeds its noise, the remedy."""
+        subject = ", ".join(self.columns) or "The choice and order of rows"
+        effect, remedy = _EXPLANATIONS[self.cause]
+        interval = f"95% noise interval {self.low:,} to {self.high:,}"
+        if self.is_detected:
+            return (
+                f"{subject}: biased. About {self.patient_count:,} patients ({interval}) have "
+                f"{self.description}, and {effect}. {remedy}."
+            )
+        return (
+            f"{subject}: up to {self.high:,} patients ({interval}) may have {self.description}; "
+            f"if so, {effect}."
+        )
+
+
+def combine_cutoff_counts(
+    release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilon: int
+) -> list[CutoffCount]:
+    """Return the cut-off counts of partials that were each noised at epsilon, in units of 1e-9."""
+    components = release.cutoff_components
+    if not components or not partials:
+        return []
+    scales, counts = compute_noise_scales(release, epsilon)[-1], []
+    for index, component in enumerate(components, -len(components)):
+        assert component.cutoff_cause is not None
+        total = sum(partial[index] for partial in partials)
+        margin = compute_margin(scales[index], len(partials))
+        # A total far below 0 must not read as a proof that no patient is affected.
+        estimate = max(total, 0)
+        fields = component.cutoff_cause, component.label, component.affected_columns
+        counts.append(CutoffCount(*fields, estimate, max(total - margin, 0), estimate + margin))
+    return counts
+
+
+def list_cutoff_notices(counts: Sequence[CutoffCount], is_version_1: bool = False) -> list[str]:
+    """Return the sentences that go with every form of a result, the detected counts first."""
+    if is_version_1:
+        return [VERSION_1_NOTICE]
+    return [item.describe_count() for item in sorted(counts, key=lambda item: not item.is_detected)]

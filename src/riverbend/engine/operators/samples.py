@@ -1,0 +1,203 @@
+"""Bounds one sample of each patient's rows, and adds up its contributions by cell."""
+
+from collections.abc import Sequence
+from functools import partial, reduce
+
+import numpy as np
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.blocks import Block, MergedPartitions
+from riverbend.engine.operators.bounds import (
+    bound_rows,
+    count_bounded_rows,
+    count_excess_patients,
+    drop_cells,
+    find_kept_rows,
+)
+from riverbend.engine.operators.cells import Cells
+from riverbend.engine.operators.components import bind_outputs
+from riverbend.engine.operators.ordering import mark_key_changes, select_distinct
+from riverbend.engine.operators.rows import (
+    Rows,
+    Subset,
+    filter_origin,
+    filter_rows,
+    find_mask,
+    find_origin,
+)
+from riverbend.engine.operators.totals import Addends, Total, add_addends
+from riverbend.engine.scalars.arrays import Values
+from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.operands import Operand, Predicate, list_conjuncts
+from riverbend.engine.vectors import invert_bits
+from riverbend.query import plan
+
+# The index of a pass, and what it adds.
+Addition = tuple[int, Addends]
+# Selecting bits skips the empty words of a sparser mask.
+_MAX_ROWS_PER_SELECTED_ROW = 32
+
+
+class Sample:
+    """The state of one plan.Sample during one run. `source` produces the rows that have a cell."""
+
+    def __init__(
+        self,
+        binder: Binder,
+        aggregation: plan.Aggregation,
+        sample: plan.Sample,
+        cells: Cells,
+        source: Operator,
+    ) -> None:
+        self.cutoff_counts = [0] * len(sample.cutoff_tests)
+        self._aggregation = aggregation
+        self._sample = sample
+        self._cells = cells
+        self._source = source
+        self._conjuncts = list_conjuncts([binder.bind_condition(sample.condition)])
+        self._cutoff_conjuncts = [
+            list_conjuncts([binder.bind_condition(test.condition)]) for test in sample.cutoff_tests
+        ]
+        contributions = (aggregation.contributions[index] for index in sample.component_indexes)
+        inputs = (part for item in contributions for part in (item.condition, item.value))
+        self._outputs, self._passes = binder.reuse_binding(
+            (id(sample), "outputs"),
+            binder.bind_terms([*aggregation.keys, *inputs]),
+            partial(bind_outputs, binder, aggregation, sample, cells.number),
+            facts=cells.number,
+        )
+        self._results = [np.zeros(item.size, np.uint64) for item in self._passes.passes]
+        self._indexed_sources = {
+            total: source.find_indexed_filter([*self._conjuncts, *total.conjuncts])
+            for total in self._passes.patient_totals
+            if total.conjuncts and not aggregation.row_limits
+        }
+
+    def evaluate_block(self, block: Block, rows: Rows) -> tuple[list[Addition], list[int]]:
+        """Return the arguments of add_block, given the source's rows in block."""
+        if self._conjuncts:
+            rows = filter_origin(rows, self._conjuncts)
+        additions: list[Addition] = []
+        excess_count = 0
+        if self._passes.patient_totals:
+            additions, excess_count = self._count_patients(block, rows)
+        if self._passes.row_passes:
+            additions += self._sum_rows(block, rows)
+        counts, limit = [], self._aggregation.max_rows
+        for test, conjuncts in zip(self._sample.cutoff_tests, self._cutoff_conjuncts, strict=True):
+            if test.cause == "clamping":
+                counts.append(filter_origin(rows, conjuncts).count_runs())
+            elif test.cause == "groups":
+                counts.append(excess_count)
+            else:
+                may_exceed = self._source.max_row_count > limit
+                counts.append(count_excess_patients(rows, limit) if may_exceed else 0)
+        return additions, counts
+
+    def add_block(self, additions: Sequence[Addition], cutoff_counts: Sequence[int]) -> None:
+        """Add what evaluate_block returned. This cannot fail."""
+        for index, addends in additions:
+            add_addends(self._results[index], addends)
+        for index, count in enumerate(cutoff_counts):
+            self.cutoff_counts[index] += count
+
+    def _sum_rows(self, block: Block, rows: Rows) -> list[Addition]:
+        limit, passes = self._aggregation.max_rows, self._passes
+        source_rows = rows
+        if self._source.max_row_count > limit:
+            if passes.only_counts_rows:
+                return [(passes.row_passes[0][0], count_bounded_rows(rows, limit))]
+            rows = bound_rows(block, rows, limit)
+        if isinstance(source_rows, MergedPartitions) and passes.columns:
+            rows = source_rows.read_unordered(rows, passes.columns)
+        additions = []
+        for index, item in passes.row_passes:
+            subset = rows
+            if item.conjuncts:
+                select = filter_rows if item.shares_sources else filter_origin
+                subset = select(rows, item.conjuncts)
+            additions.append((index, item.read_addends(subset)))
+        return additions
+
+    def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
+        """Return those of the source's rows that satisfy the conjuncts of total."""
+        source = self._indexed_sources.get(total)
+        return source.execute(block, None) if source else filter_rows(rows, total.conjuncts)
+
+    def _count_patients(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
+        """Return the patient counts, and the number of patients with too many cells."""
+        cell, limit = self._cells.number.operand, self._aggregation.max_cells
+        totals = self._passes.patient_totals
+        if cell is None:
+            return [
+                (index, self._filter_patients(block, rows, total).count_runs())
+                for index, total in enumerate(totals)
+            ], 0
+        is_single, is_sorted = self._source.max_row_count == 1, self._source.is_sorted(cell)
+        first_rows = rows if is_single else _select_only_cells(rows, cell)
+        may_exceed = (
+            first_rows is None and min(self._source.max_row_count, cell.encoding.size) > limit
+        )
+        first_rows = first_rows or select_distinct(rows, [cell], is_sorted)
+        kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
+        excess_count = 0
+        if kept is not None:
+            excess_count = count_excess_patients(first_rows, limit)
+            if any(total.conjuncts for total in totals):
+                rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
+            first_rows = Subset(first_rows, kept)
+        additions: list[Addition] = []
+        for index, total in enumerate(totals):
+            counted = first_rows
+            if total.conjuncts:
+                is_complete = kept is None
+                counted = (
+                    self._filter_patients(block, rows, total)
+                    if is_complete
+                    else filter_rows(rows, total.conjuncts)
+                )
+                counted = counted if is_single else select_distinct(counted, [cell], is_sorted)
+            additions.append((index, self._passes.passes[index].read_addends(counted)))
+        return additions, excess_count
+
+    def collect_values(self) -> dict[int, Values]:
+        """Return the values of each of the sample's components, by its index in the table."""
+        table, indexes, results = self._aggregation.table, self._cells.indexes, {}
+        for index, output in zip(self._sample.component_indexes, self._outputs, strict=True):
+            component, (terms, first_bin) = table.components[index], output
+            addends = []
+            for total, factor in terms:
+                array = self._passes.get_total(total, self._results)
+                addends.append(array if factor == 1 else array * np.uint64(factor % 2**64))
+            bins = reduce(np.add, addends).view(np.int64)
+            # The last row receives the numbers that are not cells.
+            if component.bin_count == 1:
+                values = np.zeros(table.cell_count + 1, np.int64)
+                values[indexes] = bins
+            else:
+                bins = bins.reshape(-1, len(indexes)).T
+                values = np.zeros((table.cell_count + 1, component.bin_count), np.int64)
+                values[indexes, first_bin : first_bin + bins.shape[1]] = bins
+            results[index] = values[:-1].ravel()
+        return results
+
+
+def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
+    """Return each patient's first row, if stored planes show that no patient has two cells.
+
+    The test reads all rows of the origin, which costs less than selecting many from the planes.
+    """
+    origin = find_origin(rows)
+    if origin is rows or not cell.planes:
+        return None
+    for plane in cell.planes:
+        source = plane.source if isinstance(plane, Predicate) else None
+        if not (source and source.planes and origin.is_stored(source)):
+            return None
+    mask = find_mask(rows, origin)
+    if kernels.estimate_bits(mask) * _MAX_ROWS_PER_SELECTED_ROW < mask.length:
+        return None
+    if kernels.count_bits(mark_key_changes(origin, [cell], origin.starts)) > origin.count_runs():
+        return None
+    return Subset(origin, kernels.scan_bits(mask, origin.starts, True))

@@ -1,0 +1,125 @@
+"""Chooses the limits that keep one patient within MAX_PATIENT_BYTES, from the plan alone."""
+
+import bisect
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from riverbend.model.relations import Join, Relation, Scan, Values, get_inputs, walk_relation
+from riverbend.query import limits
+from riverbend.query.analysis.cardinality import (
+    CardinalityAnalysis,
+    evaluate_bound,
+    holds_pairs,
+    list_coefficients,
+)
+from riverbend.query.analysis.memory import MemoryAnalysis, RowCounts
+from riverbend.query.analysis.text_lengths import TextLengthCheck
+from riverbend.query.plan import Aggregation
+
+
+class _LimitedRowCounts:
+    """The most rows of each operator for a patient within limits of `max_row_product`.
+
+    `factors` lists the inputs of each operator that needs such a limit.
+    """
+
+    def __init__(
+        self, root: Relation, cardinalities: CardinalityAnalysis, max_row_product: int
+    ) -> None:
+        self.factors: list[tuple[Relation, ...]] = []
+        self.row_counts: dict[int, int] = {}
+        self._pair_counts: dict[int, int] = {}
+        self._cardinalities = cardinalities
+        self._max_row_product = max_row_product
+        self._stored_row_count = min(limits.MAX_PATIENT_ROW_COUNT, max_row_product)
+        for node in reversed(list(walk_relation(root))):
+            bound = evaluate_bound(cardinalities.count_rows(node), self._stored_row_count)
+            self.row_counts[id(node)] = min(bound, self._propagate_row_count(node))
+
+    def _propagate_row_count(self, node: Relation) -> int:
+        match node:
+            case Scan():
+                if self._stored_row_count < limits.MAX_PATIENT_ROW_COUNT:
+                    self.factors.append((node,))
+                return self._stored_row_count
+            case Values():
+                return len(node.rows)
+            case Join():
+                return self._propagate_join(node)
+        return sum(map(self.count_rows, get_inputs(node)))
+
+    def _propagate_join(self, join: Join) -> int:
+        left_count, is_expanding = self.count_rows(join.left), join.kind in ("inner", "left")
+        count_pairs = self._cardinalities.count_pairs
+        bound = self._cardinalities.count_rows(join) if is_expanding else count_pairs(join)
+        pair_count = min(
+            evaluate_bound(bound, self._stored_row_count), left_count * self.count_rows(join.right)
+        )
+        if pair_count > self._max_row_product and (is_expanding or holds_pairs(join)):
+            self.factors.append(get_inputs(join))
+            pair_count = self._max_row_product
+        self._pair_counts[id(join)] = pair_count
+        return max(pair_count, left_count) if is_expanding else left_count
+
+    def count_rows(self, relation: Relation) -> int:
+        return self.row_counts[id(relation)]
+
+    def count_pairs(self, join: Join) -> int:
+        return self._pair_counts[id(join)]
+
+
+def add_row_limits(
+    aggregation: Aggregation,
+    cardinalities: CardinalityAnalysis,
+    texts: TextLengthCheck,
+    is_version_1: bool,
+) -> Aggregation:
+    """Return `aggregation` with its row limits. Version 1 limits the stored rows instead."""
+
+    def estimate_bytes(row_counts: RowCounts) -> int:
+        return MemoryAnalysis(aggregation, row_counts, texts).compute_patient_bytes()
+
+    root, patient_bytes = aggregation.input, estimate_bytes(cardinalities)
+    aggregation = replace(aggregation, byte_coefficients=list_coefficients(patient_bytes))
+    max_row_product = cardinalities.compute_max_stored_rows(root, patient_bytes)
+    if max_row_product >= limits.MAX_PATIENT_ROW_COUNT:
+        return aggregation
+    nodes = list(walk_relation(root))
+    factors: list[tuple[Relation, ...]] = [(node,) for node in nodes if isinstance(node, Scan)]
+    if not is_version_1:
+        join_limits = _find_join_limits(root, cardinalities, estimate_bytes, max_row_product)
+        max_row_product, factors = join_limits or (max_row_product, factors)
+    bounds = [math.prod(map(cardinalities.count_rows, inputs)) for inputs in factors]
+    indexes = {id(node): index for index, node in enumerate(nodes)}
+    return replace(
+        aggregation,
+        row_limits=tuple(tuple(indexes[id(node)] for node in inputs) for inputs in factors),
+        max_row_product=max_row_product,
+        max_unchecked_rows=bisect.bisect_right(
+            range(1, limits.MAX_PATIENT_ROW_COUNT + 1),
+            max_row_product,
+            key=lambda count: max((evaluate_bound(bound, count) for bound in bounds), default=0),
+        ),
+    )
+
+
+def _find_join_limits(
+    root: Relation,
+    cardinalities: CardinalityAnalysis,
+    estimate_bytes: Callable[[RowCounts], int],
+    max_stored_rows: int,
+) -> tuple[int, list[tuple[Relation, ...]]] | None:
+    """Return a max_row_product over `max_stored_rows` that fits in memory, with its factors."""
+    max_row_product = limits.MAX_PATIENT_RELATION_ROWS
+    while max_row_product > max_stored_rows:
+        counts = _LimitedRowCounts(root, cardinalities, max_row_product)
+        excess = max(
+            estimate_bytes(counts) / limits.MAX_PATIENT_BYTES,
+            max(counts.row_counts.values()) / limits.MAX_PATIENT_RELATION_ROWS,
+        )
+        if excess <= 1:
+            return max_row_product, counts.factors
+        max_row_product = max_row_product * (4 if excess > 2 else 7) // 8
+    return None
