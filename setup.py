@@ -1,4 +1,4 @@
-"""Builds the C extensions. Everything else is declared in pyproject.toml."""
+"""Builds the C extension. Everything else is declared in pyproject.toml."""
 
 from glob import glob
 
@@ -13,11 +13,6 @@ setup(
             depends=sorted(glob("src/riverbend/engine/native/*.h")),
             libraries=["m"],
             extra_compile_args=["-std=gnu11", "-O3", "-fno-strict-aliasing", "-fvisibility=hidden"],
-        ),
-        Extension(
-            "riverbend.node._allocator",
-            sources=["src/riverbend/node/_allocator.c"],
-            extra_compile_args=["-std=gnu11", "-O3", "-fno-strict-aliasing"],
         ),
     ]
 )

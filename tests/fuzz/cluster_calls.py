@@ -15,13 +15,8 @@ from tests.fuzz.releases import generate_request
 
 HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
 STAGED_SNAPSHOT_ID = "0" * 64
-# A node sends these to its own workers only, and refuses them on the network.
-WORKER_CALL_TYPES = {
-    tasks.VerifyIntegration,
-    tasks.PrepareStatistic,
-    tasks.ListStatistics,
-    tasks.ReloadCertificate,
-}
+# A node accepts these only inside RunTask.
+WORKER_CALL_TYPES = {tasks.VerifyIntegration, tasks.PlanStatistic, tasks.ComputePartials}
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
 
@@ -123,13 +118,14 @@ class CallGenerator:
         ]
         signed_run = self._credentials["researcher"].sign("run", encode(run))
         runs = [signed_run] * rng.choice([1, 2, tasks.MAX_BATCH_COUNT])
-        task = tasks.ComputePartials(self._request_id, DATASET, self._snapshot_id, runs)
+        task = tasks.ComputePartials(DATASET, self._snapshot_id, runs, bytes(32))
         # Most of these lengths differ from that of the statistic's exact values.
         exact_parts = [rng.randbytes(8 * len(runs) * rng.randrange(100))] * 2
         peer_calls = [
-            task,
-            replace(task, part_index=1, part_count=2),
-            replace(task, exact_parts=exact_parts),
+            tasks.RunTask(0, task),
+            tasks.RunTask(0, replace(task, part_index=1, part_count=2)),
+            tasks.RunTask(0, replace(task, exact_parts=exact_parts)),
+            tasks.RunTask(0, tasks.PlanStatistic(self._request_id, DATASET, self._snapshot_id)),
             tasks.GetPeerStatus(),
             tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
         ]

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import signal
 from pathlib import Path
 
@@ -22,13 +21,6 @@ def list_child_pids(node_pid):
             if is_in_group and Path(f"/proc/{pid}/cmdline").read_bytes():
                 pids.append(pid)
     return pids
-
-
-@pytest.mark.parametrize("name", NODE_NAMES)
-def test_a_replica_shares_pages_with_its_children(cluster, name):
-    summary = Path(f"/proc/{cluster.get_pid(name)}/smaps_rollup").read_text()
-    kibibytes = {key: int(value) for key, value in re.findall(r"(\w+): +(\d+) kB", summary)}
-    assert kibibytes["Anonymous"] - kibibytes["Pss_Anon"] > 2000
 
 
 @pytest.mark.parametrize("name", NODE_NAMES)

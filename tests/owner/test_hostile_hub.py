@@ -220,8 +220,8 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             owner_calls.Decide(own_decision),
             owner_calls.SetPolicy(bytes(16), dataset, {"budget": 10**12}),
             owner_calls.ListDebits(dataset, None, None, None, 10),
-            tasks.ComputePartials(
-                scenario.request_ids["12"], dataset, "0" * 64, [scenario.released_run]
+            tasks.RunTask(
+                0, tasks.ComputePartials(dataset, "0" * 64, [scenario.released_run], b"")
             ),
         ]:
             with pytest.raises(riverbend.PermissionDeniedError):
@@ -240,16 +240,15 @@ def compute_partials(scenario, runs, **fields):
     """Call a replica of the target as its leader would."""
     config = scenario.cluster.load_node_config(f"{TARGET}-1")
     (snapshot_path,) = config.snapshot_directory.glob("?" * 64)
-    fields["noise_secret"] = bytes(32)
-    call = tasks.ComputePartials(
-        scenario.request_ids["12"], f"{TARGET}/visits", snapshot_path.name, runs, **fields
-    )
+    fields |= {"max_cpu_seconds": 30, "timeout_seconds": 30}
+    task = tasks.ComputePartials(f"{TARGET}/visits", snapshot_path.name, runs, bytes(32), **fields)
+    call = tasks.RunTask(0, task)
 
     async def call_replica():
         address = config.get_own_member().address
         return await GroupClient([address], Credentials(config), TARGET).call(call, 30)
 
-    return asyncio.run(call_replica())
+    return task.decode_reply(asyncio.run(call_replica()))
 
 
 def read_value(candidate):
@@ -295,7 +294,7 @@ def test_every_run_of_a_batch_is_checked(scenario, index):
     runs = [scenario.create_run("12") for _ in range(3)]
     for run, error_type in [
         (msgspec.structs.replace(runs[0], signature=bytes(64)), riverbend.PermissionDeniedError),
-        (scenario.create_run("1"), riverbend.PermissionDeniedError),
+        (scenario.create_run("1"), riverbend.ConflictError),
         (scenario.create_run("12", epsilon=10**9), riverbend.InvalidRequestError),
     ]:
         with pytest.raises(error_type):

@@ -18,7 +18,6 @@ def create_session(call_hub):
     node = mock.Mock(waiters=Waiters())
     node.hub.call = call_hub
     node.state.budgets.year = 1970
-    node.dispatcher.is_saturated.return_value = False
     with mock.patch("riverbend.owner.leader.session.Scheduler"):
         session = HubSession(node)
     session._reports = mock.Mock(is_truncated=False)

@@ -110,7 +110,6 @@ class Deployment:
         choose = simulation.random.choice
         self.simulation = simulation
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
-        self.row_count = choose([10**3, 10**3, 10**8])
         self.compute_seconds = choose([0.003, 0.03, 0.2])
         self.max_open_run_count = choose([4, 1000, 1000])
         self.value_sequence = itertools.count()

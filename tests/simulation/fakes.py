@@ -5,7 +5,6 @@ Each finds its process through the running event loop.
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import math
 import zlib
@@ -15,14 +14,10 @@ from unittest import mock
 
 from riverbend.consensus.replica import _complete_future
 from riverbend.model.schema import Column, Schema
-from riverbend.owner.compute import tasks
-from riverbend.owner.state.commands import Candidate
-from riverbend.protocol.documents import PartialDocument, RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import Member
-from riverbend.system.errors import RiverbendError, UnavailableError
-from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Identity, RevocationList
+from tests.simulation.fake_workers import FakeWorkerTemplate
 
 SCHEMA = Schema("visits", "patient_id", (Column("patient_id", "identifier"),))
 SNAPSHOT_ID = "5" * 64
@@ -104,7 +99,7 @@ class FakeSnapshotStore:
     """Every replica has the one snapshot."""
 
     def __init__(self, config):
-        self._row_count = get_process().deployment.row_count
+        pass
 
     def has_snapshot(self, snapshot_id):
         return True
@@ -112,92 +107,11 @@ class FakeSnapshotStore:
     def list_snapshot_ids(self):
         return frozenset([SNAPSHOT_ID])
 
-    def get_row_count(self, snapshot_id):
-        return self._row_count
-
     def get_manifest(self, snapshot_id):
         return SimpleNamespace(schema=SCHEMA)
 
     async def install_snapshot(self, snapshot_id):
         return True
-
-
-class FakeWorkerPool:
-    """Takes a random time per task, sometimes crashes, and gives each candidate a unique value."""
-
-    def __init__(self, config_path, worker_count, read_request):
-        self.worker_count = worker_count
-        self._read_request = read_request
-        self._process = get_process()
-        self._deployment = self._process.deployment
-
-    def is_ready(self):
-        return True
-
-    async def supervise_worker(self):
-        pass
-
-    def prepare_statistic(self, request_id, dataset, snapshot_id):
-        pass
-
-    async def run_task(self, task):
-        return task.decode_reply(await self.submit_task(task))
-
-    def submit_task(self, task):
-        process = self._process
-        future = process.create_future()
-        if not process.is_closed():
-            seconds = process.simulation.random.expovariate(1 / self._deployment.compute_seconds)
-            process.call_later(seconds, self._finish_task, task, seconds, future)
-        return future
-
-    def _finish_task(self, task, seconds, future):
-        simulation = self._process.simulation
-        if future.done() or self._process.is_closed():
-            return
-        try:
-            if simulation.draw_chance(simulation.network.loss_probability):
-                simulation.path_counts["worker crash"] += 1
-                raise UnavailableError("the worker crashed")
-            if isinstance(task, tasks.VerifyIntegration):
-                verify_integration(FakeVerifier(), task.entry)
-                future.set_result(encode(None))
-            else:
-                future.set_result(encode(self._compute_partials(task, seconds)))
-        except RiverbendError as error:
-            future.set_exception(error)
-
-    def _compute_partials(self, task, seconds):
-        try:
-            request = self._read_request(task.request_id, task.dataset)
-        except RiverbendError as error:
-            raise UnavailableError(str(error)) from None
-        runs = [decode(signed.payload, RunDocument) for signed in task.runs]
-        for run in runs:
-            RunLimits(decode(request, RequestDocument)).check_run(run)
-        for run in runs:
-            self._deployment.checker.observe_execution(request, run, task.dataset)
-        if len(runs) > 1:
-            self._process.simulation.path_counts["batch of runs"] += 1
-        if task.part_count > 1:
-            return tasks.Computed([], bytes(8 * len(runs)), seconds, 0.0)
-        return tasks.Computed(list(map(self._create_candidate, task.runs, runs)), b"", 0, 0)
-
-    def _create_candidate(self, signed_run, run):
-        checker = self._deployment.checker
-        credentials = self._process.node.credentials
-        owner = credentials.identity.group
-        plaintext = b"value-%08d" % next(self._deployment.value_sequence)
-        commitment = hashlib.sha256(plaintext).digest()
-        checker.observe_candidate(owner, commitment, plaintext)
-        document = PartialDocument(
-            run_digest=hashlib.sha256(signed_run.payload).digest(),
-            owner=owner,
-            commitment=commitment,
-            envelope=plaintext,
-        )
-        signed = encode(credentials.sign("partial", encode(document)))
-        return Candidate(run.researcher, plaintext, commitment, signed)
 
 
 class FakeChildTemplate:
@@ -254,7 +168,11 @@ def install_fakes(simulation):
         "owner.api.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "owner.api.time": clock,
         "owner.node.SnapshotStore": FakeSnapshotStore,
-        "owner.node.WorkerPool": FakeWorkerPool,
+        "owner.compute.driver.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
+        "owner.compute.driver.time": SimpleNamespace(monotonic=lambda: simulation.now),
+        "owner.compute.supervisor.ChildTemplate": FakeWorkerTemplate,
+        # A simulation is shorter than the real timeout.
+        "owner.compute.supervisor._SILENCE_SECONDS": 1.0,
         "owner.node.bind_socket": lambda *_: None,
         "owner.node.listen": _listen,
         "owner.peers.time": clock,

@@ -63,6 +63,8 @@ RARE_PATHS = (
     "run refused with ConflictError",
     "run refused with OverloadedError",
     "run submitted again",
+    "scan interrupted",
+    "scan split",
     "snapshot install",
     "strict debit voided",
     "strict hold",
@@ -70,6 +72,9 @@ RARE_PATHS = (
     "unsynced write lost",
     "verdict after the new year",
     "worker crash",
+    "worker killed",
+    "worker slow",
+    "worker stuck",
     "zcdp hold",
 )
 

@@ -20,6 +20,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, SaltedDatasetEntry
 from riverbend.system.errors import (
+    ConflictError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
@@ -58,7 +59,7 @@ class OwnerApi:
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
-        register(tasks.ComputePartials, ["owner"], self._compute_partial)
+        register(tasks.RunTask, ["owner"], self._run_task)
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
@@ -233,14 +234,18 @@ class OwnerApi:
             commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
         )
 
-    async def _compute_partial(self, _caller: Identity, call: tasks.ComputePartials) -> msgspec.Raw:
-        node = self._node
-        if not node.snapshots.has_snapshot(call.snapshot_id):
-            raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")
-        record = self._state.governance.get_request_record(call.request_id, call.dataset)
-        if not record.integration_position:
+    async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
+        node, task = self._node, call.task
+        snapshot_id = None if isinstance(task, tasks.VerifyIntegration) else task.snapshot_id
+        if snapshot_id and not node.snapshots.has_snapshot(snapshot_id):
+            raise UnavailableError(f"{node.config.name} lacks snapshot {snapshot_id}")
+        try:
+            assignment = node.approved_code.authorize_task(task)
+        except ConflictError:
+            # This replica may not yet have applied the integration.
             await node.replica.read_barrier()
-        return msgspec.Raw(await node.workers.submit_task(call))
+            assignment = node.approved_code.authorize_task(task)
+        return msgspec.Raw(await node.workers.call_worker(call.worker_index, assignment))
 
     async def _get_peer_status(
         self, _caller: Identity, _call: tasks.GetPeerStatus

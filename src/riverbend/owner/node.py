@@ -11,8 +11,9 @@ from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
 from riverbend.node.waiters import Waiters
 from riverbend.owner.api import OwnerApi
-from riverbend.owner.compute.dispatcher import Dispatcher
-from riverbend.owner.compute.worker_pool import MAX_PREPARED_COUNT, WorkerPool
+from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.leader.session import serve_as_leader
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
@@ -30,6 +31,7 @@ from riverbend.transport.sockets import bind_socket, listen
 _logger = logging.getLogger(__name__)
 _MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
+_MAX_STALL_SECONDS = 5.0
 _SNAPSHOT_RETRY_SECONDS = 0.5
 # A replaced snapshot is deleted after this long, unless it has just been uploaded again.
 _SNAPSHOT_GRACE_SECONDS = 600.0
@@ -44,12 +46,13 @@ class OwnerNode(Node):
         self.waiters = Waiters()
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
-        self.workers = WorkerPool(
-            config_path,
-            config.worker_count or count_cores(),
-            lambda *key: self.state.governance.read_integrated_request(*key),
+        self.workers = WorkerSupervisor(config_path, config.worker_count or count_cores())
+        self.approved_code = ApprovedCode(
+            lambda *key: self.state.governance.read_integrated_request(*key)
         )
-        self.dispatcher = Dispatcher(self.workers, self.peers, self.snapshots)
+        self.compute = ComputeDriver(
+            self.state, self.replica, self.approved_code, self.workers, self.peers, self.snapshots
+        )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         # On the event loop's clock.
         self.hub_answered_at = -math.inf
@@ -60,11 +63,10 @@ class OwnerNode(Node):
         self._worker_tasks: list[asyncio.Task[None]] = []
         self._led_since = 0.0
         self._seen_position = 0
-        self._prepared_position = 0
         self.replica.on_role_change = self._handle_role_change
         self.replica.is_deferrable = is_debit_command
         self.replica.on_restored = self.handle_applied
-        self.workers.on_worker_started = self._prepare_recent_statistics
+        self.workers.on_change = self.compute.update_workers
 
     async def run_until_stopped(self) -> int:
         """Also verify the snapshots, while the replica verifies and replays its own files."""
@@ -76,8 +78,8 @@ class OwnerNode(Node):
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         self._server = await listen(listener, self.credentials, self._accept_connection)
         self._worker_tasks = [
-            self.start_task(self.workers.supervise_worker())
-            for _ in range(self.workers.worker_count)
+            self.start_task(self.workers.supervise_worker(index))
+            for index in range(self.workers.worker_count)
         ]
         self.start_task(self._maintain_snapshots())
         self._handle_role_change()
@@ -98,14 +100,13 @@ class OwnerNode(Node):
             peer.endpoint.close()
 
     def handle_applied(self) -> None:
-        """Wake whatever waits for the ledger, and plan newly integrated requests."""
+        """Wake whatever waits for the ledger."""
         super().handle_applied()
         self.waiters.notify_key("applied")
         if self.state.ledger.position != self._seen_position:
             self._seen_position = self.state.ledger.position
             self.on_ledger_change()
             self.peers.resume_polling()
-            self._prepare_statistics(self._prepared_position)
             if self._list_missing_snapshots():
                 self.waiters.notify_key("datasets")
 
@@ -126,7 +127,9 @@ class OwnerNode(Node):
             problems.append("no worker is running")
         if (silence_seconds := self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS:
             problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
-        if (age_seconds := self.dispatcher.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
+        if (stall_seconds := self.compute.get_stall_seconds()) > _MAX_STALL_SECONDS:
+            problems.append(f"runs have made no progress for {stall_seconds:.0f} s")
+        if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
             problems.append(f"a run has waited {age_seconds:.0f} s for a worker")
         return problems
 
@@ -140,7 +143,7 @@ class OwnerNode(Node):
             limits.append(Sample(policy.budget / 1e9, labels))
             spent.append(Sample(epsilon / 1e9, labels))
         results = [Sample(count, {"result": name}) for name, count in self.run_results.items()]
-        queue_age_seconds = self.dispatcher.get_queue_age_seconds()
+        queue_age_seconds = self.compute.get_queue_age_seconds()
         silence_seconds = self.get_hub_silence_seconds() or 0
         return [
             *super().collect_metrics(),
@@ -165,26 +168,14 @@ class OwnerNode(Node):
     def _handle_role_change(self) -> None:
         if self.replica.is_leader and not self._leader_tasks:
             self._led_since = asyncio.get_running_loop().time()
-            watch = self.peers.watch_peers(
-                self.dispatcher.dispatch_tasks, self.dispatcher.is_idle, self._list_snapshot_ids
-            )
-            self._leader_tasks = [self.start_task(serve_as_leader(self)), self.start_task(watch)]
+            self.compute.clear_slots()
+            watch = self.peers.watch_peers(self.compute.update_workers, self._list_snapshot_ids)
+            coroutines = (serve_as_leader(self), watch, self.compute.plan_statistics())
+            self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
                 task.cancel()
             self._leader_tasks = []
-
-    def _prepare_recent_statistics(self) -> None:
-        self._prepare_statistics(0)
-
-    def _prepare_statistics(self, after_position: int) -> None:
-        governance = self.state.governance
-        self._prepared_position = self.state.ledger.position
-        integrations = governance.list_recent_integrations(after_position, MAX_PREPARED_COUNT // 2)
-        for request_id, dataset in integrations:
-            entry = governance.datasets.get(dataset)
-            if entry and self.snapshots.has_snapshot(entry.snapshot_id):
-                self.workers.prepare_statistic(request_id, dataset, entry.snapshot_id)
 
     def _list_snapshot_ids(self) -> set[str]:
         return {entry.snapshot_id for entry in self.state.governance.datasets.values()}
@@ -198,7 +189,7 @@ class OwnerNode(Node):
         while True:
             for snapshot_id in self._list_missing_snapshots():
                 if await self._obtain_snapshot(snapshot_id):
-                    self._prepare_recent_statistics()
+                    self.compute.update_workers()
             if self._list_missing_snapshots():
                 await asyncio.sleep(_SNAPSHOT_RETRY_SECONDS)
             elif not await self.waiters.wait_for_key("datasets", _SNAPSHOT_GRACE_SECONDS):

@@ -10,7 +10,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.node.waiters import Waiters
 from riverbend.owner.compute import tasks
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.group import Endpoint
 from riverbend.transport.identity import Credentials
 
@@ -54,9 +54,18 @@ class Peers:
             self._peers[address] = Peer(endpoint)
         return list(self._peers.values())
 
-    def list_live_peers(self) -> list[Peer]:
-        """Return the peers that answered the last status call."""
-        return [peer for peer in self._peers.values() if peer.status]
+    def send_call(self, address: str, body: bytes) -> "asyncio.Future[bytes]":
+        """Return the future of a peer's encoded reply."""
+        if address not in self._peers:
+            raise UnavailableError(f"{address} is no longer a member")
+        self.resume_polling()
+        return self._peers[address].endpoint.send_call(body)
+
+    def discard_status(self, address: str) -> None:
+        """Count a peer as down until it answers the next status call."""
+        if peer := self._peers.get(address):
+            peer.status = None
+            self.resume_polling()
 
     def list_clocks(self) -> list[float]:
         """Return this replica's Unix time, and the last that each live peer reported."""
@@ -71,12 +80,9 @@ class Peers:
         self._waiters.notify_key("activity")
 
     async def watch_peers(
-        self,
-        on_refresh: Callable[[], None],
-        is_idle: Callable[[], bool],
-        list_snapshot_ids: Callable[[], set[str]],
+        self, on_refresh: Callable[[], None], list_snapshot_ids: Callable[[], set[str]]
     ) -> None:
-        """Keep the statuses current, until cancelled. is_idle tells whether no task is running."""
+        """Keep the statuses current, until cancelled."""
         loop = asyncio.get_running_loop()
         expiry_time = 0.0
         try:
@@ -92,9 +98,12 @@ class Peers:
                     or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
                 ]:
                     await asyncio.gather(*map(self._refresh_status, due_peers))
-                    on_refresh()
+                on_refresh()
                 snapshot_ids = list_snapshot_ids()
-                if is_idle() and all(peer.is_ready(snapshot_ids) for peer in peers):
+                if all(
+                    peer.is_ready(snapshot_ids) and not peer.endpoint.get_silence_seconds()
+                    for peer in peers
+                ):
                     await self._waiters.wait_for_key("activity", expiry_time - loop.time())
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
         finally:

@@ -49,7 +49,6 @@ class SnapshotStore:
         self._directory = config.snapshot_directory
         self._directory.mkdir(exist_ok=True)
         self._manifests: dict[str, Manifest] = {}
-        self._row_counts: dict[str, int] = {}
         self._installation_lock = asyncio.Lock()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
@@ -68,10 +67,6 @@ class SnapshotStore:
             raise NotFoundError(f"this replica has no snapshot {snapshot_id}")
         return self._manifests[snapshot_id]
 
-    def get_row_count(self, snapshot_id: str) -> int:
-        """Return the row count of a verified snapshot, or 0."""
-        return self._row_counts.get(snapshot_id, 0)
-
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
         snapshot_ids = [path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)]
@@ -85,7 +80,6 @@ class SnapshotStore:
                 manifest := await asyncio.to_thread(self._install_files, snapshot_id)
             ):
                 self._manifests[snapshot_id] = manifest
-                self._row_counts[snapshot_id] = sum(part.row_count for part in manifest.segments)
         return snapshot_id in self._manifests
 
     def _install_files(self, snapshot_id: str) -> Manifest | None:
@@ -166,7 +160,6 @@ class SnapshotStore:
         path = self._directory / snapshot_id
         async with self._installation_lock:
             self._manifests.pop(snapshot_id, None)
-            self._row_counts.pop(snapshot_id, None)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     def get_age_seconds(self, snapshot_id: str) -> float | None:

@@ -1,97 +1,74 @@
-"""The statistics that a worker, or the template that it is forked from, has ready to execute."""
+"""The statistics that a worker has ready to execute, by code and snapshot."""
 
-import contextlib
-from collections.abc import Sequence
-from dataclasses import dataclass
+import functools
 from pathlib import Path
+from typing import NamedTuple
 
-from riverbend.engine.executor import PreparedStatistic, prepare_statistic, release_scratch_memory
+from riverbend.engine.executor import PreparedStatistic, prepare_statistic
+from riverbend.model.schema import Schema
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.planner import Planner
-from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import decode
-from riverbend.query.render.evaluation import delegate_queries
-from riverbend.storage.snapshot import Snapshot, open_snapshot
-from riverbend.system.errors import RiverbendError
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.plan import CostClass, Plan
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.errors import InvalidRequestError
+
+# About 64 times the CPU time that one patient adds to a scan. See docs/privacy.md#answer-time.
+MIN_SLOT_SECONDS: dict[CostClass, float] = {
+    "single_pass": 0.004,
+    "linear": 0.016,
+    "duckdb": 0.1,
+    "enumerated_pairs": 1.0,
+    "sorted_pairs": 12.0,
+}
+_MAX_PLAN_COUNT = 512
+# Bounds the size of a batch's reply, and the time that its noise takes.
+_MAX_BATCH_VALUE_COUNT = 100_000
 
 
-@dataclass(slots=True)
-class Statistic:
-    """An integrated request, planned on one snapshot."""
+class PlannedStatistic(NamedTuple):
+    """Nothing here belongs to one request."""
 
-    limits: RunLimits
+    code: tasks.Code
     prepared: PreparedStatistic
-    row_digest: bytes
+    limits: tasks.PlanLimits
+
+
+@functools.lru_cache(_MAX_PLAN_COUNT)
+def compile_code(encoded_code: bytes, schema: Schema) -> tuple[tasks.Code, Plan]:
+    """Check the SQL here, and require the release that the data owners were shown."""
+    code = decode(encoded_code, tasks.Code)
+    plan = compile_statistic(code.statistic, schema)
+    if plan.release != code.release or plan.columns_read != code.columns_read:
+        raise InvalidRequestError("the request's release does not follow from its SQL and schema")
+    return code, plan
 
 
 class PlanCache:
-    """The node decides what is kept. A snapshot stays mapped while any statistic reads it."""
+    """The most recently used statistics of one snapshot, which stays mapped while this exists."""
 
-    def __init__(self, snapshot_directory: Path) -> None:
-        self.planner = Planner()
-        # The number of noised values in one partial of each statistic.
-        self.value_count = 0
-        self._snapshot_directory = snapshot_directory
-        self._statistics: dict[tasks.StatisticKey, Statistic | RiverbendError] = {}
-        self._snapshots: dict[str, Snapshot] = {}
-        self._prefaulted_ids: set[str] = set()
+    def __init__(self, directory: Path) -> None:
+        self.snapshot = open_snapshot(directory)
+        # Page faults during a scan would count as its CPU time, and raise its slot.
+        self.snapshot.prefault()
+        self._statistics: dict[bytes, PlannedStatistic] = {}
 
-    def list_keys(self) -> list[tasks.StatisticKey]:
-        """Return the keys of the statistics that were planned or refused."""
-        return list(self._statistics)
-
-    def get_statistic(self, key: tasks.StatisticKey) -> Statistic:
-        """Return a planned statistic, or raise the reason why it was refused."""
-        statistic = self._statistics.get(key)
-        if statistic is None:
-            raise tasks.ExecutionError("the statistic could not be prepared")
-        if isinstance(statistic, RiverbendError):
-            raise statistic.with_traceback(None)
+    def get_statistic(self, encoded_code: bytes) -> PlannedStatistic:
+        """Return a statistic, after planning it if necessary."""
+        statistic = self._statistics.pop(encoded_code, None) or self._plan_statistic(encoded_code)
+        self._statistics[encoded_code] = statistic
+        if len(self._statistics) > _MAX_PLAN_COUNT:
+            self.discard_statistic(next(iter(self._statistics)))
         return statistic
 
-    def prepare_statistic(self, task: tasks.PrepareStatistic) -> None:
-        """Answer PrepareStatistic."""
-        if task.evicted_key:
-            self._remove_statistic(task.evicted_key)
-        request, snapshot_id = decode(task.request, RequestDocument), task.key[1]
-        if snapshot_id not in self._snapshots:
-            self._snapshots[snapshot_id] = open_snapshot(self._snapshot_directory / snapshot_id)
-        snapshot = self._snapshots[snapshot_id]
-        try:
-            plan = self.planner.compile_request(request, snapshot.schema)
-            with delegate_queries(self.planner.execute_query):
-                prepared = prepare_statistic(plan, snapshot)
-            self._statistics[task.key] = Statistic(
-                RunLimits(request), prepared, snapshot.row_digest
-            )
-            self.value_count += request.release.value_count
-        except RiverbendError as error:
-            self._statistics[task.key] = error.with_traceback(None)
+    def discard_statistic(self, encoded_code: bytes) -> None:
+        """Make the next use of a statistic plan it again."""
+        del self._statistics[encoded_code]
 
-    def replace_statistics(self, expected: Sequence[tasks.PrepareStatistic]) -> None:
-        """Hold exactly the expected statistics, less any that fail: a worker then tries again."""
-        for key in self._statistics.keys() - {task.key for task in expected}:
-            self._remove_statistic(key)
-        for task in expected:
-            if task.key not in self._statistics:
-                with contextlib.suppress(Exception):
-                    self.prepare_statistic(task)
-        self.release_memory()
-
-    def prefault_snapshots(self) -> None:
-        """Map every page of the new snapshots. A fork would not inherit that work."""
-        for snapshot_id in self._snapshots.keys() - self._prefaulted_ids:
-            self._snapshots[snapshot_id].prefault()
-        self._prefaulted_ids = set(self._snapshots)
-
-    def release_memory(self) -> None:
-        """Free what only planning and execution need."""
-        self.planner.stop_process()
-        release_scratch_memory()
-
-    def _remove_statistic(self, key: tasks.StatisticKey) -> None:
-        if isinstance(statistic := self._statistics.pop(key, None), Statistic):
-            self.value_count -= statistic.limits.request.release.value_count
-        if all(snapshot_id != key[1] for _, snapshot_id in self._statistics):
-            self._snapshots.pop(key[1], None)
-            self._prefaulted_ids.discard(key[1])
+    def _plan_statistic(self, encoded_code: bytes) -> PlannedStatistic:
+        code, plan = compile_code(encoded_code, self.snapshot.schema)
+        run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
+        # DuckDB shares nothing between the runs of a batch.
+        run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
+        limits = tasks.PlanLimits(MIN_SLOT_SECONDS[plan.cost_class], run_count)
+        return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits)

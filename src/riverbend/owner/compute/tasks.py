@@ -7,21 +7,36 @@ from typing import Annotated
 
 import msgspec
 
+from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic
 from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.calls import Call
+from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.protocol.owner_calls import FileName, SnapshotId
 from riverbend.system.errors import RiverbendError
 
-# (request id, snapshot id)
-StatisticKey = tuple[str, str]
 MAX_BATCH_COUNT = 32
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 
 
 class ExecutionError(RiverbendError):
     """A worker could not execute a plan. The message never depends on the data."""
+
+
+class Code(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a request that determines its plan."""
+
+    statistic: Statistic
+    release: ReleaseSpec
+    columns_read: tuple[str, ...]
+
+
+def extract_code(request: RequestDocument) -> Code:
+    """Return the code of request."""
+    return Code(request.draft.statistic, request.release, request.columns_read)
 
 
 class VerifyIntegration(Call[None], frozen=True):
@@ -31,54 +46,78 @@ class VerifyIntegration(Call[None], frozen=True):
     schema: Schema
 
 
-class PrepareStatistic(Call[None], frozen=True):
-    """Plan an integrated RequestDocument on a snapshot, and forget the plan under evicted_key."""
+class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
+    """What the scheduler knows of a plan. Neither value depends on the data."""
 
-    key: StatisticKey
-    request: bytes
-    evicted_key: StatisticKey | None
+    min_slot_seconds: float
+    max_run_count: int
 
 
-class ListStatistics(Call[list[StatisticKey]], frozen=True):
-    """Return the keys of the worker's plans, which at first are those of its template."""
+class PlanStatistic(Call[PlanLimits], frozen=True):
+    """Plan the code of an integrated request on a snapshot."""
+
+    request_id: Name
+    dataset: Name
+    snapshot_id: SnapshotId
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):
-    """Each run's candidate or, for one part, the exact int64 values of each run in turn."""
+    """Each run's candidate or, for one part, the exact int64 values of each run in turn.
+
+    An interrupted scan has neither.
+    """
 
     candidates: list[Candidate]
     exact_values: bytes
-    # The time of the scans alone, and of everything else, for all runs together.
-    scan_seconds: float
-    other_seconds: float
-    # How long the worker has waited for a core, since it last computed.
-    delay_seconds: float = 0.0
+    # The times of the scan alone. The time of the rest does not depend on the data.
+    cpu_seconds: _Seconds
+    wall_seconds: _Seconds
 
 
 class ComputePartials(Call[Computed], frozen=True):
-    """Check a batch of signed runs of one request, and compute them. If one fails, the call does.
+    """Check a batch of signed runs with equal code, and compute them. If one fails, the call does.
 
     With one part, the reply has the candidates. With more, each part's reply has its exact values,
     and a last call with exact_parts adds them and makes the candidates.
     """
 
-    request_id: Name
     dataset: Name
     snapshot_id: SnapshotId
     runs: Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=MAX_BATCH_COUNT)]
+    noise_secret: bytes
     part_index: Count = 0
     part_count: Count = 1
     exact_parts: list[bytes] = []
-    estimated_seconds: float = 0.0
-    noise_secret: bytes = b""
+    # The scan is interrupted when it has taken this much CPU time, or this much elapsed time.
+    max_cpu_seconds: _Seconds = 1.0
+    timeout_seconds: _Seconds = 1.0
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:
             raise ValueError(f"part_index {self.part_index} is not below {self.part_count}")
+        if self.exact_parts and self.part_count > 1:
+            raise ValueError(f"exact_parts requires part_count 1, got {self.part_count}")
 
 
-class ReloadCertificate(Call[None], frozen=True):
-    """Read the node's certificate again."""
+Task = ComputePartials | PlanStatistic | VerifyIntegration
+
+
+class RunTask(Call[msgspec.Raw], frozen=True):
+    """Give a task to one of a peer's workers, and return the task's reply."""
+
+    worker_index: Count
+    task: Task
+
+
+class Assignment(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """From a node to its worker: a task, with the encoded Code from the node's own ledger."""
+
+    task: Task
+    code: bytes
+
+
+class ReloadCertificate(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """From a node to its worker: read the node's certificate again."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

@@ -1,53 +1,53 @@
 """A query worker: the only process that reads patient rows.
 
-It checks a run, computes the exact values, and noises, seals and signs them. The result is only a
-candidate, which the hospital's log may drop.
+It verifies a run's signature, computes the exact values, and noises, seals and signs them. The
+result is only a candidate, which the hospital's log may drop.
 """
 
-import asyncio
+import contextlib
 import gc
-import importlib
 import logging
-import math
+import os
+import signal
 import socket
+import sys
 import time
 from dataclasses import dataclass
+from typing import NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.executor import PreparedStatistic
+from riverbend.engine.executor import release_scratch_memory
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.vectors import UnsupportedError
 from riverbend.engine.version import ENGINE_VERSION
-from riverbend.node.children import load_template_config, run_template
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.request_file import validate_draft
+from riverbend.model.statistic import decode_parameters
+from riverbend.node.children import run_template
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.plan_cache import PlanCache, Statistic
-from riverbend.owner.compute.priority import CoreDelay, lower_priority
+from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
-from riverbend.protocol.documents import RunDocument, RunLimits
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
+from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.errors import (
-    PermissionDeniedError,
-    RiverbendError,
-)
+from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.timers import Timer
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
-_TASK = (
-    tasks.ComputePartials
-    | tasks.PrepareStatistic
-    | tasks.ListStatistics
-    | tasks.VerifyIntegration
-    | tasks.ReloadCertificate
-)
-_MAX_REPLY_DELAY_SECONDS = 0.01
-_IDLE_SECONDS = 1.0
+# Workers yield the CPU to replicas.
+_NICENESS = 15
+# After this long without a task, a worker frees the engine's buffers.
+_IDLE_SECONDS = 10.0
+# setitimer takes 0 to mean no timer.
+_MIN_TIMER_SECONDS = 1e-6
+_ExactValues = list[NDArray[np.int64]]
 
 
 @dataclass(slots=True)
@@ -58,117 +58,141 @@ class _CheckedRun:
     parameters: Parameters
 
 
-def _compute_exact_values(
-    prepared: PreparedStatistic,
-    task: tasks.ComputePartials,
-    runs: list[_CheckedRun],
-    value_count: int,
-) -> list[NDArray[np.int64]]:
-    if task.exact_parts:
-        byte_count = len(runs) * value_count * np.dtype(np.int64).itemsize
-        if any(len(part) != byte_count for part in task.exact_parts):
-            raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
-        parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
-        return list(np.sum(parts, 0).reshape(len(runs), -1))
-    batch = [run.parameters for run in runs]
+class _ScanInterrupt(BaseException):
+    """A scan has reached its timeout or its CPU limit."""
+
+
+def _interrupt_scan(*_: object) -> NoReturn:
+    _ignore_timers()
+    raise _ScanInterrupt
+
+
+def _ignore_timers() -> None:
+    for signal_number in (signal.SIGALRM, signal.SIGPROF):
+        signal.signal(signal_number, lambda *_: None)
+    for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
+        signal.setitimer(timer, 0)
+
+
+def _scan_rows(
+    statistic: PlannedStatistic, task: tasks.ComputePartials, batch: list[Parameters]
+) -> _ExactValues:
+    """Return each run's exact values over the task's part, or nothing if a limit interrupts it."""
     try:
-        return prepared.execute_batch(batch, task.part_index, task.part_count)
-    except UnsupportedError:
-        raise tasks.ExecutionError("the runs could not be executed as a batch") from None
+        try:
+            for signal_number, timer, seconds in (
+                (signal.SIGPROF, signal.ITIMER_PROF, task.max_cpu_seconds),
+                (signal.SIGALRM, signal.ITIMER_REAL, task.timeout_seconds),
+            ):
+                signal.signal(signal_number, _interrupt_scan)
+                signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
+            return statistic.prepared.execute_batch(batch, task.part_index, task.part_count)
+        except Exception:
+            # DuckDB replaces the exception of a signal handler with one of its own.
+            if signal.getsignal(signal.SIGALRM) is _interrupt_scan:
+                raise
+            return []
+        finally:
+            _ignore_timers()
+    except _ScanInterrupt:
+        return []
+
+
+def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
+    byte_count = len(task.runs) * value_count * np.dtype(np.int64).itemsize
+    if any(len(part) != byte_count for part in task.exact_parts):
+        raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
+    parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
+    return list(np.sum(parts, 0).reshape(len(task.runs), -1))
 
 
 class _Worker:
     def __init__(
-        self, config: NodeConfig, credentials: Credentials, node: Connection, plans: PlanCache
+        self, config: NodeConfig, credentials: Credentials, node: Connection, _: list[socket.socket]
     ) -> None:
         self._config = config
         self._credentials = credentials
-        self._plans = plans
-        self._last_task_time = self._last_flush_time = 0.0
-        self._is_idle_work_scheduled = False
-        self._core_delay = CoreDelay()
-        node.on_message = self._handle_task
+        # By dataset, for the snapshot that was used last.
+        self._plans: dict[str, PlanCache] = {}
+        self._idle_timer = Timer(release_scratch_memory)
+        node.on_message = self._handle_message
 
-    def _handle_task(self, node: Connection, call_id: int, body: bytes) -> None:
-        task = decode_union(body, _TASK)
-        # Replies to short tasks share a write, and so a wake-up, but none waits for a long task.
-        now = time.monotonic()
-        seconds = task.estimated_seconds if isinstance(task, tasks.ComputePartials) else math.inf
-        if now + seconds - self._last_flush_time > _MAX_REPLY_DELAY_SECONDS:
-            node.flush()
-            self._last_flush_time = now
+    def _handle_message(self, node: Connection, call_id: int, body: bytes) -> None:
+        message = decode_union(body, tasks.Assignment | tasks.ReloadCertificate)
+        if isinstance(message, tasks.ReloadCertificate):
+            self._credentials.reload()
+            return
         try:
-            node.reply(call_id, encode(self._run_task(task)))
+            node.reply(call_id, encode(self._run_task(message.task, message.code)))
         except RiverbendError as error:
             node.reply_error(call_id, error)
         except Exception as error:
             # An exception's text may quote a value, so only its type is logged.
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
-        self._last_task_time = time.monotonic()
-        if not self._is_idle_work_scheduled:
-            self._is_idle_work_scheduled = True
-            self._release_memory()
+        self._idle_timer.cancel()
+        self._idle_timer.schedule_after(_IDLE_SECONDS)
 
-    def _release_memory(self) -> None:
-        """Wait until the worker is idle, and then free memory."""
-        now = time.monotonic()
-        if (delay_seconds := self._last_task_time + _IDLE_SECONDS - now) > 0:
-            asyncio.get_running_loop().call_later(delay_seconds, self._release_memory)
-            return
-        self._plans.release_memory()
-        self._is_idle_work_scheduled = False
+    def _run_task(self, task: tasks.Task, code: bytes) -> object:
+        if isinstance(task, tasks.VerifyIntegration):
+            request = verify_integration(self._credentials.verifier, task.entry)
+            validate_draft(request.draft)
+            compile_code(encode(tasks.extract_code(request)), task.schema)
+            return None
+        plans = self._plans.get(task.dataset)
+        if plans is None or plans.snapshot.directory.name != task.snapshot_id:
+            directory = self._config.snapshot_directory / task.snapshot_id
+            plans = self._plans[task.dataset] = PlanCache(directory)
+        if isinstance(task, tasks.PlanStatistic):
+            return plans.get_statistic(code).limits
+        return self._compute_partials(task, code, plans)
 
-    def _run_task(self, task: object) -> object:
-        match task:
-            case tasks.ComputePartials():
-                return self._compute_partials(task)
-            case tasks.PrepareStatistic():
-                self._plans.prepare_statistic(task)
-                self._plans.prefault_snapshots()
-            case tasks.ListStatistics():
-                self._plans.prefault_snapshots()
-                return self._plans.list_keys()
-            case tasks.VerifyIntegration():
-                request = verify_integration(self._credentials.verifier, task.entry)
-                self._plans.planner.compile_request(request, task.schema)
-            case tasks.ReloadCertificate():
-                self._credentials.reload()
-        return None
-
-    def _compute_partials(self, task: tasks.ComputePartials) -> tasks.Computed:
-        started_at = time.thread_time()
-        statistic = self._plans.get_statistic((task.request_id, task.snapshot_id))
-        runs = [self._check_run(signed, task.request_id, statistic.limits) for signed in task.runs]
-        release = statistic.limits.request.release
-        scan_started_at = time.thread_time()
-        exact_values = _compute_exact_values(statistic.prepared, task, runs, release.value_count)
-        scan_seconds = time.thread_time() - scan_started_at
-        candidates, exact_part = [], b""
+    def _compute_partials(
+        self, task: tasks.ComputePartials, code: bytes, plans: PlanCache
+    ) -> tasks.Computed:
+        statistic = plans.get_statistic(code)
+        release = statistic.code.release
+        runs = [self._check_run(signed, statistic.code) for signed in task.runs]
+        cpu_seconds = wall_seconds = 0.0
+        if task.exact_parts:
+            exact_values = _add_parts(task, release.value_count)
+        else:
+            wall_time, cpu_time = time.monotonic(), time.thread_time()
+            exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
+            cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
+        if not exact_values:
+            # The interrupt may have left one of the statistic's lookup tables incomplete.
+            plans.discard_statistic(code)
+            return tasks.Computed([], b"", cpu_seconds, wall_seconds)
         if task.part_count > 1:
             exact_part = np.concatenate(exact_values).tobytes()
-        else:
-            candidates = [
-                self._create_candidate(statistic, run, values, task.noise_secret)
-                for run, values in zip(runs, exact_values, strict=True)
-            ]
-        other_seconds = time.thread_time() - started_at - scan_seconds
-        delay_seconds = self._core_delay.measure_seconds()
-        return tasks.Computed(candidates, exact_part, scan_seconds, other_seconds, delay_seconds)
+            return tasks.Computed([], exact_part, cpu_seconds, wall_seconds)
+        secrets = task.noise_secret, plans.snapshot.row_digest
+        candidates = [
+            self._create_candidate(release, run, values, *secrets)
+            for run, values in zip(runs, exact_values, strict=True)
+        ]
+        return tasks.Computed(candidates, b"", cpu_seconds, wall_seconds)
 
-    def _check_run(self, signed: Signed, request_id: str, limits: RunLimits) -> _CheckedRun:
+    def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
+        """The node has checked the run against its request."""
         signer = self._credentials.verifier.verify("run", signed)
         self._credentials.revocations.check_identity(signer)
         run = decode(signed.payload, RunDocument)
-        if (signer.name, request_id) != (run.researcher, run.request_id):
+        if signer.name != run.researcher:
             raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
-        return _CheckedRun(signed.payload, run, signer.serial_number, limits.check_run(run))
+        parameters = decode_parameters(code.statistic.parameters, run.parameters)
+        return _CheckedRun(signed.payload, run, signer.serial_number, parameters)
 
     def _create_candidate(
-        self, statistic: Statistic, run: _CheckedRun, exact_values: NDArray[np.int64], secret: bytes
+        self,
+        release: ReleaseSpec,
+        run: _CheckedRun,
+        exact_values: NDArray[np.int64],
+        noise_secret: bytes,
+        row_digest: bytes,
     ) -> Candidate:
-        key, salt = derive_randomness(secret, statistic.row_digest, ENGINE_VERSION, run.payload)
-        release = statistic.limits.request.release
+        key, salt = derive_randomness(noise_secret, row_digest, ENGINE_VERSION, run.payload)
         noised_values = add_noise(release, exact_values, run.document.epsilon, key)
         document, plaintext = seal_values(
             noised_values, salt, run.payload, run.document.partial_key, self._config.group
@@ -177,26 +201,10 @@ class _Worker:
         return Candidate(run.signer_serial_number, plaintext, document.commitment, partial)
 
 
-def main() -> None:
-    """Run the template."""
-    template_config = load_template_config()
-    plans = PlanCache(template_config.snapshot_directory)
-    if template_config.worker_count == 1:
-        # This takes 11 MB, and saves each planner 0.12 s. Only one worker leaves room for it.
-        importlib.import_module("riverbend.query.compiler")
-
-    def start_worker(
-        config: NodeConfig, credentials: Credentials, node: Connection, _: list[socket.socket]
-    ) -> _Worker:
-        gc.set_threshold(20_000)
-        return _Worker(config, credentials, node, plans)
-
-    def load_plans(state: bytes) -> None:
-        plans.replace_statistics(decode(state, list[tasks.PrepareStatistic]))
-
-    lower_priority()
-    run_template(start_worker, load_plans)
-
-
 if __name__ == "__main__":
-    main()
+    with contextlib.suppress(OSError):
+        os.nice(_NICENESS)
+    # Executing a plan recurses as deeply as compiling it.
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
+    gc.set_threshold(20_000)
+    run_template(_Worker)

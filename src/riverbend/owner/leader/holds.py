@@ -1,10 +1,4 @@
-"""The leader's queue of candidates, proposed in batches.
-
-A commit costs about as much CPU as a query, at the hospital and again at the hub, whether it
-carries one hold or fifty. So while other runs are being computed, a finished one waits for them,
-for at most the time that it has already taken. The last run of a burst never waits, and neither
-does one whose batch has cost the workers far more than a commit.
-"""
+"""The leader's queue of candidates, proposed in batches."""
 
 import asyncio
 import collections
@@ -23,10 +17,6 @@ from riverbend.system.errors import RiverbendError
 if TYPE_CHECKING:
     from riverbend.owner.leader.session import HubSession
 
-_MAX_DELAY_SECONDS = 0.25
-_MAX_BATCH_COUNT = 128
-# After this much of the workers' CPU time, a further commit costs about 2% of it.
-_MAX_WORK_SECONDS = 0.3
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
 _MAX_ESCROW_WAIT_SECONDS = 3.0
 
@@ -51,28 +41,20 @@ class HoldQueue:
         self._proposed_costs: collections.Counter[str] = collections.Counter()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
-        # Dispatcher.computed_seconds at the last proposal.
-        self._proposed_work_seconds = self._node.dispatcher.computed_seconds
         # True while the queue waits for the hub or for escrow, and not merely for a larger batch.
         self.is_blocked = False
 
-    def submit_hold(self, hold: Hold, received_at: float, deadline: float) -> "asyncio.Future[str]":
+    def submit_hold(self, hold: Hold, deadline: float) -> "asyncio.Future[str]":
         """Return the future of hold_debit's result. Cancelling it withdraws an unproposed hold."""
         now = self._loop.time()
         strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
         queued = _QueuedHold(hold, strict_time, self._loop.create_future())
         self._queue.append(queued)
-        work_seconds = self._node.dispatcher.computed_seconds - self._proposed_work_seconds
         if self.is_blocked:
             self._schedule_proposal(strict_time)
-        elif len(self._queue) >= _MAX_BATCH_COUNT or self._node.dispatcher.is_idle():
-            self.propose_holds()
-        elif work_seconds >= _MAX_WORK_SECONDS:
+        else:
             # The timer lets the other runs of this job join.
             self._schedule_proposal(now)
-        else:
-            delay_seconds = min(now - received_at, _MAX_DELAY_SECONDS, (deadline - now) / 2)
-            self._schedule_proposal(now + delay_seconds)
         return queued.result
 
     def unblock_holds(self) -> None:
@@ -91,7 +73,6 @@ class HoldQueue:
         if self._timer:
             self._timer.cancel()
         self._timer, self._timer_time = None, math.inf
-        self._proposed_work_seconds = self._node.dispatcher.computed_seconds
         if self._session.is_hub_fresh():
             now = self._loop.time()
             full_datasets: set[str] = set()

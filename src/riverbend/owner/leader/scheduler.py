@@ -1,12 +1,15 @@
 """Taking each pulled run to a hold or a decline before its deadline."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 from typing import TYPE_CHECKING
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.driver import BACKGROUND_RESEARCHER
+from riverbend.owner.compute.scheduler import DeadlineError
 from riverbend.owner.state import commands, release
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument, compute_request_id, get_owner
@@ -21,6 +24,7 @@ _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
 # No hold is made this close to the deadline, or within the last tenth of a shorter one.
 _DEADLINE_MARGIN_SECONDS = 0.25
+_REASONS: dict[type, str] = {tasks.ExecutionError: "failed", DeadlineError: "deadline"}
 
 
 class Scheduler:
@@ -33,6 +37,7 @@ class Scheduler:
         # When each run was pulled, oldest first.
         self._pull_times: dict[str, float] = {}
         self._integrations: dict[str, asyncio.Task[bool | None]] = {}
+        self._prefetched_ids: collections.deque[str] = collections.deque()
 
     def add_run(self, signed: Signed, deadline: float) -> str | None:
         """Start serving a run, and return its id. deadline is on the event loop's clock."""
@@ -59,13 +64,21 @@ class Scheduler:
         return now - next(iter(self._pull_times.values()), now)
 
     def prefetch_integrations(self, request_ids: list[str]) -> None:
-        """Integrate requests ahead of their first run."""
-        governance = self._node.state.governance
-        for request_id in request_ids:
-            for dataset in governance.datasets:
-                record = governance.get_request_record(request_id, dataset)
+        """Integrate requests ahead of their first run, one at a time, while no run waits."""
+        if request_ids and not self._prefetched_ids:
+            self._session.start_task(self._integrate_in_background())
+        self._prefetched_ids += request_ids
+
+    async def _integrate_in_background(self) -> None:
+        state = self._node.state
+        while self._prefetched_ids:
+            request_id = self._prefetched_ids[0]
+            await self._node.compute.wait_until_idle()
+            for dataset in list(state.governance.datasets):
+                record = state.governance.get_request_record(request_id, dataset)
                 if record.approval_position and not record.integration_position:
-                    self._start_integration(request_id, dataset)
+                    await self._start_integration(request_id, dataset, BACKGROUND_RESEARCHER)
+            self._prefetched_ids.popleft()
 
     async def _serve_run(
         self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
@@ -82,7 +95,7 @@ class Scheduler:
             result = "deadline"
         except RiverbendError as error:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
-            result = "failed" if isinstance(error, tasks.ExecutionError) else "invalid_run"
+            result = _REASONS.get(type(error), "invalid_run")
         finally:
             del self._pull_times[terms.run_id]
         self._node.run_results[result] += 1
@@ -94,26 +107,21 @@ class Scheduler:
         self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float
     ) -> str | None:
         """Return HELD, a reason to decline, or None to try again."""
-        node, received_at = self._node, self._loop.time()
+        node = self._node
         dataset = node.state.governance.datasets.get(terms.dataset)
         if dataset is None:
             return "unknown_dataset"
         obstacle = node.state.release.find_obstacle(terms)
         if obstacle == release.NOT_INTEGRATED:
-            integration = self._start_integration(terms.request_id, terms.dataset)
+            integration = self._start_integration(terms.request_id, terms.dataset, run.researcher)
             if (is_integrated := await asyncio.shield(integration)) is not True:
                 return None if is_integrated is None else release.NOT_INTEGRATED
             obstacle = node.state.release.find_obstacle(terms)
         if obstacle:
             return None if obstacle == release.NOT_READY else obstacle
-        task = tasks.ComputePartials(
-            terms.request_id,
-            terms.dataset,
-            dataset.snapshot_id,
-            [signed],
-            noise_secret=node.state.noise_secret,
-        )
-        candidate = await node.dispatcher.compute_partial(task, terms.researcher)
+        secret = node.state.noise_secret
+        task = tasks.ComputePartials(terms.dataset, dataset.snapshot_id, [signed], secret)
+        candidate = await node.compute.compute_partial(task, run, deadline)
         hold = commands.Hold(
             get_unix_milliseconds(),
             terms,
@@ -121,18 +129,24 @@ class Scheduler:
             dataset.compute_publication_id(),
             candidate,
         )
-        result = await self._session.holds.submit_hold(hold, received_at, deadline)
+        result = await self._session.holds.submit_hold(hold, deadline)
         return None if result == release.NOT_READY else result
 
-    def _start_integration(self, request_id: str, dataset: str) -> "asyncio.Task[bool | None]":
+    def _start_integration(
+        self, request_id: str, dataset: str, researcher: str
+    ) -> "asyncio.Task[bool | None]":
         key = f"{request_id}/{dataset}"
         if key not in self._integrations:
-            task = self._session.start_task(self._integrate_request(request_id, dataset))
+            task = self._session.start_task(
+                self._integrate_request(request_id, dataset, researcher)
+            )
             task.add_done_callback(lambda _: self._integrations.pop(key))
             self._integrations[key] = task
         return self._integrations[key]
 
-    async def _integrate_request(self, request_id: str, dataset: str) -> bool | None:
+    async def _integrate_request(
+        self, request_id: str, dataset: str, researcher: str
+    ) -> bool | None:
         """Return whether the request is now integrated here, or None if that is unknown."""
         node = self._node
         governance = node.state.governance
@@ -144,11 +158,14 @@ class Scheduler:
                 raise InvalidRequestError("the request's hash is not its id")
             entry = IntegrationEntry(integration.request, integration.endorsements)
             schema = governance.datasets[dataset].schema
-            await node.workers.run_task(tasks.VerifyIntegration(entry, schema))
+            await node.compute.verify_integration(
+                tasks.VerifyIntegration(entry, schema), researcher
+            )
             await node.commit_command(commands.Integrate(get_unix_milliseconds(), entry, dataset))
         except UnavailableError:
             return None
         except RiverbendError as error:
             _logger.error("refused an integration", extra={"id": request_id, "reason": str(error)})
             return False
+        node.compute.needs_planning.set()
         return True

@@ -37,7 +37,6 @@ _FRESHNESS_SECONDS = 1.0
 # After new runs, the next pull waits this long for a report. Sent earlier, it would compete with
 # those runs for the CPU, and cost the owner, a gateway and a hub replica one more wake-up each.
 _PULL_PAUSE_SECONDS = 0.015
-_MAX_PULL_DELAY_SECONDS = 0.1
 # Nothing waits for the settlement of an escrow debit, so it waits this long to share a commit.
 _SETTLEMENT_DELAY_SECONDS = 0.12
 
@@ -158,12 +157,7 @@ class HubSession:
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
             if work.runs:
                 active_at = answered_at
-                node.peers.resume_polling()
                 await node.waiters.wait_for_key("report", _PULL_PAUSE_SECONDS)
-            # While every worker is busy, runs may as well collect at the hub.
-            if node.dispatcher.is_saturated():
-                age_seconds = self._scheduler.get_oldest_age_seconds()
-                await asyncio.sleep(min(age_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)

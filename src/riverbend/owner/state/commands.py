@@ -164,6 +164,14 @@ class FinishRecovery(RecordedCommand, frozen=True):
     resume_position: Count
 
 
+class RaiseSlot(RecordedCommand, frozen=True):
+    """Raise the padded slot of a statistic to at least microseconds."""
+
+    dataset: Name
+    code_digest: bytes
+    microseconds: Count
+
+
 OwnerCommand = (
     StartChange
     | SetDataOwner
@@ -177,6 +185,7 @@ OwnerCommand = (
     | RecoverRecords
     | FinishRecovery
     | CreateNoiseSecret
+    | RaiseSlot
     | StoreRevocations
 )
 _DEBIT_TAGS = tuple(encode(command.__struct_config__.tag) for command in (Hold, Settle))

@@ -13,6 +13,7 @@ from riverbend.owner.state import (
     restoration,
 )
 from riverbend.owner.state.release import ReleaseRule
+from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
 from riverbend.system.errors import RiverbendError
 
@@ -26,6 +27,7 @@ class OwnerState:
         """Attach to the database."""
         modules = (ledger, budgets, governance, debits, changes, restoration)
         self.store = Store(database, "".join(module.TABLES for module in modules))
+        self.slots = Slots(self.store)
         self.ledger = ledger.Ledger(self.store)
         self.budgets = budgets.Budgets(self.store, self.ledger)
         self.governance = governance.Governance(self.store, self.ledger, self.budgets)
@@ -68,6 +70,8 @@ class OwnerState:
                 return self.governance.decide_request(command)
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
+            case commands.RaiseSlot():
+                self.slots.raise_slot(self.budgets.year, command)
             case commands.OpenYear():
                 self.budgets.open_year(command.year)
             case commands.RecoverRecords():

@@ -1,0 +1,63 @@
+"""The integrated requests of this replica's ledger. Workers get code from here and nowhere else."""
+
+import hashlib
+from collections.abc import Callable
+from typing import NamedTuple
+
+from riverbend.owner.compute import tasks
+from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.errors import InvalidRequestError
+
+# The total size of the cached requests when encoded. Decoded, they take about five times that.
+_MAX_CACHED_BYTES = 4 << 20
+
+
+class ApprovedRequest(NamedTuple):
+    """code is an encoded tasks.Code. Requests with equal code share plans, batches and slots."""
+
+    limits: RunLimits
+    code: bytes
+    code_digest: bytes
+    byte_count: int
+
+
+class ApprovedCode:
+    """read_request(request id, dataset) returns an integrated RequestDocument, or raises."""
+
+    def __init__(self, read_request: Callable[[str, str], bytes]) -> None:
+        self._read_request = read_request
+        # In order of last use.
+        self._requests: dict[tuple[str, str], ApprovedRequest] = {}
+        self._byte_count = 0
+
+    def get_request(self, request_id: str, dataset: str) -> ApprovedRequest:
+        """Return a request that is integrated for dataset."""
+        request = self._requests.pop((request_id, dataset), None)
+        if request is None:
+            payload = self._read_request(request_id, dataset)
+            document = decode(payload, RequestDocument)
+            code = encode(tasks.extract_code(document))
+            digest = hashlib.sha256(code).digest()
+            request = ApprovedRequest(RunLimits(document), code, digest, len(payload))
+            self._byte_count += request.byte_count
+            while self._requests and self._byte_count > _MAX_CACHED_BYTES:
+                self._byte_count -= self._requests.pop(next(iter(self._requests))).byte_count
+        self._requests[request_id, dataset] = request
+        return request
+
+    def authorize_task(self, task: tasks.Task) -> tasks.Assignment:
+        """Check each run of task against its own request, and attach the code that they share."""
+        if isinstance(task, tasks.VerifyIntegration):
+            return tasks.Assignment(task, b"")
+        if isinstance(task, tasks.PlanStatistic):
+            return tasks.Assignment(task, self.get_request(task.request_id, task.dataset).code)
+        codes = set()
+        for signed in task.runs:
+            run = decode(signed.payload, RunDocument)
+            request = self.get_request(run.request_id, task.dataset)
+            request.limits.check_run(run)
+            codes.add(request.code)
+        if len(codes) != 1:
+            raise InvalidRequestError(f"a batch has runs of {len(codes)} different statistics")
+        return tasks.Assignment(task, codes.pop())

@@ -1,0 +1,245 @@
+"""Connects the scheduler to the event loop, to the workers of every replica, and to the log."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import random
+import time
+from typing import Any, NamedTuple
+
+from riverbend.consensus.replica import Replica
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.jobs import Attempt, Release, StoreSlot, Work, WorkerId
+from riverbend.owner.compute.scheduler import Scheduler
+from riverbend.owner.compute.slots import Slot
+from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.peers import Peers
+from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner.state.commands import Candidate, RaiseSlot
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import encode
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.timers import Timer
+from riverbend.transport.endpoint import discard_outcome
+
+# The name under which work that no run has asked for shares the workers.
+BACKGROUND_RESEARCHER = ""
+# Such work starts only when no run has arrived or ended for this long.
+_IDLE_SECONDS = 0.5
+# Workers plan this many of the newest requests before any run needs them.
+_PLANNED_REQUEST_COUNT = 256
+_PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
+
+
+class _SlotKey(NamedTuple):
+    dataset: str
+    code_digest: bytes
+    snapshot_id: str
+    year: int
+
+
+class ComputeDriver:
+    """Only a leader submits work. Cancelling a call withdraws its work."""
+
+    def __init__(
+        self,
+        state: OwnerState,
+        replica: Replica,
+        code: ApprovedCode,
+        workers: WorkerSupervisor,
+        peers: Peers,
+        snapshots: SnapshotStore,
+    ) -> None:
+        self._scheduler = Scheduler(random.SystemRandom())
+        self._state = state
+        self._replica = replica
+        self._workers = workers
+        self._code = code
+        self._peers = peers
+        self._snapshots = snapshots
+        self._loop = asyncio.get_running_loop()
+        self._timer = Timer(self._advance_scheduler)
+        self._futures: dict[Work, asyncio.Future[Any]] = {}
+        self._slots: dict[_SlotKey, Slot] = {}
+        self._slot_keys: dict[Slot, _SlotKey] = {}
+        self._planning_locks: dict[_SlotKey, asyncio.Lock] = {}
+        self._snapshot_ids: dict[WorkerId, frozenset[str]] = {}
+        self._last_run_time = -math.inf
+        # Set when a worker may lack a plan.
+        self.needs_planning = asyncio.Event()
+
+    def get_queue_age_seconds(self) -> float:
+        """Return how long the oldest queued work has waited."""
+        return self._scheduler.get_queue_age_seconds(self._loop.time())
+
+    def get_stall_seconds(self) -> float:
+        """Return how long pending work has made no progress."""
+        return self._scheduler.get_stall_seconds(self._loop.time())
+
+    def update_workers(self) -> None:
+        """Tell the scheduler which workers there are now, this replica's first."""
+        worker_count = self._workers.worker_count * self._workers.is_ready()
+        replicas = [("", worker_count, self._snapshots.list_snapshot_ids())]
+        for peer in self._peers.list_peers():
+            if status := peer.status:
+                replicas.append((peer.endpoint.address, status.worker_count, status.snapshot_ids))
+        snapshot_ids = {
+            WorkerId(replica, index): ids
+            for replica, count, ids in replicas
+            for index in range(count)
+        }
+        if snapshot_ids != self._snapshot_ids:
+            self._snapshot_ids = snapshot_ids
+            self._scheduler.set_workers(snapshot_ids)
+            self.needs_planning.set()
+            self._timer.schedule_soon()
+
+    async def compute_partial(
+        self, task: tasks.ComputePartials, run: RunDocument, deadline: float
+    ) -> Candidate:
+        """Return the candidate for a task of one run. deadline is on the event loop's clock."""
+        arrival_time = self._last_run_time = self._loop.time()
+        digest = self._code.get_request(run.request_id, task.dataset).code_digest
+        key = _SlotKey(task.dataset, digest, task.snapshot_id, self._state.budgets.year)
+        slot = self._slots.get(key) or await self._load_slot(key, run)
+        work = Work(task, run.researcher, arrival_time, deadline, task.snapshot_id, slot)
+        candidate: Candidate = await self._run_work(work)
+        self._last_run_time = self._loop.time()
+        return candidate
+
+    async def verify_integration(self, task: tasks.VerifyIntegration, researcher: str) -> None:
+        """Raise unless a worker accepts the request and its approvals."""
+        await self._run_work(Work(task, researcher, self._loop.time()))
+
+    async def wait_until_idle(self) -> None:
+        """Return when background work would delay no run."""
+        while (delay_seconds := self._last_run_time + _IDLE_SECONDS - self._loop.time()) > 0:
+            await asyncio.sleep(delay_seconds)
+
+    def clear_slots(self) -> None:
+        """Read each slot from the log again, since another leader may have raised it."""
+        self._slots.clear()
+        self._slot_keys.clear()
+
+    async def plan_statistics(self) -> None:
+        """Until cancelled, have every worker plan the newest requests ahead of their first run."""
+        planned: dict[tuple[bytes, str], set[WorkerId]] = {}
+        digests: dict[tuple[str, str], bytes] = {}
+        while True:
+            self.needs_planning.clear()
+            previous, planned = planned, {}
+            await self.wait_until_idle()
+            digests = {
+                item: digests.get(item) or self._code.get_request(*item).code_digest
+                for item in self._state.governance.list_recent_integrations(
+                    0, _PLANNED_REQUEST_COUNT
+                )
+            }
+            for (request_id, dataset), digest in digests.items():
+                snapshot_id = self._state.governance.datasets[dataset].snapshot_id
+                task = tasks.PlanStatistic(request_id, dataset, snapshot_id)
+                key = digest, snapshot_id
+                workers = planned.setdefault(key, previous.get(key, set()) & {*self._snapshot_ids})
+                await self._plan_on_workers(task, workers)
+            await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
+            await self.needs_planning.wait()
+
+    async def _plan_on_workers(self, task: tasks.PlanStatistic, planned: set[WorkerId]) -> None:
+        """Plan on one replica at a time, so that a new run finds idle workers."""
+        snapshot_id = task.snapshot_id
+        while workers := [
+            worker
+            for worker, snapshot_ids in self._snapshot_ids.items()
+            if snapshot_id in snapshot_ids and worker not in planned
+        ]:
+            await self.wait_until_idle()
+            workers = [worker for worker in workers if worker.replica == workers[0].replica]
+            planned.update(workers)
+            now = self._loop.time()
+            works = [
+                Work(task, BACKGROUND_RESEARCHER, now, math.inf, snapshot_id, None, worker)
+                for worker in workers
+            ]
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
+                    await asyncio.gather(*map(self._run_work, works), return_exceptions=True)
+
+    async def _load_slot(self, key: _SlotKey, run: RunDocument) -> Slot:
+        async with self._planning_locks.setdefault(key, asyncio.Lock()):
+            if key not in self._slots:
+                task = tasks.PlanStatistic(run.request_id, key.dataset, key.snapshot_id)
+                work = Work(task, run.researcher, self._loop.time(), snapshot_id=key.snapshot_id)
+                limits: tasks.PlanLimits = await self._run_work(work)
+                seconds = self._state.slots.get_seconds(key.year, key.dataset, key.code_digest)
+                min_seconds = limits.min_slot_seconds
+                slot = Slot(
+                    min_seconds, max(min_seconds, seconds), limits.max_run_count, seconds > 0
+                )
+                self._slots[key], self._slot_keys[slot] = slot, key
+                self._planning_locks.pop(key, None)
+            return self._slots[key]
+
+    async def _run_work(self, work: Work) -> Any:
+        future = self._futures[work] = self._loop.create_future()
+        if len(self._futures) == 1:
+            self.update_workers()
+        self._scheduler.add_work(work)
+        # Runs that arrive together are all queued before the first starts, so that they can batch.
+        self._timer.schedule_soon()
+        try:
+            return await future
+        finally:
+            work.has_ended = True
+            del self._futures[work]
+            if future.cancelled():
+                self._timer.schedule_soon()
+
+    def _advance_scheduler(self) -> None:
+        for effect in self._scheduler.advance(self._loop.time()):
+            match effect:
+                case Attempt():
+                    self._start_attempt(effect)
+                case StoreSlot(slot) if key := self._slot_keys.get(slot):
+                    fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
+                    command = encode(RaiseSlot(get_unix_milliseconds(), *fields))
+                    self._replica.propose(command).add_done_callback(discard_outcome)
+                case Release(work, outcome) if not self._futures[work].done():
+                    if isinstance(outcome, RiverbendError):
+                        self._futures[work].set_exception(outcome)
+                    else:
+                        self._futures[work].set_result(outcome)
+        if (wake_time := self._scheduler.wake_time) < math.inf:
+            # The loop's clock counts whole milliseconds.
+            self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
+
+    def _start_attempt(self, attempt: Attempt) -> None:
+        replica, worker_index = attempt.worker
+        try:
+            if replica:
+                body = encode(tasks.RunTask(worker_index, attempt.task))
+                reply = self._peers.send_call(replica, body)
+            else:
+                assignment = self._code.authorize_task(attempt.task)
+                reply = self._workers.call_worker(worker_index, assignment)
+        except RiverbendError as error:
+            reply = self._loop.create_future()
+            reply.set_exception(error)
+        reply.add_done_callback(functools.partial(self._finish_attempt, attempt))
+
+    def _finish_attempt(self, attempt: Attempt, reply: "asyncio.Future[bytes]") -> None:
+        outcome: object = UnavailableError("the call was cancelled")
+        if not reply.cancelled():
+            try:
+                outcome = attempt.task.decode_reply(reply.result())
+            except RiverbendError as error:
+                outcome = error
+        # With the loop's rounded time, the padding would not cancel a fraction of a millisecond.
+        self._scheduler.finish_attempt(attempt, outcome, time.monotonic())
+        if isinstance(outcome, UnavailableError):
+            self._peers.discard_status(attempt.worker.replica)
+            self.update_workers()
+        self._timer.schedule_soon()

@@ -1,0 +1,86 @@
+"""Keeps a replica's worker processes running, and replaces one that does not answer."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
+from riverbend.owner.compute import tasks
+from riverbend.protocol.encoding import encode
+from riverbend.system.errors import UnavailableError
+from riverbend.transport.rpc import Connection
+
+_logger = logging.getLogger(__name__)
+# A worker is killed if a task takes this long plus this many times its CPU limit.
+_SILENCE_SECONDS, _SILENCE_FACTOR = 10.0, 4
+# The CPU limit that is assumed for verification and planning.
+_PLANNING_SECONDS = 5.0
+
+
+class WorkerSupervisor:
+    """on_change is called when a worker has started or exited."""
+
+    def __init__(self, config_path: str, worker_count: int) -> None:
+        self.worker_count = worker_count
+        self.on_change: Callable[[], None] = lambda: None
+        self._template = ChildTemplate("riverbend.owner.compute.worker", config_path)
+        self._connections: dict[int, Connection] = {}
+        self._task_count = 0
+
+    def is_ready(self) -> bool:
+        """Tell whether any worker runs."""
+        return bool(self._connections)
+
+    def has_backlog(self) -> bool:
+        """Tell whether any worker has an unfinished task."""
+        return bool(self._task_count)
+
+    async def supervise_worker(self, worker_index: int) -> None:
+        """Keep one worker running, until cancelled."""
+        while True:
+            connection = self._connections[worker_index] = await self._template.start_child()
+            try:
+                self.on_change()
+                await connection.wait_until_closed()
+            finally:
+                self._connections.pop(worker_index).close()
+            self.on_change()
+            _logger.error("a worker exited; starting another")
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    def stop(self) -> None:
+        """End the template. Each worker ends when its supervise_worker is cancelled."""
+        self._template.stop()
+
+    def reload_certificate(self) -> None:
+        """Make every worker read the certificate again."""
+        for connection in self._connections.values():
+            connection.send(encode(tasks.ReloadCertificate()))
+
+    def call_worker(
+        self, worker_index: int, assignment: tasks.Assignment
+    ) -> "asyncio.Future[bytes]":
+        """Return the future of the encoded reply. A lost worker gives UnavailableError."""
+        connection = self._connections.get(worker_index)
+        if connection is None:
+            raise UnavailableError(f"worker {worker_index} is not running")
+        task = assignment.task
+        cpu_seconds = (
+            task.max_cpu_seconds if isinstance(task, tasks.ComputePartials) else _PLANNING_SECONDS
+        )
+        timeout_seconds = _SILENCE_SECONDS + _SILENCE_FACTOR * cpu_seconds
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
+
+        def finish_task(_: object) -> None:
+            timer.cancel()
+            self._task_count -= 1
+
+        self._task_count += 1
+        reply = connection.call(encode(assignment))
+        reply.add_done_callback(finish_task)
+        return reply
+
+    def _kill_worker(self, connection: Connection, timeout_seconds: float) -> None:
+        _logger.error("killing a silent worker", extra={"timeout_seconds": timeout_seconds})
+        self._template.kill_child(connection)

@@ -1,0 +1,96 @@
+"""Child processes, forked from a template process that has imported their libraries.
+
+So the children share that memory, and one is replaced in milliseconds. Each talks to its parent
+over a socket pair. multiprocessing's fork server would add a process, and leave files after a kill.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+from collections.abc import Sequence
+
+_logger = logging.getLogger(__name__)
+# Children are single-threaded: parallelism comes from their number.
+_CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+_PROCESS_ID = struct.Struct("I")
+_MAX_SOCKET_COUNT = 8
+_IMPORT_TIMEOUT_SECONDS, _FORK_TIMEOUT_SECONDS = 300.0, 5.0
+_RESTART_DELAY_SECONDS = 0.1
+
+
+class ForkServer:
+    """The parent's handle on a template, `python -m module argument`, which calls serve_forks."""
+
+    def __init__(self, module: str, argument: str) -> None:
+        self._command = [sys.executable, "-P", "-m", module, argument]
+        self._start_process()
+
+    def _start_process(self) -> None:
+        self._timeout_seconds = _IMPORT_TIMEOUT_SECONDS
+        self._control, template_end = socket.socketpair()
+        with template_end:
+            self._process = subprocess.Popen(
+                self._command, stdin=template_end.fileno(), env=os.environ | _CHILD_ENVIRONMENT
+            )
+
+    async def fork_child(self, shared: Sequence[socket.socket]) -> tuple[int, socket.socket]:
+        """Return a new child's process id and socket. A dead or silent template is replaced."""
+        while True:
+            process = self._process
+            try:
+                return await self._request_fork(shared)
+            except (OSError, struct.error):
+                await asyncio.sleep(_RESTART_DELAY_SECONDS)
+                if process is self._process:
+                    _logger.error("the child template does not answer; starting another")
+                    self.stop()
+                    self._start_process()
+
+    async def _request_fork(self, shared: Sequence[socket.socket]) -> tuple[int, socket.socket]:
+        parent_end, child_end = socket.socketpair()
+        with parent_end:
+            with child_end:
+                descriptors = [stream.fileno() for stream in (child_end, *shared)]
+                socket.send_fds(self._control, [b"f"], descriptors)
+            parent_end.setblocking(False)
+            async with asyncio.timeout(self._timeout_seconds):
+                reply = await asyncio.get_running_loop().sock_recv(parent_end, _PROCESS_ID.size)
+            (process_id,) = _PROCESS_ID.unpack(reply)
+            self._timeout_seconds = _FORK_TIMEOUT_SECONDS
+            return process_id, parent_end.dup()
+
+    def stop(self) -> None:
+        """End the template process."""
+        self._control.close()
+        self._process.kill()
+        self._process.wait()
+
+
+def serve_forks() -> list[socket.socket]:
+    """Serve a ForkServer, and exit when it closes. Return only in a child, with its sockets."""
+    for signal_number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    # A collection in a child would write to, and so copy, the pages of every unfrozen object.
+    gc.freeze()
+    with socket.socket(fileno=os.dup(0)) as control:
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        while True:
+            message, descriptors, _, _ = socket.recv_fds(control, 1, _MAX_SOCKET_COUNT)
+            if not message:
+                sys.exit(0)
+            streams = [socket.socket(fileno=descriptor) for descriptor in descriptors]
+            if os.fork() == 0:
+                signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+                try:
+                    streams[0].sendall(_PROCESS_ID.pack(os.getpid()))
+                except OSError:
+                    os._exit(0)
+                return streams
+            for stream in streams:
+                stream.close()

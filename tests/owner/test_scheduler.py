@@ -1,0 +1,157 @@
+"""The scheduler with modelled workers, in simulated time."""
+
+import math
+import random
+
+import pytest
+
+from riverbend.owner.compute.scheduler import DeadlineError
+from riverbend.owner.compute.tasks import ExecutionError
+from riverbend.system.errors import UnavailableError
+from tests.simulation.hospital_model import OVERHEAD_SECONDS, HospitalModel, create_slot
+
+
+def list_count_waits(hospital, run_count=100):
+    """Submit ten cheap runs a second, and return their waits."""
+    slot, works = create_slot(seconds=0.004), []
+    for index in range(run_count):
+        works.append(hospital.submit_run(slot, 0.001, f"researcher-{index % 7}"))
+        hospital.run_for(0.1)
+    hospital.run_for(30)
+    return list(map(hospital.get_wait, works))
+
+
+@pytest.mark.parametrize("scan_seconds", [0.023, 0.195, 2.0])
+def test_wait_is_the_slot_whatever_the_scan_takes(scan_seconds):
+    hospital = HospitalModel()
+    work = hospital.submit_run(create_slot(12.0), scan_seconds)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) == pytest.approx(12.0 + OVERHEAD_SECONDS)
+    assert hospital.stored_slots == [12.0]
+
+
+def test_run_that_cannot_meet_its_deadline_is_never_started():
+    hospital = HospitalModel()
+    work = hospital.submit_run(create_slot(12.0), 0.023, timeout_seconds=2)
+    hospital.run_for(30)
+    assert isinstance(hospital.releases[work][1], DeadlineError) and not hospital.attempts
+
+
+def test_no_scan_continues_after_the_deadline_and_an_interrupted_one_raises_its_slot():
+    hospital, slot = HospitalModel(), create_slot(1.0)
+    for _ in range(12):
+        hospital.submit_run(slot, 100.0, timeout_seconds=2)
+    hospital.run_for(60)
+    scans = [attempt for attempt in hospital.attempts if attempt.task.timeout_seconds]
+    assert {scan.start_time + scan.task.timeout_seconds for scan in scans} == {2}
+    assert slot.get_duration(1, 1) > 2
+
+
+def test_cancelled_queued_run_is_never_started():
+    hospital = HospitalModel()
+    hospital.submit_run(create_slot(), 0.001).has_ended = True
+    hospital.run_for(1)
+    assert not hospital.attempts and not hospital.releases
+
+
+@pytest.mark.parametrize("min_slot_seconds", [1.0, 12.0])
+def test_long_jobs_leave_a_worker_for_short_ones(min_slot_seconds):
+    hospital = HospitalModel()
+    for index in range(12):
+        hospital.submit_run(create_slot(min_slot_seconds), 0.3, f"heavy-{index}")
+    assert max(list_count_waits(hospital)) < 0.02
+
+
+def test_first_run_of_a_heavy_statistic_is_split_and_delays_others_by_one_job():
+    hospital = HospitalModel(worker_count=4)
+    work = hospital.submit_run(create_slot(0.016), 40.0, "heavy")
+    assert max(list_count_waits(hospital)) < 1
+    assert hospital.get_wait(work) < 30
+
+
+def test_backlog_of_one_researcher_delays_others_by_one_job():
+    hospital, slot = HospitalModel(), create_slot(0.016, 0.064)
+    works = [hospital.submit_run(slot, 0.02, "busy") for _ in range(900)]
+    assert max(list_count_waits(hospital)) < 0.25
+    assert 10 < max(map(hospital.get_wait, works)) < 30
+
+
+def test_queued_runs_of_one_statistic_share_scans_up_to_its_limit():
+    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
+    slot.max_run_count = 10
+    works = [hospital.submit_run(slot, 0.0001, f"researcher-{index}") for index in range(90)]
+    hospital.run_for(1)
+    assert max(len(attempt.task.runs) for attempt in hospital.attempts) == 10
+    assert len(hospital.attempts) < 15 and max(map(hospital.get_wait, works)) < 0.2
+
+
+def test_invalid_run_fails_alone():
+    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
+    works = [hospital.submit_run(slot, 0.001, is_invalid=index == 4) for index in range(30)]
+    hospital.run_for(1)
+    assert isinstance(hospital.releases[works.pop(4)][1], ExecutionError)
+    assert max(map(hospital.get_wait, works)) < 1
+
+
+@pytest.mark.parametrize("stuck_count", [1, 2])
+def test_job_of_a_stuck_worker_is_hedged(stuck_count):
+    hospital = HospitalModel()
+    hospital.slowdowns = dict.fromkeys(hospital.workers[:stuck_count], math.inf)
+    assert max(list_count_waits(hospital)) < 0.35
+
+
+def test_hedge_finds_a_worker_although_all_others_wait_behind_the_stuck_job():
+    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
+    hospital.slowdowns = {hospital.workers[0]: math.inf}
+    works = [hospital.submit_run(slot, 0.001) for _ in range(9)]
+    hospital.run_for(1)
+    assert max(map(hospital.get_wait, works)) < 0.2
+
+
+def test_slow_replica_raises_no_slot_and_adds_little():
+    hospital, slot, works = HospitalModel(worker_count=2), create_slot(0.016, 0.064), []
+    hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)
+    for index in range(200):
+        works.append(hospital.submit_run(slot, 0.04, f"researcher-{index}"))
+        hospital.run_for(0.1)
+    hospital.run_for(30)
+    assert slot.seconds == 0.064
+    assert max(map(hospital.get_wait, works)) < slot.get_duration(1, 1) + 0.3
+
+
+def test_run_that_crashes_every_worker_is_returned_to_its_caller():
+    hospital = HospitalModel()
+    hospital.crashing_workers = set(hospital.workers)
+    work = hospital.submit_run(create_slot(), 0.001)
+    hospital.run_for(1)
+    assert isinstance(hospital.releases[work][1], UnavailableError)
+    assert [attempt.worker for attempt in hospital.attempts] == hospital.workers
+
+
+def test_stall_counts_stuck_workers_but_neither_padding_nor_idleness():
+    hospital = HospitalModel()
+    hospital.submit_run(create_slot(12.0), 0.001)
+    for seconds in (11, 1000):
+        hospital.run_for(seconds)
+        assert hospital.scheduler.get_stall_seconds(hospital.now) <= 0
+    hospital.slowdowns = dict.fromkeys(hospital.workers, math.inf)
+    hospital.submit_run(create_slot(), 0.001, timeout_seconds=2)
+    hospital.run_for(8)
+    assert hospital.scheduler.get_stall_seconds(hospital.now) == pytest.approx(8, abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_run_gets_its_own_candidate_despite_slow_stuck_and_crashing_workers(seed):
+    generator = random.Random(seed)
+    hospital = HospitalModel(seed, worker_count=generator.choice([2, 4]))
+    slow_worker, stuck_worker, crashing_worker = generator.sample(hospital.workers, 3)
+    hospital.slowdowns = {slow_worker: 10, stuck_worker: math.inf}
+    hospital.crashing_workers, hospital.retries_runs = {crashing_worker}, True
+    costs = {create_slot(): generator.choice([0.001, 0.02, 0.7]) for _ in range(5)}
+    works = []
+    for slot in generator.choices(list(costs), k=60):
+        seconds = costs[slot] * generator.uniform(0.5, 2)
+        works.append(hospital.submit_run(slot, seconds, generator.choice("xyz"), 1000))
+        hospital.run_for(generator.expovariate(50))
+    hospital.run_for(1000)
+    assert max(map(hospital.get_wait, works)) < 1000

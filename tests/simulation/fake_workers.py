@@ -1,0 +1,122 @@
+"""Worker processes in simulated time. Each is sometimes slow, gets stuck or crashes."""
+
+import asyncio
+import hashlib
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.state.commands import Candidate
+from riverbend.protocol.documents import PartialDocument, RequestDocument, RunDocument, RunLimits
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.transport.approvals import verify_integration
+
+
+class FakeWorker:
+    """The node's connection to a worker, which gives each candidate a unique value."""
+
+    def __init__(self):
+        self._process = asyncio.get_running_loop()
+        self._deployment, self._simulation = self._process.deployment, self._process.simulation
+        self._closed = asyncio.Event()
+        self._is_stuck = False
+        self._replies = []
+
+    async def wait_until_closed(self):
+        await self._closed.wait()
+
+    def close(self):
+        self._closed.set()
+        for reply in self._replies:
+            if not reply.done():
+                reply.set_exception(UnavailableError("the worker exited"))
+
+    def call(self, body):
+        simulation, reply = self._simulation, self._process.create_future()
+        self._replies = [*(item for item in self._replies if not item.done()), reply]
+        self._is_stuck = self._is_stuck or self._draw_fault("worker stuck", 0.2)
+        if self._closed.is_set():
+            self.close()
+        elif not self._is_stuck:
+            assignment = decode(body, tasks.Assignment)
+            task, slowdown = assignment.task, 10 if self._draw_fault("worker slow", 1) else 1
+            seconds = needed_seconds = simulation.random.expovariate(500)
+            if isinstance(task, tasks.ComputePartials) and not task.exact_parts:
+                needed_seconds = self._deployment.compute_seconds / task.part_count
+                needed_seconds *= simulation.random.random()
+                seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
+            times = seconds, seconds * slowdown
+            is_interrupted = seconds < needed_seconds
+            self._process.call_later(
+                times[1], self._finish_task, assignment, times, is_interrupted, reply
+            )
+        return reply
+
+    def _draw_fault(self, name, weight):
+        simulation = self._simulation
+        is_drawn = simulation.draw_chance(weight * simulation.network.loss_probability)
+        simulation.path_counts[name] += is_drawn
+        return is_drawn
+
+    def _finish_task(self, assignment, times, is_interrupted, reply):
+        task = assignment.task
+        if self._draw_fault("worker crash", 1):
+            self.close()
+        if reply.done():
+            return
+        if isinstance(task, tasks.VerifyIntegration):
+            try:
+                verify_integration(self._process.node.credentials.verifier, task.entry)
+                reply.set_result(encode(None))
+            except RiverbendError as error:
+                reply.set_exception(error)
+        elif isinstance(task, tasks.PlanStatistic):
+            reply.set_result(encode(tasks.PlanLimits(0.004, tasks.MAX_BATCH_COUNT)))
+        else:
+            runs = [self._observe_run(signed, assignment) for signed in task.runs]
+            path_counts = self._simulation.path_counts
+            path_counts["batch of runs"] += len(runs) > 1
+            path_counts["scan split"] += task.part_count > 1
+            path_counts["scan interrupted"] += is_interrupted
+            if is_interrupted or task.part_count > 1:
+                values = [], b"" if is_interrupted else bytes(8 * len(runs))
+            else:
+                values = list(map(self._create_candidate, task.runs, runs)), b""
+            reply.set_result(encode(tasks.Computed(*values, *times)))
+
+    def _observe_run(self, signed, assignment):
+        """An error here ends the simulation, since the node must have refused the run."""
+        run, dataset = decode(signed.payload, RunDocument), assignment.task.dataset
+        governance = self._process.node.state.governance
+        payload = governance.read_integrated_request(run.request_id, dataset)
+        request = decode(payload, RequestDocument)
+        RunLimits(request).check_run(run)
+        assert assignment.code == encode(tasks.extract_code(request)), "a run executed other code"
+        self._deployment.checker.observe_execution(payload, run, dataset)
+        return run
+
+    def _create_candidate(self, signed_run, run):
+        credentials = self._process.node.credentials
+        owner = credentials.identity.group
+        plaintext = b"value-%08d" % next(self._deployment.value_sequence)
+        commitment = hashlib.sha256(plaintext).digest()
+        self._deployment.checker.observe_candidate(owner, commitment, plaintext)
+        document = PartialDocument(
+            run_digest=hashlib.sha256(signed_run.payload).digest(),
+            owner=owner,
+            commitment=commitment,
+            envelope=plaintext,
+        )
+        signed = encode(credentials.sign("partial", encode(document)))
+        return Candidate(run.researcher, plaintext, commitment, signed)
+
+
+class FakeWorkerTemplate:
+    def __init__(self, module, config_path):
+        pass
+
+    async def start_child(self):
+        return FakeWorker()
+
+    def kill_child(self, worker):
+        asyncio.get_running_loop().simulation.path_counts["worker killed"] += 1
+        worker.close()

@@ -1,0 +1,133 @@
+"""The production scheduler with modelled workers on dedicated cores, in simulated time."""
+
+import heapq
+import itertools
+import math
+import random
+from typing import NamedTuple
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.jobs import Attempt, Release, Work, WorkerId
+from riverbend.owner.compute.scheduler import Scheduler
+from riverbend.owner.compute.slots import Slot
+from riverbend.system.errors import UnavailableError
+
+SNAPSHOT_ID = "5" * 64
+# The time of a task outside its scan.
+OVERHEAD_SECONDS = 0.001
+
+
+class RunCost(NamedTuple):
+    """A run, as a task lists it. Parts divide shared_seconds; the first has the target patient."""
+
+    number: int
+    shared_seconds: float
+    patient_seconds: float
+    is_invalid: bool
+
+
+def create_slot(min_seconds=0.004, seconds=0.0):
+    """Return a slot, which counts as measured if seconds is given."""
+    return Slot(min_seconds, seconds or min_seconds, tasks.MAX_BATCH_COUNT, bool(seconds))
+
+
+def compute_scan_seconds(task, has_patient):
+    """Return the CPU time that a task's scan needs."""
+    if task.exact_parts:
+        return 0.0
+    has_patient = has_patient and task.part_index == 0
+    return sum(
+        run.shared_seconds / task.part_count + has_patient * run.patient_seconds
+        for run in task.runs
+    )
+
+
+class HospitalModel:
+    """slowdowns gives a worker's elapsed time per CPU second; math.inf makes it stuck."""
+
+    def __init__(self, seed=0, worker_count=1, has_patient=False, scheduler_type=Scheduler):
+        self.now = 0.0
+        self.scheduler = scheduler_type(random.Random(seed))
+        self.workers = [WorkerId(name, index) for name in "abc" for index in range(worker_count)]
+        self.scheduler.set_workers(dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID])))
+        self.slowdowns = {}
+        self.crashing_workers = set()
+        # Whether a run that ends with UnavailableError is submitted again, as a leader does.
+        self.retries_runs = False
+        self.attempts = []
+        # (time, outcome) by Work.
+        self.releases = {}
+        self.stored_slots = []
+        self._has_patient = has_patient
+        self._events = []
+        self._numbers = itertools.count()
+
+    def submit_run(
+        self, slot, seconds, researcher="rika", timeout_seconds=30, patient_seconds=0.0, **options
+    ):
+        run = RunCost(
+            next(self._numbers), seconds, patient_seconds, options.get("is_invalid", False)
+        )
+        task = tasks.ComputePartials("hospital/visits", SNAPSHOT_ID, [run], b"")
+        work = Work(task, researcher, self.now, self.now + timeout_seconds, SNAPSHOT_ID, slot)
+        self.scheduler.add_work(work)
+        self._schedule(work.deadline, setattr, work, "has_ended", True)
+        return work
+
+    def get_wait(self, work):
+        """Return the time from a run's arrival to its candidate, or math.inf."""
+        time, outcome = self.releases.get(work, (math.inf, None))
+        return time - work.arrival_time if outcome == work.task.runs[0] else math.inf
+
+    def run_for(self, seconds):
+        end_time = self.now + seconds
+        while True:
+            self._advance_scheduler()
+            event_time = self._events[0][0] if self._events else math.inf
+            if min(event_time, self.scheduler.wake_time) > end_time:
+                self.now = end_time
+                return
+            self.now = min(event_time, self.scheduler.wake_time)
+            while self._events and self._events[0][0] <= self.now:
+                _, _, function, arguments = heapq.heappop(self._events)
+                function(*arguments)
+
+    def _schedule(self, time, function, *arguments):
+        heapq.heappush(self._events, (time, next(self._numbers), function, arguments))
+
+    def _advance_scheduler(self):
+        for effect in self.scheduler.advance(self.now):
+            if isinstance(effect, Attempt):
+                self._start_attempt(effect)
+            elif isinstance(effect, Release):
+                self._release_run(*effect)
+            else:
+                self.stored_slots.append(effect.slot.seconds)
+
+    def _release_run(self, work, outcome):
+        assert work not in self.releases, "a run was released twice"
+        if self.retries_runs and isinstance(outcome, UnavailableError):
+            work.has_ended = False
+            self._schedule(self.now + 0.1, self.scheduler.add_work, work)
+        else:
+            self.releases[work] = self.now, outcome
+
+    def _start_attempt(self, attempt):
+        self.attempts.append(attempt)
+        task, slowdown = attempt.task, self.slowdowns.get(attempt.worker, 1)
+        if slowdown == math.inf:
+            return
+        needed_seconds = compute_scan_seconds(task, self._has_patient)
+        cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
+        is_finished = cpu_seconds == needed_seconds
+        if task.exact_parts:
+            assert sorted(task.exact_parts) == [b"%3d" % n for n in range(len(task.exact_parts))]
+        candidates = task.runs if is_finished and task.part_count == 1 else []
+        exact_values = b"%3d" % task.part_index if is_finished and task.part_count > 1 else b""
+        outcome = tasks.Computed(candidates, exact_values, cpu_seconds, cpu_seconds * slowdown)
+        if attempt.worker in self.crashing_workers:
+            outcome = UnavailableError("the worker crashed")
+        elif any(run.is_invalid for run in task.runs):
+            outcome, cpu_seconds = tasks.ExecutionError("the run is invalid"), 0.0
+        time = self.now + OVERHEAD_SECONDS + cpu_seconds * slowdown
+        self._schedule(time, self.scheduler.finish_attempt, attempt, outcome, time)

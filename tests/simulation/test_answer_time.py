@@ -1,0 +1,54 @@
+"""Answer times on neighbouring datasets. timing_campaign measures with more trials."""
+
+import pytest
+
+from riverbend.owner.compute.scheduler import Scheduler
+from tests.simulation.mutations import mutate_function
+from tests.simulation.timing_campaign import CASES, STRATEGIES, compute_accuracy, list_log_ratios
+
+COVERED_CASES = [name for name in CASES if "pairs, 4,096" not in name]
+# Each makes one decision read a scan's measured time.
+LEAKS = {
+    "the scan's time is not subtracted": (
+        "tuned",
+        Scheduler,
+        "finish_attempt",
+        "now - scan_seconds",
+        "now",
+    ),
+    "a worker is free at its reply": (
+        "queued",
+        Scheduler,
+        "_list_idle_workers",
+        "max(job.end_time, attempt.base_time + job.padded_seconds)",
+        "attempt.base_time",
+    ),
+    "a reply prevents the hedge": (
+        "hedge",
+        Scheduler,
+        "_complete_jobs",
+        "if job.attempts:",
+        "if job.attempts and not job.first_finished:",
+    ),
+    "only an interrupted scan is repeated": (
+        "overrun",
+        Scheduler,
+        "_publish_slot",
+        "return slot.is_measured and ",
+        "return ",
+    ),
+}
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("case", COVERED_CASES)
+def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
+    assert compute_accuracy(list_log_ratios(CASES[case], strategy, trial_count=40)) < 0.63
+
+
+@pytest.mark.parametrize("leak", LEAKS)
+def test_replay_exposes_a_deliberate_leak(leak):
+    strategy, *mutation = LEAKS[leak]
+    with mutate_function(*mutation), pytest.raises((AssertionError, ValueError, KeyError)):
+        for case in COVERED_CASES:
+            list_log_ratios(CASES[case], strategy, trial_count=10)
