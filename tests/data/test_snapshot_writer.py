@@ -152,7 +152,7 @@ def test_value_outside_the_schema_is_refused_and_leaves_no_files(tmp_path, name,
 
 
 def test_too_many_distinct_texts_are_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(snapshot_spill, "MAX_DICTIONARY_SIZE", 100)
+    monkeypatch.setattr("riverbend.storage.values.MAX_DICTIONARY_SIZE", 100)
     with pytest.raises(InvalidRequestError, match="diagnosis_code has more than 100 distinct"):
         write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
 

@@ -19,6 +19,7 @@ from riverbend.model.schema import Schema
 from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.writer import (
     SEGMENT_ROW_COUNT,
+    count_concurrent_segments,
     create_staging_directory,
     get_segment_path,
     publish_snapshot,
@@ -30,14 +31,11 @@ from riverbend.synthetic.segments import (
     plan_synthetic_layout,
     write_synthetic_segment,
 )
-from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
 
 # With these, 1.2 billion rows in 40 hospitals range from 5 to 150 million.
 _MAX_SIZE_RATIO = 30
 _SIZE_EXPONENT = 1.8535
-# A worker needs about 750 MB for a full segment. The workers use at most half of the memory.
-_MEMORY_BYTES_PER_WORKER = 1_500_000_000
 # Generating this many rows takes about as long as starting a worker.
 _MIN_ROWS_PER_WORKER = 700_000
 _PROGRESS_INTERVAL_SECONDS = 0.1
@@ -57,12 +55,13 @@ def split_row_counts(total_rows: int, hospital_count: int, seed: int) -> list[in
 
 
 def generate_batches(
-    schema: Schema, row_count: int, seed: int, variant: int = 0
+    schema: Schema, row_count: int, seed: int, variant: int = 0, table: str | None = None
 ) -> Iterator[pa.RecordBatch]:
-    """Yield row_count rows, in batches of whole patients."""
-    plain_types = {column.name: pa.string() for column in schema.columns if column.type == "text"}
+    """Yield row_count rows in batches of whole patients; of several tables, those of `table`."""
+    selected = schema.get_table(table or schema.table)
+    plain_types = {column.name: pa.string() for column in selected.columns if column.type == "text"}
     for rows in split_blocks(range(row_count)):
-        batch = generate_block(schema, rows, seed, variant)
+        batch = generate_block(schema, rows, seed, variant)[schema.list_tables().index(selected)]
         fields = [(field.name, plain_types.get(field.name, field.type)) for field in batch.schema]
         yield batch.cast(pa.schema(fields))
 
@@ -111,7 +110,7 @@ def create_synthetic_snapshots(
             ]
         tasks = [task for group in tasks_by_directory.values() for task in group]
         worker_count = min(
-            max_worker_count or _count_usable_cores(),
+            max_worker_count or count_concurrent_segments(),
             len(tasks),
             total_rows // _MIN_ROWS_PER_WORKER,
         )
@@ -121,7 +120,7 @@ def create_synthetic_snapshots(
             segments = {
                 task.path: write_synthetic_segment(task, add_generated_rows) for task in tasks
             }
-        layout = plan_synthetic_layout(schema)
+        layout, _ = plan_synthetic_layout(schema)
         return [
             publish_snapshot(directory, layout, [segments[task.path] for task in group])
             for directory, group in tasks_by_directory.items()
@@ -160,11 +159,6 @@ def _write_in_workers(
                 future.result()
             on_rows(sum(row_counts.get() for _ in range(row_counts.qsize())))
         return {path: future.result() for path, future in futures.items()}
-
-
-def _count_usable_cores() -> int:
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(count_cores(), memory_bytes // _MEMORY_BYTES_PER_WORKER)
 
 
 def _split_segments(row_count: int) -> list[tuple[int, int]]:

@@ -61,7 +61,7 @@ class ColumnConverter:
         self._column = column
         self._mapping = mapping
         self._is_verbatim = column.name in mapping.verbatim_columns
-        self._may_round = mapping.round_decimals
+        self._may_round = mapping.round_decimals or column.import_rules.round_decimals
         evidence = Evidence(
             lambda: (self._trim_texts(_print_values(_encode_values(a)[0])) for a in read_column())
         )

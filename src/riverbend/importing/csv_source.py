@@ -45,14 +45,21 @@ class CsvSource:
     position_name = "line"
 
     def __init__(
-        self, path: Path, source_names: dict[str, str], optional_names: set[str], mapping: Mapping
+        self,
+        path: Path,
+        source_names: dict[str, list[str]],
+        optional_names: set[str],
+        mapping: Mapping,
     ) -> None:
         self.path = path
         self._encoding = mapping.encoding
         with self._open_stream() as (_, stream):
             content = stream.read(_HEADER_SEARCH_BYTES)
         self.header, self.delimiter, header_line = _find_header(
-            path, content.decode(errors="replace"), list(source_names.values()), mapping
+            path,
+            content.decode(errors="replace"),
+            [*itertools.chain(*source_names.values())],
+            mapping,
         )
         self.column_indexes = match_columns(path, self.header, source_names, optional_names)
         self.first_position = header_line + 1

@@ -1,11 +1,14 @@
-"""Finds the files of a table: those given, and the parts within directories."""
+"""Finds the files of each table, and the parts within directories."""
 
 import os
+import re
 import urllib.parse
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from riverbend.importing.sources import format_names
+from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
 
 # Checksums, success markers and the lock files of spreadsheets.
@@ -22,7 +25,48 @@ class DataFile(NamedTuple):
     partition_values: dict[str, str]
 
 
-def list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
+def list_table_files(
+    paths: Sequence[str | os.PathLike[str]], schema: Schema
+) -> tuple[dict[str, list[DataFile]], list[str]]:
+    """Return the files of each table of schema, and a note on those that belong to none."""
+    entries = list(map(Path, paths))
+    is_export = len(entries) == 1 and entries[0].is_dir()
+    if is_export:
+        entries = list_directory(entries[0])
+    matches = {
+        table.table: [entry for entry in entries if _get_table_name(entry) == table.table]
+        for table in schema.list_tables()
+    }
+    others = [entry for entry in entries if _get_table_name(entry) not in matches]
+    if not schema.tables:
+        return {schema.table: _list_data_files(paths)}, []
+    for name, table_entries in matches.items():
+        if not table_entries:
+            raise InvalidRequestError(
+                f"{', '.join(map(str, paths))}: the table {name} needs a file such as {name}.csv "
+                f"or {name}.parquet, or a directory {name}. For an empty table, give only a header."
+            )
+        # Ignoring person_2.csv would lose rows, and reading person.csv.bak would double them.
+        table_entries += [
+            e for e in others if re.match(rf"(?i){name}[\W_]*(part[\W_]*)?\d", e.name)
+        ]
+        if len(table_entries) > 1:
+            raise InvalidRequestError(
+                f"both {table_entries[0]} and {table_entries[1]} may hold the table {name}; remove "
+                f"one, or move the table's parts into a directory {name}"
+            )
+    ignored_names = format_names([entry.name for entry in others])
+    if others and not is_export:
+        raise InvalidRequestError(f"{schema.name} has no table for {ignored_names}")
+    notes = [f"{paths[0]}: the schema has no table for {ignored_names}"] if others else []
+    return {name: _list_data_files(table_entries) for name, table_entries in matches.items()}, notes
+
+
+def _get_table_name(entry: Path) -> str:
+    return entry.name.partition(".")[0].lower()
+
+
+def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
     """Return the files among paths, and every file below the directories among them."""
     if not paths:
         raise InvalidRequestError("there is no file to import")

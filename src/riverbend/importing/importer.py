@@ -8,14 +8,18 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.importing.files import list_data_files
+from riverbend.importing.files import list_table_files
 from riverbend.importing.mapping import Mapping, validate_mapping
 from riverbend.importing.rows import TableReader
+from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
-from riverbend.storage.writer import create_staging_directory, write_snapshot
-from riverbend.system.cores import count_cores
+from riverbend.storage.writer import (
+    WriterPools,
+    create_staging_directory,
+    open_writer_pools,
+    write_snapshot,
+)
 from riverbend.system.errors import InvalidRequestError
-from riverbend.system.threads import open_thread_pool
 
 ProgressCallback = Callable[[str, int, int], None]
 
@@ -30,6 +34,7 @@ class ImportReport(msgspec.Struct, frozen=True):
     problems: list[str]
     # What the operator may not expect, such as columns that were ignored.
     notes: list[str]
+    table_row_counts: dict[str, int]
 
 
 def import_files(
@@ -41,9 +46,11 @@ def import_files(
     dry_run: bool = False,
     on_invalid: Literal["stop", "skip"] = "stop",
     on_progress: ProgressCallback | None = None,
+    pools: WriterPools | None = None,
 ) -> ImportReport:
     """Write the rows of all paths to output_directory/<snapshot_id>.
 
+    For several tables, paths is a directory with a file or subdirectory for each, or lists those.
     An invalid row raises InvalidRequestError, unless on_invalid is "skip". A dry run does all the
     work and discards the snapshot. on_progress receives a phase with its completed and total
     amount: "reading" in bytes, then "writing" in rows.
@@ -53,34 +60,52 @@ def import_files(
     if on_invalid not in ("stop", "skip"):
         raise InvalidRequestError(f'on_invalid is {on_invalid!r}, expected "stop" or "skip"')
     report_progress = on_progress or (lambda phase, completed, total: None)
-    reader = TableReader(list_data_files(paths), schema, mapping, on_invalid == "skip")
+    files, notes = list_table_files(paths, schema)
+    readers = {
+        name: TableReader(files[name], table, mapping.select_table(table), on_invalid == "skip")
+        for name, table in ((table.table, table) for table in schema.list_tables())
+    }
+    total_byte_count = sum(reader.byte_count for reader in readers.values())
     directory, read_byte_count = Path(output_directory), 0
 
     def add_read_bytes(byte_count: int) -> None:
         nonlocal read_byte_count
         read_byte_count += byte_count
-        report_progress("reading", read_byte_count, reader.byte_count)
+        report_progress("reading", read_byte_count, total_byte_count)
 
     try:
         with contextlib.ExitStack() as stack:
             if dry_run:
                 directory = stack.enter_context(create_staging_directory(directory)) / "dry-run"
-            pool = stack.enter_context(open_thread_pool(count_cores()))
-            rows = reader.read_rows(pool, count_cores(), add_read_bytes)
+            pools = pools or stack.enter_context(open_writer_pools())
+            batches = {}
+            for name, reader in readers.items():
+                batches[name] = reader.read_rows(pools.compute, add_read_bytes)
+                stack.callback(batches[name].close)
             snapshot_id = write_snapshot(
-                stack.enter_context(contextlib.closing(rows)),
+                batches,
                 schema,
                 directory,
                 on_progress=lambda completed, total: report_progress("writing", completed, total),
-                checks_spellings=schema.privacy_unit not in mapping.verbatim_columns,
+                checks_spellings=not any(
+                    reader.has_verbatim_patients for reader in readers.values()
+                ),
+                pools=pools,
             )
     except OSError as error:
         raise InvalidRequestError(f"cannot write to {output_directory}: {error}") from None
+    problems = []
+    for name, reader in readers.items():
+        problems += reader.problems
+        notes += reader.notes
+        if not reader.row_count:
+            notes.append(f"the input has no rows for {name}, so that table is empty")
+    row_counts = {name: reader.row_count for name, reader in readers.items()}
     return ImportReport(
         None if dry_run else snapshot_id,
-        reader.row_count,
-        reader.skipped_row_count,
-        reader.problems,
-        reader.notes
-        + ([] if reader.row_count else ["the input has no rows, so the dataset is empty"]),
+        sum(row_counts.values()),
+        sum(reader.skipped_row_count for reader in readers.values()),
+        problems[:MAX_PROBLEM_COUNT],
+        notes,
+        row_counts,
     )

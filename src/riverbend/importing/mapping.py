@@ -4,21 +4,23 @@ import io
 import os
 import zoneinfo
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
 
 MAPPING_DIRECTORY = Path(__file__).parent / "mappings"
+_COLUMN_SECTIONS = ("columns", "constants", "values", "verbatim_columns", "integer_code_columns")
 
 
 class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Import options. An empty string leaves an option to be inferred from the file."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     # By schema column: the source column, if its name differs.
     columns: dict[str, str] = {}
     # By schema column: the value of every row, for a column that the source lacks.
@@ -38,11 +40,35 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     verbatim_columns: tuple[str, ...] = ()
     # Text columns in which 470.0 is the code 470.
     integer_code_columns: tuple[str, ...] = ()
+    # By table: options that take precedence over those above.
+    tables: "dict[str, Mapping]" = {}
 
-    def get_source_names(self, schema: Schema) -> dict[str, str]:
-        """Return the source column of each schema column that is not a constant."""
+    def select_table(self, table: Schema) -> "Mapping":
+        """Return the options of one table. Those above apply to each table that has the column."""
+        own, default = self.tables.get(table.table, Mapping()), Mapping()
+        names = {column.name for column in table.columns}
+        options: dict[str, Any] = {}
+        for key in set(self.__struct_fields__) - {"tables"}:
+            shared_value, value = getattr(self, key), getattr(own, key)
+            if key not in _COLUMN_SECTIONS:
+                options[key] = shared_value if value == getattr(default, key) else value
+            elif isinstance(value, dict):
+                options[key] = {
+                    name: shared_value[name] for name in shared_value.keys() & names
+                } | value
+            else:
+                options[key] = (*names.intersection(shared_value), *value)
+        options["verbatim_columns"] += tuple(
+            item.name for item in table.columns if item.import_rules.verbatim
+        )
+        return Mapping(**options)
+
+    def get_source_names(self, schema: Schema) -> dict[str, list[str]]:
+        """Return the possible source names of each schema column that is not a constant."""
         return {
-            column.name: self.columns.get(column.name, column.name)
+            column.name: [self.columns[column.name]]
+            if column.name in self.columns
+            else [column.name, *column.import_rules.aliases]
             for column in schema.columns
             if column.name not in self.constants
         }
@@ -55,12 +81,30 @@ def load_mapping(path: str | os.PathLike[str]) -> Mapping:
 
 def validate_mapping(mapping: Mapping, schema: Schema) -> None:
     """Raise InvalidRequestError unless mapping's options are valid and fit schema."""
-    for section in ("columns", "constants", "values", "verbatim_columns", "integer_code_columns"):
+    _check_column_names(mapping, schema)
+    for name, table_mapping in mapping.tables.items():
+        _check_column_names(table_mapping, schema.get_table(name))
+        if table_mapping.tables or schema.privacy_unit in table_mapping.verbatim_columns:
+            raise InvalidRequestError(
+                f"the mapping's [tables.{name}] can have neither tables, nor the privacy unit in "
+                "verbatim_columns: all tables must read it alike"
+            )
+    for table in schema.list_tables():
+        _check_options(mapping.select_table(table), table)
+
+
+def _check_column_names(mapping: Mapping, schema: Schema) -> None:
+    names = {column.name: None for table in schema.list_tables() for column in table.columns}
+    for section in _COLUMN_SECTIONS:
         for name in getattr(mapping, section):
-            try:
-                schema.get_column(name)
-            except InvalidRequestError as error:
-                raise InvalidRequestError(f"in the mapping's [{section}]: {error}") from None
+            if name not in names:
+                raise InvalidRequestError(
+                    f"in the mapping's [{section}]: {schema.name} has no column "
+                    f"{quote_value(name)}; its columns are {', '.join(names)}"
+                )
+
+
+def _check_options(mapping: Mapping, schema: Schema) -> None:
     if both := sorted(mapping.columns.keys() & mapping.constants.keys()):
         raise InvalidRequestError(f"the mapping has {both[0]} in both [columns] and [constants]")
     if schema.privacy_unit in mapping.constants:

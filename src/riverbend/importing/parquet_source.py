@@ -30,7 +30,7 @@ class ParquetSource:
     def __init__(
         self,
         path: Path,
-        source_names: dict[str, str],
+        source_names: dict[str, list[str]],
         optional_names: set[str],
         text_names: set[str],
     ) -> None:

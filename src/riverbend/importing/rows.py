@@ -7,7 +7,6 @@ import lzma
 import zipfile
 import zlib
 from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -31,7 +30,7 @@ from riverbend.importing.texts import group_spellings, is_code
 from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import escape_for_terminal
-from riverbend.system.threads import run_tasks
+from riverbend.system.threads import ThreadPool
 
 _READ_ERRORS = (
     OSError,
@@ -76,8 +75,9 @@ class TableReader:
             for column in schema.columns
             if column.type == "text"
             and not (column.values or column.name in mapping.verbatim_columns)
-            and (column.allows_other_text or not column.pattern)
+            and (column.import_rules.allows_other_text or not column.pattern)
         }
+        self.has_verbatim_patients = schema.privacy_unit in mapping.verbatim_columns
         self.byte_count = sum(file.byte_count for file in self._files)
         self.row_count = 0
         self.skipped_row_count = 0
@@ -86,13 +86,13 @@ class TableReader:
         self.notes = [f"{path}: {note}" for note, path in paths_by_note.items()]
 
     def read_rows(
-        self, pool: Executor, max_pending_count: int, on_bytes: Callable[[int], None]
+        self, pool: ThreadPool, on_bytes: Callable[[int], None]
     ) -> Generator[pa.RecordBatch]:
         """Yield the valid rows. on_bytes receives the size of each part of the input."""
         positions = {file: file.source.first_position for file in self._files}
         byte_counts = dict.fromkeys(self._files, 0)
         tasks = (task for file in self._files for task in file.list_tasks())
-        chunks = run_tasks(pool, tasks, max_pending_count)
+        chunks = pool.run_tasks(tasks)
         with contextlib.closing(tasks), contextlib.closing(chunks):
             for chunk in chunks:
                 self._add_problems(chunk, positions[chunk.file])
@@ -144,7 +144,8 @@ class _FileReader:
         partitions = {normalize_name(name): text for name, text in file.partition_values.items()}
         defaults = {
             name: partitions[normalize_name(source_name)]
-            for name, source_name in source_names.items()
+            for name, candidates in source_names.items()
+            for source_name in reversed(candidates)
             if normalize_name(source_name) in partitions
         }
         self._text_names = {column.name for column in schema.columns if column.type == "text"}

@@ -54,12 +54,13 @@ def normalize_name(name: str) -> str:
 
 
 def match_columns(
-    path: Path, header: list[str], source_names: dict[str, str], optional_names: set[str]
+    path: Path, header: list[str], source_names: dict[str, list[str]], optional_names: set[str]
 ) -> dict[str, int]:
-    """Return the index in header of each schema column, given the names of their sources."""
+    """Return the index in header of each schema column, given the possible names of its source."""
     normalized_header = [normalize_name(name) for name in header]
     indexes, missing_names = {}, []
-    for column_name, source_name in source_names.items():
+    for column_name, candidates in source_names.items():
+        source_name = max(candidates, key=lambda name: normalize_name(name) in normalized_header)
         normalized_name = normalize_name(source_name)
         matches = [index for index, name in enumerate(normalized_header) if name == normalized_name]
         exact_matches = [index for index in matches if header[index] == source_name]

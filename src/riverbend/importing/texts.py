@@ -56,7 +56,7 @@ class TextParser:
             pc.if_else(is_ascii, None, texts), _compose_text, pa.string()
         )
         texts = pc.coalesce(composed, texts)
-        is_open = not self._column.pattern or self._column.allows_other_text
+        is_open = not self._column.pattern or self._column.import_rules.allows_other_text
         if is_open and self._is_verbatim:
             return texts
         if is_open or self._has_numeric_codes:
@@ -110,7 +110,7 @@ class TextParser:
             candidates[index].append(spelling)
         repairs = pa.array([c[0] if len(c) == 1 else None for c in candidates], pa.string())
         values = pc.if_else(is_match, texts, repairs.take(pc.index_in(texts, others)))
-        if column.allows_other_text:
+        if column.import_rules.allows_other_text:
             return pc.coalesce(values, texts)
         cause = (
             f"does not match the column's pattern {column.pattern}; correct the export, or "

@@ -4,10 +4,12 @@ Integer, decimal, date and Boolean values have one integer form, their *stored v
 itself, the decimal times 10**scale, the days since 1970-01-01, and 0 or 1.
 """
 
+import contextlib
 import datetime
 import functools
 import os
 import re
+from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
@@ -22,6 +24,7 @@ from riverbend.system.toml_files import find_file, read_toml_file
 ColumnType = Literal["identifier", "integer", "decimal", "date", "text", "boolean"]
 
 SCHEMA_DIRECTORY = Path(__file__).parent / "schemas"
+MAX_TABLE_COUNT = 32
 MAX_COLUMN_COUNT = 100
 MAX_INDEX_COUNT = 8
 MAX_VALUE_COUNT = 10_000
@@ -31,13 +34,33 @@ MAX_PRECISION = 18
 MAX_SCALE = 9
 
 _NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]{0,62}")
+# A snapshot has arrays of these names beside those of the columns.
+_RESERVED_NAMES = ("offsets", "ranks", "rows", "seeds", "starts")
 _DECIMAL_PATTERN = re.compile(r"decimal\s*\(\s*([0-9]{1,3})\s*,\s*([0-9]{1,3})\s*\)")
 _SIMPLE_TYPES: tuple[ColumnType, ...] = ("identifier", "integer", "date", "text", "boolean")
 _RANGE_TYPES = ("integer", "decimal", "date")
 
 
+class ImportRules(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """How every hospital's files are read into one column."""
+
+    # Other names of the column in files.
+    aliases: tuple[str, ...] = ()
+    # Whether a text of which no spelling matches the pattern is kept. Otherwise it is invalid.
+    allows_other_text: bool = False
+    # As a mapping's round_decimals and verbatim_columns.
+    round_decimals: bool = False
+    verbatim: bool = False
+
+
+_DEFAULT_IMPORT_RULES = ImportRules()
+
+
 class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """One column and its public domain."""
+    """One column and its public domain.
+
+    With a 16th field, msgspec would write a longer map header, and change stored ledgers' hashes.
+    """
 
     name: str
     type: ColumnType
@@ -56,8 +79,7 @@ class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     belongs_to_patient: bool = False
     # Open text only: the form of its codes, as a regular expression. Import respells to match it.
     pattern: str = ""
-    # Whether import keeps a text of which no spelling matches pattern. Otherwise it is invalid.
-    allows_other_text: bool = False
+    import_rules: ImportRules = _DEFAULT_IMPORT_RULES
 
     def get_type_name(self) -> str:
         """Return the type as a schema file spells it."""
@@ -79,19 +101,22 @@ class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
 
 class Index(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """A hint that statistics often filter on a text column. It never changes a result."""
+    """A hint that statistics often filter on a column. It never changes a result."""
 
     column: str
     # Rows are grouped by this many leading characters. 0 means the whole value.
     prefix_length: int = 0
     # The values, or prefixes, worth indexing. Empty means all.
-    values: tuple[str, ...] = ()
+    values: tuple[str | int, ...] = ()
     # The columns that are copied into the index. None means all but the identifiers.
     columns: tuple[str, ...] | None = None
 
 
 class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """One table. privacy_unit names the identifier column whose values are protected."""
+    """One table, or a dataset of several. privacy_unit names each table's protected identifier.
+
+    A dataset of several tables has only `tables`, and its own name in `table`.
+    """
 
     table: str
     privacy_unit: str
@@ -99,6 +124,28 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     # The column by which each patient's rows are stored. It never changes a result.
     order_column: str = ""
     indexes: tuple[Index, ...] = ()
+    # At most one, which the writer enforces.
+    one_row_per_patient: bool = False
+    tables: "tuple[Schema, ...]" = ()
+
+    @property
+    def name(self) -> str:
+        """The dataset's default name within its hospital."""
+        return self.table
+
+    def list_tables(self) -> "tuple[Schema, ...]":
+        """Return the dataset's tables, each as a schema of one table."""
+        return self.tables or (self,)
+
+    def get_table(self, name: str) -> "Schema":
+        """Return the table called name."""
+        for table in self.list_tables():
+            if table.table == name:
+                return table
+        table_names = ", ".join(table.table for table in self.list_tables())
+        raise InvalidRequestError(
+            f"{self.name} has no table {quote_value(name)}; its tables are {table_names}"
+        )
 
     def get_column(self, name: str) -> Column:
         """Return the column called name."""
@@ -122,47 +169,99 @@ class _ColumnDeclaration(msgspec.Struct, forbid_unknown_fields=True):
     belongs_to_patient: bool = False
     pattern: str = ""
     allows_other_text: bool = False
+    aliases: tuple[str, ...] = ()
+    round_decimals: bool = False
+    verbatim: bool = False
 
 
-class _SchemaFile(msgspec.Struct, forbid_unknown_fields=True):
-    table: str
-    privacy_unit: str
-    columns: dict[str, Any]
+class _TableDeclaration(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    columns: dict[str, Any] = {}
     order_column: str = ""
     indexes: tuple[Index, ...] = ()
-    format_version: Literal[1] = 1
+    one_row_per_patient: bool = False
+
+
+class _SchemaFile(_TableDeclaration, kw_only=True):
+    privacy_unit: str
+    table: str = ""
+    name: str = ""
+    tables: dict[str, Any] = {}
+    format_version: Literal[1, 2] = 2
 
 
 def load_schema(path: str | os.PathLike[str]) -> Schema:
     """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
-    schema_file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
-    try:
-        schema = Schema(
-            table=schema_file.table,
-            privacy_unit=schema_file.privacy_unit,
-            columns=tuple(_parse_column(*item) for item in schema_file.columns.items()),
-            order_column=schema_file.order_column,
-            indexes=schema_file.indexes,
-        )
+    file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
+    with _prefix_errors(str(path)):
+        if bool(file.table) == bool(file.name) or bool(file.name) != bool(file.tables):
+            raise InvalidRequestError(
+                "a schema has either `table` and [columns], or `name` and [tables.NAME.columns]"
+            )
+        tables = []
+        for name, content in file.tables.items():
+            _validate_name("table", name)
+            with _prefix_errors(f"table {name}"):
+                declaration = msgspec.convert(content, _TableDeclaration)
+                tables.append(_parse_table(name, file.privacy_unit, declaration))
+        schema = _parse_table(file.table or file.name, file.privacy_unit, file)
+        schema = msgspec.structs.replace(schema, tables=tuple(tables))
         validate_schema(schema)
-    except InvalidRequestError as error:
-        raise InvalidRequestError(f"{path}: {error}") from None
     return schema
+
+
+@contextlib.contextmanager
+def _prefix_errors(prefix: str) -> Iterator[None]:
+    try:
+        yield
+    except (InvalidRequestError, msgspec.ValidationError) as error:
+        raise InvalidRequestError(f"{prefix}: {error}") from None
+
+
+def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -> Schema:
+    return Schema(
+        table=name,
+        privacy_unit=privacy_unit,
+        columns=tuple(_parse_column(*item) for item in declaration.columns.items()),
+        order_column=declaration.order_column,
+        indexes=declaration.indexes,
+        one_row_per_patient=declaration.one_row_per_patient,
+    )
 
 
 @functools.cache
 def validate_schema(schema: Schema) -> None:
     """Raise InvalidRequestError unless schema, which may come from the network, is consistent."""
-    _validate_name("table", schema.table)
+    _validate_name("dataset" if schema.tables else "table", schema.name)
+    if not schema.tables:
+        _validate_table(schema)
+        return
+    if schema != Schema(schema.name, schema.privacy_unit, (), tables=schema.tables):
+        raise InvalidRequestError("with [tables], the keys of a table belong under [tables.NAME]")
+    if not len(schema.tables) == len({table.table for table in schema.tables}) <= MAX_TABLE_COUNT:
+        raise InvalidRequestError(f"a schema has at most {MAX_TABLE_COUNT} distinct tables")
+    for table in schema.tables:
+        _validate_name("table", table.table)
+        with _prefix_errors(f"table {table.table}"):
+            if table.tables or table.privacy_unit != schema.privacy_unit:
+                raise InvalidRequestError("it has tables or a privacy_unit of its own")
+            _validate_table(table)
+
+
+def _validate_table(schema: Schema) -> None:
     if len(schema.columns) > MAX_COLUMN_COUNT or len(schema.indexes) > MAX_INDEX_COUNT:
         raise InvalidRequestError(
-            f"a schema has at most {MAX_COLUMN_COUNT} columns and {MAX_INDEX_COUNT} indexes"
+            f"a table has at most {MAX_COLUMN_COUNT} columns and {MAX_INDEX_COUNT} indexes"
         )
     for column in schema.columns:
-        _validate_name("column", column.name)
+        for name in (column.name, *column.import_rules.aliases):
+            _validate_name("column", name)
         for find_problem in (_find_type_problem, _find_text_problem, _find_pattern_problem):
             if problem := find_problem(column):
                 raise InvalidRequestError(f"column {column.name}: {problem}")
+        if column.name in _RESERVED_NAMES:
+            raise InvalidRequestError(
+                f"column name {column.name} is reserved; choose another, and list this in aliases"
+            )
     if len({column.name for column in schema.columns}) < len(schema.columns):
         raise InvalidRequestError("two columns have the same name")
     unit = schema.get_column(schema.privacy_unit)
@@ -171,8 +270,14 @@ def validate_schema(schema: Schema) -> None:
     if schema.order_column and schema.get_column(schema.order_column).type not in _RANGE_TYPES:
         raise InvalidRequestError("order_column must be an integer, decimal or date column")
     for index in schema.indexes:
-        if schema.get_column(index.column).type != "text":
-            raise InvalidRequestError(f"the index on {index.column} needs a text column")
+        value_type = {"text": str, "integer": int}.get(schema.get_column(index.column).type)
+        if value_type is None or (index.prefix_length and value_type is int):
+            raise InvalidRequestError(
+                f"the index on {index.column} needs a text column, or an integer column and no "
+                "prefix_length"
+            )
+        if not all(isinstance(value, value_type) for value in index.values):
+            raise InvalidRequestError(f"the index on {index.column} has values of another type")
         if not 0 <= index.prefix_length <= MAX_TEXT_BYTES:
             raise InvalidRequestError(f"prefix_length must be from 0 to {MAX_TEXT_BYTES}")
         for name in index.columns or ():
@@ -237,7 +342,9 @@ def _find_text_problem(column: Column) -> str | None:
 
 def _find_pattern_problem(column: Column) -> str | None:
     if not column.pattern:
-        return "allows_other_text needs a pattern" if column.allows_other_text else None
+        return (
+            "allows_other_text needs a pattern" if column.import_rules.allows_other_text else None
+        )
     if column.type != "text" or column.values:
         return "only a text column without values has a pattern"
     if not _is_plain_text(column.pattern):
@@ -257,17 +364,12 @@ def _parse_column(name: str, table: object) -> Column:
     _validate_name("column", name)
     try:
         declaration = msgspec.convert(table, _ColumnDeclaration)
-        column = Column(
-            name=name,
-            nullable=declaration.nullable,
-            values=declaration.values,
-            examples=declaration.examples,
-            description=declaration.description,
-            belongs_to_patient=declaration.belongs_to_patient,
-            pattern=declaration.pattern,
-            allows_other_text=declaration.allows_other_text,
-            **_parse_type(declaration.type),
-        )
+        fields = msgspec.structs.asdict(declaration)
+        del fields["min"], fields["max"]
+        rules = ImportRules(*map(fields.pop, ImportRules.__struct_fields__))
+        if rules != _DEFAULT_IMPORT_RULES:
+            fields["import_rules"] = rules
+        column = Column(name=name, **fields | _parse_type(declaration.type))
         if column.type in _RANGE_TYPES:
             minimum = _encode_bound(column, "min", declaration.min)
             maximum = _encode_bound(column, "max", declaration.max)

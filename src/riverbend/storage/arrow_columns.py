@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from riverbend.model.schema import Column
@@ -58,3 +59,21 @@ def read_stored_values(column: Column, array: pa.Array) -> pa.Array:
 def join_chunks(column: pa.ChunkedArray) -> pa.Array:
     """Return column as one array, without a copy if it is one."""
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+
+
+def pad_texts(texts: pa.Array) -> Array:
+    """Return a row of bytes for each text, with zeros up to whole words. NULL has only zeros."""
+    offsets, content = get_text_buffers(texts.fill_null(""))
+    lengths = np.diff(offsets)
+    width = -(-int(lengths.max(initial=1)) // 8) * 8
+    rows = np.zeros((len(texts), width), np.uint8)
+    rows[np.arange(width, dtype=np.int32) < lengths[:, None]] = content
+    return rows
+
+
+def trim_texts(rows: Array) -> pa.Array:
+    """Invert pad_texts."""
+    buffers = [None, pa.py_buffer(np.ascontiguousarray(rows))]
+    padded = pa.Array.from_buffers(pa.binary(rows.shape[1]), len(rows), buffers)
+    texts = pc.ascii_rtrim(padded.cast(pa.binary()).view(pa.string()), "\0")
+    return pc.if_else(rows[:, 0] != 0, texts, None)

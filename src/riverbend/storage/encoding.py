@@ -1,177 +1,210 @@
 """Encodes the rows of whole patients as codes, in an order that the input order cannot change."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from riverbend.engine.scalars.arrays import to_months
-from riverbend.model.schema import Column
+from riverbend.model.schema import Schema
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
-from riverbend.storage.arrow_columns import Array, read_stored_values
-from riverbend.storage.format import MONTH_SUFFIX, StoredColumn, get_bit_width
+from riverbend.storage.arrow_columns import Array
+from riverbend.storage.format import MONTH_SUFFIX
 from riverbend.storage.identifiers import (
     find_similar_identifiers,
     hash_identifiers,
     hash_texts,
     mix_bits,
     rank_identifiers,
-    rank_integers,
 )
 from riverbend.storage.layout import Layout, list_ranked_identifiers
+from riverbend.storage.months import to_months
+from riverbend.storage.sorting import mark_changes, sort_rows
+from riverbend.storage.values import (
+    EncodedRows,
+    ValueEncoder,
+    concatenate_identifiers,
+    narrow_codes,
+)
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
 
 @dataclass(frozen=True)
-class PatientBlock:
-    """Whole patients, each with adjacent rows in ordinal order."""
+class TableBlock:
+    """One table's rows of a block's patients, each with adjacent rows in ordinal order."""
 
+    # Per patient of the block.
     row_counts: Array
-    # Per patient, a hash of that patient's identifier and values and of nothing else.
-    hashes: Array
     # By stored column.
     codes: dict[str, Array]
     increasing_identifiers: frozenset[str]
     unique_identifiers: frozenset[str]
 
 
+@dataclass(frozen=True)
+class PatientBlock:
+    """Whole patients."""
+
+    # Per patient, a hash of that patient's identifier and values and of nothing else.
+    hashes: Array
+    tables: list[TableBlock]
+
+
 class BlockEncoder:
-    """Encodes blocks for one layout."""
+    """Encodes blocks for one layout, on any thread."""
 
-    def __init__(self, layout: Layout, checks_spellings: bool = False) -> None:
+    def __init__(
+        self, layout: Layout, value_encoders: Sequence[ValueEncoder], checks_spellings: bool = False
+    ) -> None:
+        self._unit = layout.schema.privacy_unit
         self._checks_spellings = checks_spellings
-        self._layout = layout
-        self._schema = layout.schema
-        self._identifiers = list_ranked_identifiers(layout.schema)
-        texts = [column.name for column in self._schema.columns if column.type == "text"]
-        dictionaries = {name: layout.columns[name].dictionary for name in texts}
-        self._dictionaries = {name: pa.array(dictionaries[name], pa.string()) for name in texts}
-        # Codes depend on other patients' values, so the text itself is hashed. NULL comes last.
-        self._text_hashes = {name: hash_texts((*dictionaries[name], "")) for name in texts}
+        self._tables = list(map(_TableEncoder, layout.list_tables(), value_encoders))
 
-    def encode_block(self, batch: pa.RecordBatch) -> PatientBlock:
-        """Encode batch, which is not empty and holds every row of its patients, in any order."""
-        schema = self._schema
-        patients = rank_identifiers(batch[schema.privacy_unit])
-        row_counts = np.bincount(patients)
-        codes = {
-            column.name: self._encode_values(column, batch[column.name])
-            for column in schema.columns
-            if column.type != "identifier"
-        }
-        identifier_codes = self._rank_within_patients(batch, patients)
-        names = [schema.order_column, *identifier_codes, *codes]
-        codes |= identifier_codes
-        sort_keys = [codes[name] for name in dict.fromkeys(names) if name]
-        order = _sort_rows([patients, *sort_keys])
-        codes = {name: values[order] for name, values in codes.items()}
-        first_rows = row_counts.cumsum() - row_counts
-        patient_ids = batch[schema.privacy_unit].take(order[first_rows])
-        if row_counts.max() > MAX_PATIENT_ROW_COUNT:
-            raise InvalidRequestError(
-                f"{schema.privacy_unit} {quote_value(patient_ids[row_counts.argmax()].as_py())} "
-                f"has {row_counts.max()} rows, and the limit is {MAX_PATIENT_ROW_COUNT}; "
-                "is it a placeholder for unknown patients?"
-            )
+    def encode_block(self, tables: Sequence[EncodedRows]) -> PatientBlock:
+        """Encode tables, which hold every row of at least one patient, in any order."""
+        arrays = [rows.identifiers[self._unit] for rows in tables]
+        identifiers = concatenate_identifiers(arrays)
+        ranks = rank_identifiers(identifiers)
+        sample_rows = np.empty(ranks.max() + 1, np.int64)
+        sample_rows[ranks] = np.arange(len(ranks))
+        patient_ids = identifiers.take(sample_rows)
         if self._checks_spellings and (spellings := find_similar_identifiers(patient_ids)):
             raise InvalidRequestError(
-                f"{schema.privacy_unit} has both {' and '.join(map(quote_value, spellings))}, "
-                "which may be one patient, whose privacy loss would then double. Export one "
-                "spelling, or list the column in a mapping's verbatim_columns if they are two."
+                f"{self._unit} has both {' and '.join(map(quote_value, spellings))}, which may be "
+                "one patient, whose privacy loss would then double. Export one spelling, or list "
+                "the column in a mapping's verbatim_columns if they are two."
             )
-        value_hashes = np.add.reduceat(self._hash_rows(codes, batch.num_rows), first_rows)
-        increasing, unique = self._classify_identifiers(batch, codes, patients[order])
-        self._add_months(codes)
-        hashes = mix_bits(value_hashes + hash_identifiers(patient_ids))
-        return PatientBlock(row_counts, hashes, codes, increasing, unique)
+        patients = _split_like(ranks, arrays)
+        identifier_ranks = iter(
+            _rank_within_patients(
+                [
+                    (rows.identifiers[name], owners)
+                    for encoder, rows, owners in zip(self._tables, tables, patients, strict=True)
+                    for name in encoder.identifier_names
+                ]
+            )
+        )
+        hashes, blocks = hash_identifiers(patient_ids), []
+        for encoder, rows, owners in zip(self._tables, tables, patients, strict=True):
+            table_ranks = {name: next(identifier_ranks) for name in encoder.identifier_names}
+            blocks.append(encoder.encode_rows(patient_ids, owners, table_ranks, rows.codes))
+            hashes = mix_bits(hashes + encoder.hash_patients(blocks[-1]))
+        return PatientBlock(hashes, blocks)
 
-    def _encode_values(self, column: Column, array: pa.Array) -> Array:
-        stored = self._layout.columns[column.name]
-        if column.type != "text":
-            codes = pc.subtract(read_stored_values(column, array), stored.minimum)
-        elif pa.types.is_dictionary(array.type):
-            dictionary_codes = pc.index_in(array.dictionary, self._dictionaries[column.name])
-            codes = dictionary_codes.take(array.indices)
-        else:
-            codes = pc.index_in(array, self._dictionaries[column.name])
-        least, greatest = (bound.as_py() or 0 for bound in pc.min_max(codes).values())
-        if (
-            codes.null_count > array.null_count
-            or least < 0
-            or greatest >= (stored.value_count or 1)
-        ):
-            raise InvalidRequestError(f"column {column.name} has a value outside its domain")
-        return _narrow_codes(codes.fill_null(stored.value_count).to_numpy(), stored)
 
-    def _rank_within_patients(self, batch: pa.RecordBatch, patients: Array) -> dict[str, Array]:
-        """Rank all identifier columns together, so that comparisons between them still hold."""
-        if not self._identifiers:
-            return {}
-        identifiers = pa.concat_arrays([batch[name] for name in self._identifiers])
-        is_valid = identifiers.is_valid().to_numpy(zero_copy_only=False)
-        owners = np.tile(patients, len(self._identifiers))[is_valid]
-        ranks = rank_integers(owners * len(owners) + rank_identifiers(identifiers.drop_null()))
-        least_ranks = np.full(batch.num_rows, len(ranks))
-        np.minimum.at(least_ranks, owners, ranks)
-        stored = self._layout.columns[self._identifiers[0]]
-        codes = np.full(len(identifiers), stored.value_count)
-        codes[is_valid] = ranks - least_ranks[owners]
-        columns = np.split(_narrow_codes(codes, stored), len(self._identifiers))
-        return dict(zip(self._identifiers, columns, strict=True))
+class _TableEncoder:
+    def __init__(self, layout: Layout, value_encoder: ValueEncoder) -> None:
+        self._layout = layout
+        self._schema = schema = layout.schema
+        self.identifier_names = list_ranked_identifiers(schema)
+        self._codes_by_number, self._text_hashes = {}, {}
+        for name in (column.name for column in schema.columns if column.type == "text"):
+            dictionary, numbers = layout.columns[name].dictionary, value_encoder.value_numbers[name]
+            codes = np.argsort([*map(numbers.__getitem__, dictionary), 0])
+            self._codes_by_number[name] = narrow_codes(codes, len(dictionary))
+            # Codes depend on other patients' values, so the text itself is hashed.
+            self._text_hashes[name] = hash_texts(pa.array([*dictionary, ""]))
+        self._month_codes = None
+        if month := layout.columns.get(schema.order_column + MONTH_SUFFIX):
+            date = layout.columns[schema.order_column]
+            months = to_months(np.arange(date.value_count) + date.minimum) - month.minimum
+            self._month_codes = narrow_codes(
+                np.append(months, month.value_count), month.value_count
+            )
 
-    def _hash_rows(self, codes: dict[str, Array], row_count: int) -> Array:
-        hashes = np.zeros(row_count, np.uint64)
-        for name, values in codes.items():
-            hashes += self._text_hashes[name][values] if name in self._text_hashes else values
-            hashes *= np.uint64(0x9E3779B97F4A7C15)
-        return mix_bits(hashes)
+    def encode_rows(
+        self,
+        patient_ids: pa.Array,
+        patients: Array,
+        ranks: dict[str, Array],
+        values: dict[str, Array],
+    ) -> TableBlock:
+        """patients holds each row's index in patient_ids, and ranks has -1 for NULL."""
+        row_counts = np.bincount(patients, minlength=len(patient_ids))
+        _check_row_counts(self._schema, patient_ids, row_counts)
+        codes, order_column = {}, self._schema.order_column
+        for name, column_ranks in ranks.items():
+            value_count = self._layout.columns[name].value_count
+            codes[name] = narrow_codes(
+                np.minimum(column_ranks.view(np.uint64), value_count), value_count
+            )
+        for name, numbers in values.items():
+            table = self._codes_by_number.get(name)
+            codes[name] = numbers if table is None else table.take(numbers)
+        sort_keys = [codes[name] for name in dict.fromkeys([order_column, *codes]) if name]
+        order = sort_rows([patients, *sort_keys])
+        codes = {name: column_codes.take(order) for name, column_codes in codes.items()}
+        if self._month_codes is not None:
+            codes[order_column + MONTH_SUFFIX] = self._month_codes.take(codes[order_column])
+        return TableBlock(
+            row_counts, codes, *self._classify_identifiers(codes, patients.take(order))
+        )
+
+    def hash_patients(self, block: TableBlock) -> Array:
+        """Return a hash of each patient's rows."""
+        offsets = np.append(0, block.row_counts.cumsum())
+        hashes = np.ones(offsets[-1], np.uint64)
+        for name, codes in block.codes.items():
+            if name in self.identifier_names:
+                # The code of NULL depends on the largest patient.
+                hashes += (codes + 1) * (codes < self._layout.columns[name].value_count)
+            else:
+                hashes += (
+                    self._text_hashes[name].take(codes) if name in self._text_hashes else codes
+                )
+            hashes *= _HASH_MULTIPLIER
+        return np.diff(np.append(np.uint64(0), mix_bits(hashes).cumsum()).take(offsets))
 
     def _classify_identifiers(
-        self, batch: pa.RecordBatch, codes: dict[str, Array], patients: Array
+        self, codes: dict[str, Array], patients: Array
     ) -> tuple[frozenset[str], frozenset[str]]:
         increasing, unique = set(), set()
-        for name in self._identifiers:
-            if not batch[name].null_count:
-                keys = patients * self._layout.columns[name].value_count + codes[name]
+        for name in self.identifier_names:
+            value_count = self._layout.columns[name].value_count
+            if codes[name].max(initial=0) < value_count:
+                keys = patients * value_count + codes[name]
                 if (keys[1:] > keys[:-1]).all():
                     increasing.add(name)
-                if name in increasing or np.diff(np.sort(keys)).all():
+                if name in increasing or mark_changes(np.sort(keys)).all():
                     unique.add(name)
         return frozenset(increasing), frozenset(unique)
 
-    def _add_months(self, codes: dict[str, Array]) -> None:
-        month = self._layout.columns.get(self._schema.order_column + MONTH_SUFFIX)
-        if month:
-            date = self._layout.columns[self._schema.order_column]
-            months = to_months(np.arange(date.value_count) + date.minimum) - month.minimum
-            table = _narrow_codes(np.append(months, month.value_count), month)
-            codes[month.name] = table[codes[date.name]]
+
+def _check_row_counts(schema: Schema, patient_ids: pa.Array, row_counts: Array) -> None:
+    limit, remedy = MAX_PATIENT_ROW_COUNT, "is it a placeholder for unknown patients?"
+    if schema.one_row_per_patient:
+        limit, remedy = 1, "remove the duplicates, or one_row_per_patient from the schema"
+    if row_counts.max() > limit:
+        raise InvalidRequestError(
+            f"{schema.privacy_unit} {quote_value(str(patient_ids[row_counts.argmax()]))} has "
+            f"{row_counts.max()} rows in {schema.table}, and the limit is {limit}; {remedy}"
+        )
 
 
-def _narrow_codes(codes: Array, stored: StoredColumn) -> Array:
-    return codes.astype(f"<u{get_bit_width(stored.value_count) // 8}")
+def _split_like(values: Array, arrays: Sequence[pa.Array]) -> list[Array]:
+    return np.split(values, np.cumsum([len(array) for array in arrays])[:-1])
 
 
-def _sort_rows(keys: list[Array]) -> Array:
-    """Return the row numbers in order of the non-negative keys, most significant key first.
+def _rank_within_patients(columns: list[tuple[pa.Array, Array]]) -> list[Array]:
+    """Rank all identifier columns together, so that comparisons between them still hold.
 
-    One sort on as many leading keys as fit a word orders most rows. Only ties see the other keys.
+    Each column comes with its rows' patients. The rank of NULL is -1.
     """
-    words = np.zeros(len(keys[0]), np.uint64)
-    free_bit_count, remaining_keys = 64, list(keys)
-    while remaining_keys:
-        bit_count = int(remaining_keys[0].max()).bit_length()
-        if bit_count > free_bit_count:
-            break
-        free_bit_count -= bit_count
-        words = words << np.uint64(bit_count) | remaining_keys.pop(0).astype(np.uint64)
-    if (words[1:] > words[:-1]).all():
-        return np.arange(len(words))
-    order = np.argsort(words)
-    is_repeated = np.diff(words[order]) == 0
-    positions = np.flatnonzero(np.append(is_repeated, False) | np.append(False, is_repeated))
-    rows = order[positions]
-    order[positions] = rows[np.lexsort([key[rows] for key in (*remaining_keys[::-1], words)])]
-    return order
+    if not columns:
+        return []
+    arrays = [array for array, _ in columns]
+    identifiers = concatenate_identifiers(arrays)
+    rows = np.flatnonzero(identifiers.is_valid().to_numpy(zero_copy_only=False))
+    owners = np.concatenate([patients for _, patients in columns]).take(rows)
+    values = identifiers.drop_null()
+    keys = values.to_numpy() if values.type == pa.int64() else rank_identifiers(values)
+    order = sort_rows([owners, (keys - keys.min(initial=2**63 - 1)).view(np.uint64)])
+    owners = owners.take(order)
+    is_first = mark_changes(owners)
+    counts = (is_first | mark_changes(keys.take(order))).cumsum()
+    ranks = np.full(len(identifiers), -1)
+    ranks[rows.take(order)] = counts - np.maximum.accumulate(counts * is_first)
+    return _split_like(ranks, arrays)

@@ -1,6 +1,6 @@
 """The stored form of a snapshot: `manifest.json` and one file of arrays per segment.
 
-A segment holds whole patients in ascending order of their row count (snapshot_clustering.py breaks
+A segment holds whole patients in ascending order of their row count (clustering.py breaks
 the ties), and all row and patient numbers are local to it. A patient's rows are adjacent, in
 `_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers, then by
 the remaining columns. Every value is stored as an order-preserving code.
@@ -39,6 +39,14 @@ A projection copies rows, ordered by (partition, row number). For the projection
     P/starts      bitmap, per entry: set on a patient's first entry within the partition
     P/NAME        and P/NAME#..., per entry: as above, for each of the projection's columns
     P/patients#N  bitmap, per patient: who has an entry in partition N; only for the largest
+
+In a dataset of several tables, each table has a manifest within the dataset's. Its segment has the
+file, the patients and the seeds of the dataset's segment, which has no columns and counts the rows
+of all tables. So a table's row counts do not ascend, and may be 0. Its starts and ranks cover only
+the patients that have rows, for whom there are two more arrays:
+
+    #patients         bitmap, per patient: who has a row in the table
+    #patient_numbers  32 bits, per patient with a row: the patient's number
 """
 
 import hashlib
@@ -51,7 +59,9 @@ from riverbend.model.schema import Schema
 from riverbend.system.cores import count_cores
 from riverbend.system.files import hash_file
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+# Version 2 only adds to version 1.
+_READABLE_VERSIONS = (1, 2)
 MANIFEST_NAME = "manifest.json"
 ARRAY_ALIGNMENT = 64
 FILE_PADDING = 512
@@ -59,6 +69,8 @@ MAX_PLANE_COUNT = 3
 # The name suffix of the derived column that holds order_column as months since January 1970.
 MONTH_SUFFIX = ".month"
 _MAX_HASHING_THREADS = 32
+PATIENTS_NAME = "#patients"
+PATIENT_NUMBERS_NAME = "#patient_numbers"
 VALIDITY_SUFFIX = "#valid"
 SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
 NARROW_SUFFIXES = ("#base", "#differences")
@@ -75,8 +87,8 @@ class StoredColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     """The encoding of one column, which is the same in all segments and projections.
 
     Codes from 0 to value_count - 1 are values, and the code value_count is NULL. A text's code is
-    its index in dictionary. An identifier's is its dense rank within its patient. Any other
-    value's is its stored value less minimum. The privacy unit is not stored.
+    its index in dictionary. An identifier's is its dense rank among its patient's identifiers in
+    all tables. Any other value's is its stored value less minimum. The privacy unit is not stored.
     """
 
     name: str
@@ -95,7 +107,7 @@ class StoredColumn(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Projection(msgspec.Struct, frozen=True):
-    """A copy of some rows and columns, partitioned by the codes of one text column."""
+    """A copy of some rows and columns, partitioned by the codes of one text or integer column."""
 
     column: str
     # Ascending, disjoint and half-open ranges of codes. Rows with any other code are left out.
@@ -113,7 +125,7 @@ class StoredArray(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Segment(msgspec.Struct, frozen=True):
-    """One file of whole patients. It has at least one row."""
+    """One file of whole patients. It has at least one patient."""
 
     file_name: str
     size: int
@@ -123,7 +135,7 @@ class Segment(msgspec.Struct, frozen=True):
     arrays: dict[str, StoredArray]
 
 
-class Manifest(msgspec.Struct, frozen=True):
+class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """The content of `manifest.json`, whose SHA-256 is the snapshot's id."""
 
     format_version: int
@@ -132,6 +144,7 @@ class Manifest(msgspec.Struct, frozen=True):
     columns: tuple[StoredColumn, ...]
     projections: tuple[Projection, ...]
     segments: tuple[Segment, ...]
+    tables: "tuple[Manifest, ...]" = ()
 
 
 def get_bit_width(value_count: int) -> int:
@@ -157,7 +170,7 @@ def parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
         raise ValueError("the manifest's SHA-256 is not the snapshot id, its directory's name")
     try:
         version = msgspec.json.decode(content, type=_Version).format_version
-        if version != FORMAT_VERSION:
+        if version not in _READABLE_VERSIONS:
             raise ValueError(
                 f"the manifest has format version {version}, expected {FORMAT_VERSION}"
             )

@@ -3,17 +3,15 @@
 Both depend on the identifier alone, never on the other patients or on the column's Arrow type.
 """
 
-import hashlib
-from collections.abc import Iterable
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from riverbend.storage.arrow_columns import Array
+from riverbend.storage.arrow_columns import Array, pad_texts
+from riverbend.storage.sorting import rank_integers, sort_rows
 
 _INTEGER_PATTERN = r"^(0|-?[1-9][0-9]{0,18})$"
-_SERIAL_NUMBER_PATTERN = r"^[^0-9]*(?P<number>[0-9]{1,18})$"
+_SERIAL_NUMBER_PATTERN = r"^[^0-9]*(?P<number>[0-9]{1,19})$"
 
 
 def mix_bits(values: Array) -> Array:
@@ -25,10 +23,13 @@ def mix_bits(values: Array) -> Array:
     return mixed
 
 
-def hash_texts(texts: Iterable[str]) -> Array:
+def hash_texts(texts: pa.Array) -> Array:
     """Return a uint64 for each text, the same on every machine."""
-    digests = b"".join(hashlib.blake2b(text.encode(), digest_size=8).digest() for text in texts)
-    return np.frombuffer(digests, "<u8")
+    hashes = np.zeros(len(texts), np.uint64)
+    # From the last word, so that the zeros of the padding leave the hash at 0.
+    for words in pad_texts(texts).view("<u8").T[::-1]:
+        hashes = mix_bits(hashes + words)
+    return hashes
 
 
 def hash_identifiers(identifiers: pa.Array) -> Array:
@@ -37,14 +38,12 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     A serial number hashes alike with and without a prefix or zero padding, so that an export with
     P00042 for 42 gives the same snapshot. The hash never decides whether two patients are one.
     """
-    encoded = identifiers.cast(pa.string()).dictionary_encode()
+    if pa.types.is_integer(identifiers.type):
+        return mix_bits(np.abs(identifiers.to_numpy()).astype(np.uint64) + np.uint64(1))
+    encoded = identifiers.dictionary_encode()
     numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
-    keys = numbers.cast(pa.uint64()).fill_null(0).to_numpy().copy()
-    is_text = numbers.is_null()
-    texts = pc.utf8_lower(encoded.dictionary.filter(is_text)).to_pylist()
-    keys[is_text.to_numpy(zero_copy_only=False)] = hash_texts(texts)
-    hashes: Array = mix_bits(keys + np.uint64(1))[encoded.indices.to_numpy()]
-    return hashes
+    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(pc.utf8_lower(encoded.dictionary)))
+    return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
 
 
 def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
@@ -74,18 +73,9 @@ def rank_identifiers(identifiers: pa.Array) -> Array:
     is_integer = pc.match_substring_regex(texts, _INTEGER_PATTERN)
     # Among negative integers, a longer or greater text is a smaller value.
     is_negative = pc.and_(is_integer, pc.starts_with(texts, "-")).to_numpy(zero_copy_only=False)
-    sort_keys = pa.table({"length": pc.binary_length(texts), "text": texts})
-    order = pc.sort_indices(sort_keys, [("length", "ascending"), ("text", "ascending")]).to_numpy()
+    words = pad_texts(texts).view(">u8").astype(np.uint64).T
+    order = sort_rows([pc.binary_length(texts).to_numpy(), *words])
     order = np.concatenate([order[is_negative[order]][::-1], order[~is_negative[order]]])
     ranks = np.empty(len(order), np.int64)
     ranks[order] = np.arange(len(order))
     return ranks.take(np.asarray(encoded.indices))
-
-
-def rank_integers(values: Array) -> Array:
-    """Return the dense rank of each value, without a sort if values is already in order."""
-    if (values[1:] < values[:-1]).any():
-        return np.unique(values, return_inverse=True)[1]
-    ranks = np.zeros(len(values), np.int64)
-    np.cumsum(values[1:] != values[:-1], out=ranks[1:])
-    return ranks

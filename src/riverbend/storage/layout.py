@@ -1,12 +1,12 @@
 """Chooses the column encodings and projections of a snapshot from its schema."""
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
-from riverbend.engine.scalars.arrays import to_months
 from riverbend.model.schema import Column, Index, Schema
 from riverbend.storage.format import (
     MONTH_SUFFIX,
@@ -14,6 +14,7 @@ from riverbend.storage.format import (
     StoredColumn,
     get_plane_count,
 )
+from riverbend.storage.months import to_months
 
 # The most values that leave room for the NULL code in 8 and in 16 bits.
 _MAX_MONTH_COUNT = 255
@@ -28,21 +29,35 @@ class Layout:
     # By name, in schema order, without the privacy unit and with the derived month last.
     columns: dict[str, StoredColumn]
     projections: tuple[Projection, ...]
+    tables: "tuple[Layout, ...]" = ()
+
+    def list_tables(self) -> "tuple[Layout, ...]":
+        """Return the layout of each of the dataset's tables."""
+        return self.tables or (self,)
 
 
 def plan_layout(
-    schema: Schema, open_text_values: Mapping[str, Iterable[str]], patient_row_bound: int
+    schema: Schema, distinct_values: Sequence[Mapping[str, Collection[Any]]], identifier_bound: int
 ) -> Layout:
-    """Return the layout for data in which no patient has more than patient_row_bound rows.
+    """Return the layout for data in which no patient has more than identifier_bound identifiers.
 
-    open_text_values holds the values of each text column for which the schema lists none.
+    distinct_values holds, by table, the values of each open text column and indexed integer column.
     """
-    identifier_count = len(list_ranked_identifiers(schema))
-    rank_count = max(_MIN_IDENTIFIER_VALUE_COUNT, patient_row_bound * identifier_count)
+    rank_count = max(_MIN_IDENTIFIER_VALUE_COUNT, identifier_bound)
+    tables = tuple(
+        _plan_table(table, values, rank_count)
+        for table, values in zip(schema.list_tables(), distinct_values, strict=True)
+    )
+    return Layout(schema, {}, (), tables) if schema.tables else tables[0]
+
+
+def _plan_table(
+    schema: Schema, distinct_values: Mapping[str, Collection[Any]], rank_count: int
+) -> Layout:
     columns = {}
     for column in schema.columns:
         if column.type == "text":
-            dictionary = tuple(sorted(column.values or open_text_values[column.name]))
+            dictionary = tuple(sorted(column.values or distinct_values[column.name]))
             columns[column.name] = _plan_column(column.name, column, 0, len(dictionary), dictionary)
         elif column.type != "identifier":
             value_count = column.maximum - column.minimum + 1
@@ -54,7 +69,10 @@ def plan_layout(
         if last - first < _MAX_MONTH_COUNT:
             name = column.name + MONTH_SUFFIX
             columns[name] = _plan_column(name, column, first, last - first + 1)
-    projections = (_plan_projection(schema, index, columns) for index in schema.indexes)
+    projections = (
+        _plan_projection(schema, index, columns, distinct_values.get(index.column, ()))
+        for index in schema.indexes
+    )
     return Layout(schema, columns, tuple(item for item in projections if item.partitions))
 
 
@@ -82,7 +100,9 @@ def _plan_column(
     )
 
 
-def _plan_projection(schema: Schema, index: Index, columns: dict[str, StoredColumn]) -> Projection:
+def _plan_projection(
+    schema: Schema, index: Index, columns: dict[str, StoredColumn], values: Collection[Any]
+) -> Projection:
     partitions, start = [], 0
     keys = (text[: index.prefix_length or None] for text in columns[index.column].dictionary)
     indexed_keys = set(index.values)
@@ -91,6 +111,10 @@ def _plan_projection(schema: Schema, index: Index, columns: dict[str, StoredColu
         if not indexed_keys or key in indexed_keys:
             partitions.append((start, end))
         start = end
+    if schema.get_column(index.column).type == "integer":
+        integers = indexed_keys.intersection(values) if indexed_keys else values
+        codes = sorted(int(value) - columns[index.column].minimum for value in integers)
+        partitions = [(code, code + 1) for code in codes]
     if index.columns is None:
         identifiers = list_ranked_identifiers(schema)
         names = [name for name in columns if name not in identifiers]

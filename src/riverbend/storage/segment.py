@@ -2,41 +2,40 @@
 
 import hashlib
 import os
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
 import numpy as np
 
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.clustering import assign_partitions, order_patients
-from riverbend.storage.encoding import PatientBlock
+from riverbend.storage.clustering import IndexedRows, index_rows, order_patients
+from riverbend.storage.column_arrays import build_column_arrays
+from riverbend.storage.encoding import PatientBlock, TableBlock
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
-    NARROW_SUFFIXES,
+    PATIENT_NUMBERS_NAME,
+    PATIENTS_NAME,
     SPARSE_SUFFIXES,
-    VALIDITY_SUFFIX,
     Projection,
     Segment,
     StoredArray,
-    StoredColumn,
 )
-from riverbend.storage.layout import Layout, list_ranked_identifiers
+from riverbend.storage.layout import Layout
 from riverbend.storage.snapshot import compute_ordinals
+from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
+from riverbend.system.threads import ThreadPool
 
 # A projection's largest partitions get a bitmap of their patients, if they have this many entries
 # per patient. For the others, deriving it from the row numbers is as fast.
 _MAX_PATIENT_BITMAP_COUNT = 32
 _MIN_ENTRIES_PER_PATIENT = 1 / 32
-# An array is stored sparsely if that saves this share of it, and this much for each of the
-# segment's rows. Smaller savings are not worth the time that expanding it takes.
-_MIN_SPARSE_SAVED_SHARE = 1 / 3
-_MIN_SPARSE_SAVED_BYTES = 0.5
-_DEFAULT_SAMPLE_SIZE = 4096
 # Linux caches a file in huge pages, which scans read faster, only where one write covers a page.
 _HUGE_PAGE_BYTES = 2 << 20
 
@@ -49,185 +48,230 @@ class WrittenSegment:
     max_patient_row_count: int
     increasing_identifiers: frozenset[str]
     unique_identifiers: frozenset[str]
+    tables: "tuple[WrittenSegment, ...]" = ()
 
 
 class _ArrayWriter:
-    """Appends aligned arrays to a file, and keeps their positions and the file's hash."""
+    """Appends aligned arrays to a file, and keeps the file's hash."""
 
-    def __init__(self, file: BinaryIO, row_count: int) -> None:
+    def __init__(self, file: BinaryIO) -> None:
         self._file = file
-        self._row_count = row_count
-        self._pending = bytearray()
+        self._page = np.empty(_HUGE_PAGE_BYTES, np.uint8)
         self.digest = hashlib.sha256()
-        self.arrays: dict[str, StoredArray] = {}
         self.size = 0
 
-    def write_bytes(self, content: bytes | memoryview) -> None:
-        """Append content. The caller ends with write_remainder."""
-        self._pending += content
-        if byte_count := len(self._pending) // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES:
-            self._file.write(memoryview(self._pending)[:byte_count])
-            self._pending = self._pending[byte_count:]
-        self.digest.update(content)
-        self.size += len(content)
+    def write_arrays(self, arrays: dict[str, Array]) -> dict[str, StoredArray]:
+        """Return their positions. A Boolean array is a bitmap, and a repeated one is shared."""
+        positions: dict[int, StoredArray] = {}
+        for values in arrays.values():
+            if id(values) not in positions:
+                is_bitmap = values.dtype == bool
+                bit_width = 1 if is_bitmap else 8 * values.itemsize
+                positions[id(values)] = StoredArray(self.size, len(values), bit_width)
+                content = np.packbits(values, bitorder="little") if is_bitmap else values
+                self._append_bytes(content.view(np.uint8))
+                self._append_bytes(np.zeros(-self.size % ARRAY_ALIGNMENT, np.uint8))
+        return {name: positions[id(values)] for name, values in arrays.items()}
 
-    def write_remainder(self) -> None:
-        """Write the bytes that do not fill a huge page."""
-        self._file.write(self._pending)
+    def finish_file(self) -> None:
+        """Write the padding and the bytes that do not fill a huge page, and sync the file."""
+        self._append_bytes(np.zeros(FILE_PADDING, np.uint8))
+        self._write_bytes(self._page[: self.size % _HUGE_PAGE_BYTES])
+        self._file.flush()
+        os.fsync(self._file.fileno())
 
-    def write_array(self, name: str, values: Array) -> None:
-        """Write values, as a bitmap if they are Boolean."""
-        is_bitmap = values.dtype == bool
-        bit_width = 1 if is_bitmap else 8 * values.itemsize
-        self.arrays[name] = StoredArray(self.size, len(values), bit_width)
-        content = np.packbits(values, bitorder="little") if is_bitmap else values
-        self.write_bytes(content.view(np.uint8).data)
-        self.write_bytes(bytes(-self.size % ARRAY_ALIGNMENT))
+    def _append_bytes(self, content: Array) -> None:
+        while len(content):
+            target = self._page[self.size % _HUGE_PAGE_BYTES :][: len(content)]
+            target[:], content = content[: len(target)], content[len(target) :]
+            self.size += len(target)
+            if not self.size % _HUGE_PAGE_BYTES:
+                self._write_bytes(self._page)
 
-    def write_codes(self, prefix: str, column: StoredColumn, codes: Array) -> None:
-        """Write the arrays of one column of the segment or, with its prefix, of a projection."""
-        for bit in range(column.plane_count):
-            self.write_array(f"{prefix}{column.name}#{bit}", codes & (1 << bit) != 0)
-        if column.has_validity:
-            self.write_array(prefix + column.name + VALIDITY_SUFFIX, codes < column.value_count)
-        name = prefix + column.name
-        if not (
-            column.plane_count
-            or self._write_sparse(name, column, codes)
-            or self._write_narrow(name, codes)
-        ):
-            self.write_array(name, codes)
-
-    def _write_narrow(self, name: str, codes: Array) -> bool:
-        """Write codes at half their width if their range allows it, and return whether it does."""
-        if codes.itemsize == 1 or not len(codes) or np.ptp(codes) >> 4 * codes.itemsize:
-            return False
-        base_name, differences_name = (name + suffix for suffix in NARROW_SUFFIXES)
-        base = codes.min(keepdims=True)
-        self.write_array(base_name, base)
-        self.write_array(differences_name, (codes - base).astype(f"<u{codes.itemsize // 2}"))
-        return True
-
-    def _write_sparse(self, name: str, column: StoredColumn, codes: Array) -> bool:
-        """Write codes sparsely if that saves enough, and return whether it does."""
-        if not len(codes):
-            return False
-        sample = codes[:: len(codes) // _DEFAULT_SAMPLE_SIZE + 1]
-        distinct_codes, counts = np.unique(sample, return_counts=True)
-        default = distinct_codes[counts.argmax()]
-        present = codes != default
-        shares_validity = column.has_validity and default == column.value_count
-        saved_bytes = (len(codes) - np.count_nonzero(present)) * codes.itemsize
-        saved_bytes -= len(codes) * (1 if shares_validity else 3) // 16
-        if saved_bytes < max(
-            _MIN_SPARSE_SAVED_SHARE * codes.nbytes, _MIN_SPARSE_SAVED_BYTES * self._row_count
-        ):
-            return False
-        present_name, ranks_name, values_name = (name + suffix for suffix in SPARSE_SUFFIXES)
-        if shares_validity:
-            self.arrays[present_name] = self.arrays[name + VALIDITY_SUFFIX]
-        else:
-            self.write_array(present_name, present)
-        indexes = np.flatnonzero(present)
-        self.write_array(ranks_name, compute_ranks(indexes, len(codes)))
-        self.write_array(values_name, np.append(codes.take(indexes), default))
-        return True
+    def _write_bytes(self, content: Array) -> None:
+        self.digest.update(content.data)
+        self._file.write(content.data)
 
 
-def write_segment(path: Path, layout: Layout, blocks: list[PatientBlock]) -> WrittenSegment:
-    """Write and sync the file at path. It consumes the codes of blocks, to bound its memory."""
-    row_counts = np.concatenate([block.row_counts for block in blocks])
-    hashes = np.concatenate([block.hashes for block in blocks])
-    codes = {
-        name: np.concatenate([block.codes.pop(name) for block in blocks]) for name in layout.columns
-    }
-    patient_order = order_patients(layout, codes, row_counts, hashes)
-    source_offsets = (row_counts.cumsum() - row_counts)[patient_order]
-    row_counts = row_counts[patient_order]
-    offsets = np.append(0, row_counts.cumsum())
-    row_order = np.repeat(source_offsets - offsets[:-1], row_counts)
-    row_order += np.arange(len(row_order))
-    for name in codes:
-        codes[name] = codes[name].take(row_order)
-    del row_order
-    patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts)
-    with path.open("wb") as file:
-        writer = _ArrayWriter(file, len(patients))
-        writer.write_array("offsets", offsets.astype("<u4"))
-        writer.write_array("seeds", (hashes[patient_order] >> np.uint64(48)).astype("<u2"))
-        writer.write_array("ranks", compute_ranks(offsets, len(patients)))
-        writer.write_array("starts", _mark_changes(patients))
-        for name, column in layout.columns.items():
-            is_required = name not in list_ranked_identifiers(layout.schema) or column.has_nulls
-            if is_required or not np.array_equal(codes[name], compute_ordinals(offsets)):
-                writer.write_codes("", column, codes[name])
-        _write_trees(writer, layout, codes)
-        for projection in layout.projections:
-            _write_projection(writer, layout, projection, codes, patients)
-        writer.write_bytes(bytes(FILE_PADDING))
-        writer.write_remainder()
-        file.flush()
-        os.fsync(file.fileno())
-    sha256 = writer.digest.hexdigest()
-    return WrittenSegment(
-        Segment(path.name, writer.size, sha256, len(patients), len(row_counts), writer.arrays),
-        int(row_counts[-1]),
-        frozenset.intersection(*(block.increasing_identifiers for block in blocks)),
-        frozenset.intersection(*(block.unique_identifiers for block in blocks)),
-    )
+class _TableBuilder:
+    """Builds the arrays of one table of a segment."""
 
+    def __init__(self, layout: Layout, blocks: list[TableBlock], pool: ThreadPool) -> None:
+        """Take the codes out of blocks, to bound the memory."""
+        self._layout = layout
+        self._pool = pool
+        self.row_counts = np.concatenate([block.row_counts for block in blocks])
+        self.increasing_identifiers = frozenset.intersection(
+            *(b.increasing_identifiers for b in blocks)
+        )
+        self.unique_identifiers = frozenset.intersection(*(b.unique_identifiers for b in blocks))
+        self.codes = {
+            name: np.concatenate([block.codes.pop(name) for block in blocks])
+            for name in layout.columns
+        }
+        self.indexes = list(
+            pool.run_tasks(
+                partial(index_rows, projection, self.codes[projection.column], self.row_counts)
+                for projection in layout.projections
+            )
+        )
 
-def _mark_changes(values: Array) -> Array:
-    is_changed = np.ones(len(values), bool)
-    np.not_equal(values[1:], values[:-1], out=is_changed[1:])
-    return is_changed
+    def build_arrays(self, patient_order: Array, is_only_table: bool) -> Iterator[dict[str, Array]]:
+        """Yield the table's arrays, a few at a time."""
+        first_rows = (self.row_counts.cumsum() - self.row_counts).take(patient_order)
+        row_counts = self.row_counts.take(patient_order)
+        boundaries = _build_boundaries(row_counts)
+        numbers = np.flatnonzero(row_counts).astype("<u4")
+        if not is_only_table:
+            boundaries |= {PATIENTS_NAME: row_counts > 0, PATIENT_NUMBERS_NAME: numbers}
+        yield boundaries
+        offsets = boundaries["offsets"]
+        starts = offsets.take(numbers)
+        row_order = _expand_runs(first_rows.take(numbers) - starts, starts, offsets[-1], 1)
+        patients = _expand_runs(numbers.view(np.int32), starts, offsets[-1], 0)
 
+        def reorder_column(name: str) -> dict[str, Array]:
+            self.codes[name] = self.codes[name].take(row_order)
+            return {}
 
-def _write_trees(writer: _ArrayWriter, layout: Layout, codes: dict[str, Array]) -> None:
-    """Write a wavelet tree for each array of numbers or dates of up to 16 bits.
+        projections = self._layout.projections
+        tasks: list[Callable[[], dict[str, Array]]] = [
+            partial(_build_entries, projection, index, row_order, patients, len(row_counts))
+            for projection, index in zip(projections, self.indexes, strict=True)
+        ]
+        tasks += [partial(reorder_column, name) for name in self.codes]
+        entries = {name: a for arrays in self._pool.run_tasks(tasks) for name, a in arrays.items()}
+        tasks = [
+            partial(self._build_column, name, offsets if is_only_table else None)
+            for name in self.codes
+        ]
+        for projection in projections:
+            rows = entries[f"{projection.column}/rows"].astype(np.intp)
+            tasks += [
+                partial(self._copy_column, projection, name, rows) for name in projection.columns
+            ]
+        yield entries
+        yield from self._pool.run_tasks(tasks)
+        self.codes.clear()
 
-    Text is rarely tested for a range, and a sparse array already takes few bits per row.
-    """
-    for column in layout.schema.columns:
-        name = column.name
+    def _build_column(self, name: str, offsets: Array | None) -> dict[str, Array]:
+        """If offsets is given, an identifier that equals the rows' ordinals is left out."""
+        stored, codes = self._layout.columns[name], self.codes[name]
+        column_type = self._layout.schema.get_column(name.removesuffix(MONTH_SUFFIX)).type
         if (
-            column.type in ("text", "identifier")
-            or layout.columns[name].plane_count
-            or codes[name].itemsize > 2
-            or name + SPARSE_SUFFIXES[0] in writer.arrays
+            offsets is not None
+            and name in self.increasing_identifiers
+            and not stored.has_nulls
+            and np.array_equal(codes, compute_ordinals(offsets))
         ):
-            continue
-        for suffix, values in build_tree(codes[name]).items():
-            writer.write_array(name + suffix, values)
-        if (months := codes.get(name + MONTH_SUFFIX)) is not None:
-            leaves = find_coarse_leaves(codes[name], months)
-            writer.write_array(name + MONTH_SUFFIX + LEAVES_SUFFIX, leaves)
+            return {}
+        arrays = build_column_arrays(stored, codes, len(codes))
+        # Text is rarely tested for a range, and a sparse array already takes few bits per row.
+        if len(codes) and not (
+            column_type in ("text", "identifier")
+            or name.endswith(MONTH_SUFFIX)
+            or stored.plane_count
+            or codes.itemsize > 2
+            or SPARSE_SUFFIXES[0] in arrays
+        ):
+            arrays |= build_tree(codes)
+            if (months := self.codes.get(name + MONTH_SUFFIX)) is not None:
+                arrays[MONTH_SUFFIX + LEAVES_SUFFIX] = find_coarse_leaves(codes, months)
+        return {name + suffix: values for suffix, values in arrays.items()}
+
+    def _copy_column(self, projection: Projection, name: str, rows: Array) -> dict[str, Array]:
+        codes = self.codes[name]
+        arrays = build_column_arrays(self._layout.columns[name], codes.take(rows), len(codes))
+        return {f"{projection.column}/{name}{suffix}": values for suffix, values in arrays.items()}
 
 
-def _write_projection(
-    writer: _ArrayWriter,
-    layout: Layout,
+def write_segment(
+    path: Path, layout: Layout, blocks: list[PatientBlock], pool: ThreadPool
+) -> WrittenSegment:
+    """Write and sync the file at path. It consumes the codes of blocks."""
+    tables = [
+        _TableBuilder(table, [block.tables[index] for block in blocks], pool)
+        for index, table in enumerate(layout.list_tables())
+    ]
+    row_counts = np.sum([table.row_counts for table in tables], axis=0)
+    hashes = np.concatenate([block.hashes for block in blocks])
+    indexes = [index for table in tables for index in table.indexes]
+    order = order_patients(
+        row_counts, indexes, tables[0].codes.get(layout.schema.order_column), hashes
+    )
+    with path.open("wb") as file:
+        writer = _ArrayWriter(file)
+        seeds = writer.write_arrays({"seeds": (hashes.take(order) >> np.uint64(48)).astype("<u2")})
+        totals = writer.write_arrays(
+            _build_boundaries(row_counts.take(order)) if layout.tables else {}
+        )
+        positions: list[dict[str, StoredArray]] = [{} for _ in tables]
+        for table, table_positions in zip(tables, positions, strict=True):
+            for arrays in table.build_arrays(order, not layout.tables):
+                table_positions |= writer.write_arrays(arrays)
+        writer.finish_file()
+
+    def describe_segment(counts: Array, arrays: dict[str, StoredArray]) -> tuple[Segment, int]:
+        sha256, row_count = writer.digest.hexdigest(), int(counts.sum())
+        segment = Segment(path.name, writer.size, sha256, row_count, len(counts), seeds | arrays)
+        return segment, int(counts.max())
+
+    written = tuple(
+        WrittenSegment(
+            *describe_segment(table.row_counts, arrays),
+            # The engine reads an increasing identifier as the row number, which is per table.
+            frozenset() if layout.tables else table.increasing_identifiers,
+            table.unique_identifiers,
+        )
+        for table, arrays in zip(tables, positions, strict=True)
+    )
+    if layout.tables:
+        return WrittenSegment(
+            *describe_segment(row_counts, totals), frozenset(), frozenset(), written
+        )
+    return written[0]
+
+
+def _build_boundaries(row_counts: Array) -> dict[str, Array]:
+    offsets = np.append(0, row_counts.cumsum())
+    first_rows = offsets[:-1][row_counts > 0]
+    starts = np.zeros(offsets[-1], bool)
+    starts[first_rows] = True
+    ranks = compute_ranks(first_rows, len(starts))
+    return {"offsets": offsets.astype("<u4"), "ranks": ranks, "starts": starts}
+
+
+def _expand_runs(values: Array, starts: Array, length: int, step: int) -> Array:
+    """Return, for each index, the value of its run plus index * step.
+
+    Unlike numpy.repeat, this releases the interpreter lock.
+    """
+    differences = np.full(length, step, values.dtype)
+    differences[starts] = np.diff(values, prepend=step) + step
+    return differences.cumsum(dtype=values.dtype, out=differences)
+
+
+def _build_entries(
     projection: Projection,
-    codes: dict[str, Array],
+    index: IndexedRows,
+    row_order: Array,
     patients: Array,
-) -> None:
-    partition_count = len(projection.partitions)
-    # NumPy's stable sort is a radix sort for their narrow type. Omitted rows sort last.
-    partitions = assign_partitions(layout, projection, codes[projection.column])
-    offsets = np.append(0, np.bincount(partitions, minlength=partition_count + 1)[:-1].cumsum())
-    rows = np.argsort(partitions, kind="stable")[: offsets[-1]]
+    patient_count: int,
+) -> dict[str, Array]:
+    """Return a projection's arrays, other than those of its columns."""
+    offsets = np.append(0, index.sizes.cumsum())
+    partitions = index.partitions.take(row_order)
+    if offsets[-1] == len(partitions):
+        rows = sort_rows([partitions])
+    else:
+        rows = np.flatnonzero(partitions < len(index.sizes))
+        rows = rows.take(sort_rows([partitions.take(rows)]))
     entry_patients = patients.take(rows)
-    starts = _mark_changes(entry_patients)
+    starts = mark_changes(entry_patients)
     starts[offsets[offsets < len(rows)]] = True
-    prefix = f"{projection.column}/"
-    writer.write_array(prefix + "offsets", offsets.astype("<u4"))
-    writer.write_array(prefix + "rows", rows.astype("<u4"))
-    writer.write_array(prefix + "starts", starts)
-    for name in projection.columns:
-        writer.write_codes(prefix, layout.columns[name], codes[name].take(rows))
-    entry_counts, patient_count = np.diff(offsets), patients[-1] + 1
-    for partition in np.argsort(-entry_counts, kind="stable")[:_MAX_PATIENT_BITMAP_COUNT]:
-        if entry_counts[partition] >= _MIN_ENTRIES_PER_PATIENT * patient_count:
-            has_entry = np.zeros(patient_count, bool)
+    arrays = {"offsets": offsets.astype("<u4"), "rows": rows.astype("<u4"), "starts": starts}
+    for partition in np.argsort(-index.sizes, kind="stable")[:_MAX_PATIENT_BITMAP_COUNT]:
+        if index.sizes[partition] >= _MIN_ENTRIES_PER_PATIENT * patient_count:
+            has_entry = arrays[f"patients#{partition}"] = np.zeros(patient_count, bool)
             has_entry[entry_patients[offsets[partition] : offsets[partition + 1]]] = True
-            writer.write_array(f"{prefix}patients#{partition}", has_entry)
+    return {f"{projection.column}/{name}": values for name, values in arrays.items()}

@@ -3,9 +3,10 @@
 import contextlib
 import functools
 import hashlib
+import itertools
 import mmap
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -26,7 +27,7 @@ from riverbend.storage.format import (
     parse_manifest,
     verify_segment_hashes,
 )
-from riverbend.storage.validation import validate_arrays, validate_manifest
+from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals
 
 if TYPE_CHECKING:
     import pyarrow
@@ -41,17 +42,23 @@ def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
     return np.arange(starts[-1], dtype=np.int32) - np.repeat(starts[:-1], np.diff(starts))
 
 
+def _map_file(path: Path) -> mmap.mmap:
+    try:
+        with path.open("rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    except (OSError, ValueError) as error:
+        raise SnapshotError(f"cannot map {path}: {error}") from None
+
+
 class MappedSegment:
     """One segment's file, mapped into memory."""
 
-    def __init__(self, directory: Path, description: Segment) -> None:
+    def __init__(
+        self, directory: Path, description: Segment, mapping: mmap.mmap | None = None
+    ) -> None:
         self.description = description
         self.path = directory / description.file_name
-        try:
-            with self.path.open("rb") as file:
-                self.mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        except (OSError, ValueError) as error:
-            raise SnapshotError(f"cannot map {self.path}: {error}") from None
+        self.mapping = _map_file(self.path) if mapping is None else mapping
         if len(self.mapping) != description.size:
             raise SnapshotError(
                 f"{self.path} has {len(self.mapping)} bytes, expected {description.size}"
@@ -100,17 +107,35 @@ class MappedSegment:
 
 
 class Snapshot:
-    """An immutable version of one dataset."""
+    """An immutable version of one dataset, or one of its several tables."""
 
-    def __init__(self, directory: Path, snapshot_id: str, manifest: Manifest) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        snapshot_id: str,
+        manifest: Manifest,
+        mappings: Sequence[mmap.mmap] = (),
+    ) -> None:
         self.directory = directory
         self.id = snapshot_id
         self.manifest = manifest
         self.schema = manifest.schema
         self.columns = {column.name: column for column in manifest.columns}
-        self.segments = [MappedSegment(directory, segment) for segment in manifest.segments]
+        self.segments = [
+            MappedSegment(directory, *pair)
+            for pair in itertools.zip_longest(manifest.segments, mappings)
+        ]
         self.row_count = sum(segment.row_count for segment in manifest.segments)
         self.patient_count = sum(segment.patient_count for segment in manifest.segments)
+        mappings = [segment.mapping for segment in self.segments]
+        self._tables = {
+            table.schema.table: Snapshot(directory, snapshot_id, table, mappings)
+            for table in manifest.tables
+        }
+
+    def get_table(self, name: str) -> "Snapshot":
+        """Return the table called name. The only table of a dataset is the dataset itself."""
+        return self._tables.get(self.schema.get_table(name).table, self)
 
     @functools.cached_property
     def row_digest(self) -> bytes:
@@ -121,8 +146,11 @@ class Snapshot:
     def verify(self) -> None:
         """Raise SnapshotError unless every file has its SHA-256 and is consistent with itself."""
         verify_segment_hashes(self.directory, self.manifest)
-        for segment in self.segments:
-            validate_arrays(self.manifest, segment)
+        for table in (self, *self._tables.values()):
+            for segment in table.segments:
+                validate_arrays(table.manifest, segment)
+        for index, segment in enumerate(self.segments if self._tables else ()):
+            validate_row_totals(segment, [table.segments[index] for table in self._tables.values()])
 
     def prefault(self) -> None:
         """Map every page now, so that the first execution takes no page faults.

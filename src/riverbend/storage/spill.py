@@ -1,90 +1,148 @@
-"""Groups rows by patient through a temporary file, for input that is larger than memory."""
+"""Groups rows by patient through a temporary file, for input that is larger than memory.
 
-import itertools
+The file holds runs of fixed-size records, each run in the order of its buckets. A patient's bucket
+follows from a hash of the privacy unit.
+"""
+
+import functools
+import os
+import threading
 from collections.abc import Iterable, Iterator
-from typing import IO
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from riverbend.model.schema import Schema
-from riverbend.storage.arrow_columns import get_arrow_type
+from riverbend.storage.arrow_columns import Array, pad_texts, trim_texts
 from riverbend.storage.identifiers import hash_identifiers
-from riverbend.system.errors import InvalidRequestError
+from riverbend.storage.sorting import sort_rows
+from riverbend.storage.values import EncodedRows, ValueEncoder, concatenate_identifiers
+from riverbend.system.threads import ThreadPool
 
-BUCKET_COUNT = 256
+BUCKET_COUNT = 1 << 12
 RUN_ROW_COUNT = 1 << 20
-MAX_DICTIONARY_SIZE = 250_000
 # Rows are also counted in this many finer hash slots, which bounds the largest patient.
 _SLOT_COUNT = 1 << 18
+_NULL_INTEGER = -(2**63)
+
+
+class _Run(NamedTuple):
+    record_type: np.dtype[Any]
+    # By bucket and for one more, the position of its first record in the file.
+    byte_offsets: Array
 
 
 class RowSpill:
-    """Rows in buckets, by a hash of the privacy unit, with what a layout must know about them."""
+    """The rows of one table, with what a layout must know about them."""
 
-    def __init__(self, file: IO[bytes], schema: Schema, batches: Iterable[pa.RecordBatch]) -> None:
-        """Write all of batches to file, which is empty and seekable."""
-        self._schema = schema
-        self._arrow_schema = pa.schema(
-            pa.field(column.name, get_arrow_type(column), column.nullable)
-            for column in schema.columns
-        )
-        self.open_text_values: dict[str, set[str]] = {
-            column.name: set()
-            for column in schema.columns
-            if column.type == "text" and not column.values
-        }
-        self._slot_row_counts = np.zeros(_SLOT_COUNT, np.int64)
-        # By bucket, the numbers of its batches in the file.
-        self._batch_numbers: list[list[int]] = [[] for _ in range(BUCKET_COUNT)]
-        self._batch_counter = itertools.count()
-        options = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
-        with pa.ipc.new_file(file, self._arrow_schema, options=options) as writer:
-            for run in self._collect_runs(batches):
-                self._write_run(writer, run)
-        read_options = pa.ipc.IpcReadOptions(use_threads=False)
-        self._reader = pa.ipc.open_file(file, options=read_options)
-        self.bucket_row_counts = self._slot_row_counts.reshape(BUCKET_COUNT, -1).sum(axis=1)
-        self.patient_row_bound = int(self._slot_row_counts.max())
+    def __init__(
+        self, file: IO[bytes], schema: Schema, batches: Iterable[pa.RecordBatch], pool: ThreadPool
+    ) -> None:
+        """Write all of batches to file, which is empty."""
+        self.encoder = ValueEncoder(schema)
+        self.slot_row_counts = np.zeros(_SLOT_COUNT, np.int64)
+        self._descriptor = file.fileno()
+        self._lock = threading.Lock()
+        self._byte_count = 0
+        tasks = (functools.partial(self._write_run, run) for run in _collect_runs(batches))
+        self._runs = list(pool.run_tasks(tasks))
+        self.bucket_row_counts = self.slot_row_counts.reshape(BUCKET_COUNT, -1).sum(axis=1)
 
-    def read_buckets(self, buckets: list[int]) -> pa.RecordBatch:
-        """Return every row of buckets, at least one of which is not empty."""
-        numbers = sorted(number for bucket in buckets for number in self._batch_numbers[bucket])
-        return pa.concat_batches([self._reader.get_batch(number) for number in numbers])
+    def read_buckets(self, buckets: range) -> EncodedRows:
+        """Return every row of buckets."""
+        extents: dict[np.dtype[Any], list[tuple[int, int]]] = {}
+        for record_type, byte_offsets in self._runs:
+            start, end = byte_offsets.item(buckets.start), byte_offsets.item(buckets.stop)
+            if start < end:
+                extents.setdefault(record_type, []).append((start, end))
+        parts = [
+            _unpack_records(self._read_extents(item).view(key)) for key, item in extents.items()
+        ]
+        if not parts:
+            columns = {column.name: pa.nulls(0) for column in self.encoder.schema.columns}
+            return self.encoder.encode_batch(pa.record_batch(columns))
+        return _concatenate_rows(parts)
 
-    def _collect_runs(self, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-        pending, row_count = [], 0
-        for batch in batches:
-            for start in range(0, batch.num_rows, RUN_ROW_COUNT):
-                pending.append(self._prepare_batch(batch.slice(start, RUN_ROW_COUNT)))
-                row_count += pending[-1].num_rows
-                if row_count >= RUN_ROW_COUNT:
-                    run, pending, row_count = pa.concat_batches(pending), [], 0
-                    yield run
-        if pending:
-            yield pa.concat_batches(pending)
+    def _read_extents(self, extents: list[tuple[int, int]]) -> Array:
+        content = np.empty(sum(end - start for start, end in extents), np.uint8)
+        remainder = content.data
+        for start, end in extents:
+            if os.preadv(self._descriptor, [remainder[: end - start]], start) != end - start:
+                raise OSError("the temporary file of rows is truncated")
+            remainder = remainder[end - start :]
+        return content
 
-    def _prepare_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        arrays = [batch[field.name].cast(field.type) for field in self._arrow_schema]
-        batch = pa.RecordBatch.from_arrays(arrays, schema=self._arrow_schema)
-        for column in self._schema.columns:
-            if batch[column.name].null_count and not column.nullable:
-                raise InvalidRequestError(f"column {column.name} has a NULL, but is not nullable")
-        for name, values in self.open_text_values.items():
-            values.update(batch[name].unique().drop_null().to_pylist())
-            if len(values) > MAX_DICTIONARY_SIZE:
-                raise InvalidRequestError(
-                    f"text column {name} has more than {MAX_DICTIONARY_SIZE} distinct values; "
-                    "declare it as an identifier, or leave it out of the schema"
-                )
-        return batch
+    def _write_run(self, batches: list[pa.RecordBatch]) -> _Run:
+        rows = _concatenate_rows(list(map(self.encoder.encode_batch, batches)))
+        batches.clear()
+        hashes = hash_identifiers(rows.identifiers[self.encoder.schema.privacy_unit])
+        slots = hashes.view(np.int64) & (_SLOT_COUNT - 1)
+        records = _pack_records(rows, sort_rows([slots]))
+        row_counts = np.bincount(slots, minlength=_SLOT_COUNT)
+        with self._lock:
+            self.slot_row_counts += row_counts
+            start = self._byte_count
+            self._byte_count += records.nbytes
+        content, written_count = records.view(np.uint8).data, 0
+        while written_count < len(content):
+            written_count += os.pwrite(
+                self._descriptor, content[written_count:], start + written_count
+            )
+        offsets = np.append(0, row_counts.reshape(BUCKET_COUNT, -1).sum(axis=1).cumsum())
+        return _Run(records.dtype, start + offsets * records.itemsize)
 
-    def _write_run(self, writer: pa.ipc.RecordBatchFileWriter, run: pa.RecordBatch) -> None:
-        slots = (hash_identifiers(run[self._schema.privacy_unit]) % _SLOT_COUNT).astype(np.intp)
-        np.add.at(self._slot_row_counts, slots, 1)
-        buckets = (slots // (_SLOT_COUNT // BUCKET_COUNT)).astype(np.uint16)
-        order = np.argsort(buckets, kind="stable")
-        for bucket, rows in enumerate(np.split(order, np.bincount(buckets).cumsum()[:-1])):
-            if len(rows):
-                writer.write_batch(run.take(rows))
-                self._batch_numbers[bucket].append(next(self._batch_counter))
+
+def _collect_runs(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
+    pending, row_count = [], 0
+    for batch in batches:
+        for start in range(0, batch.num_rows, RUN_ROW_COUNT):
+            pending.append(batch.slice(start, RUN_ROW_COUNT))
+            row_count += pending[-1].num_rows
+            if row_count >= RUN_ROW_COUNT * 3 // 4:
+                yield pending
+                pending, row_count = [], 0
+    if pending:
+        yield pending
+
+
+def _concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
+    if len(parts) == 1:
+        return parts[0]
+    return EncodedRows(
+        {
+            name: concatenate_identifiers([part.identifiers[name] for part in parts])
+            for name in parts[0].identifiers
+        },
+        {name: np.concatenate([part.codes[name] for part in parts]) for name in parts[0].codes},
+    )
+
+
+def _pack_records(rows: EncodedRows, order: Array) -> Array:
+    """Return rows in order. A code is unsigned, and an identifier is signed or padded text."""
+    fields = dict(rows.codes)
+    for name, array in rows.identifiers.items():
+        if array.type == pa.int64() and pc.min(array).as_py() != _NULL_INTEGER:
+            fields[name] = array.fill_null(_NULL_INTEGER).to_numpy()
+        else:
+            fields[name] = pad_texts(array.cast(pa.string()))
+    records = np.empty(len(order), [(name, a.dtype, a.shape[1:]) for name, a in fields.items()])
+    for name, values in fields.items():
+        records[name] = values
+    content = records.view(np.uint8).reshape(len(order), -1)
+    return content.take(order, axis=0).ravel().view(records.dtype)
+
+
+def _unpack_records(records: Array) -> EncodedRows:
+    rows = EncodedRows({}, {})
+    for name in records.dtype.names or ():
+        values = records[name].copy()
+        if values.ndim > 1:
+            rows.identifiers[name] = trim_texts(values)
+        elif values.dtype == np.int64:
+            is_null = values == _NULL_INTEGER
+            rows.identifiers[name] = pa.array(values, mask=is_null if is_null.any() else None)
+        else:
+            rows.codes[name] = values
+    return rows

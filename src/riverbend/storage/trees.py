@@ -20,36 +20,36 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine import _kernels as kernels
-from riverbend.engine.vectors import from_numpy, invert_bits
 from riverbend.storage.format import TREE_SUFFIXES
 
 RANK_WORD_COUNT = 16
 
 
 def build_tree(codes: NDArray[Any]) -> dict[str, NDArray[Any]]:
-    """Return the arrays of the tree by suffix. codes is not empty, and has at most 16 bits."""
+    """Return the arrays of the tree by suffix. codes has at most 16 bits."""
     row_counts = np.bincount(codes)
     leaves = np.flatnonzero(row_counts)
     offsets = np.append(0, row_counts[leaves].cumsum()).tolist()
-    content, nodes, rank = bytearray(), [], 0
-    pending = [(from_numpy(codes), 0, len(leaves))] if len(leaves) > 1 else []
+    parts, nodes, word_count = [np.zeros(0, np.uint8)], [], 0
+    padding = np.zeros(8, np.uint8)
+    pending = [(codes, 0, len(leaves))] if len(leaves) > 1 else []
     while pending:
         values, first, end = pending.pop()
         split = _find_split(offsets, first, end)
-        is_lower = kernels.match_range(values.bit_width, values, 0, 0, leaves[split] - 1, 0)
-        is_upper = invert_bits(is_lower)
-        nodes += [split, len(content) // 8, rank % 2**32]
-        content += memoryview(is_upper)
-        content += bytes(-len(content) % 8)
-        rank += kernels.count_bits(is_upper)
-        for mask, child_first, child_end in ((is_upper, split, end), (is_lower, first, split)):
-            if child_end - child_first > 1:
-                pending.append((kernels.compress_vector(values, mask), child_first, child_end))
-    words = np.frombuffer(content, "<u8")
-    ranks = np.append(0, np.bitwise_count(words).cumsum(dtype=np.int64))[::RANK_WORD_COUNT]
-    nodes += [0, len(words), rank % 2**32]
-    arrays = words, ranks.astype("<u4"), np.array(nodes, "<u4"), leaves.astype("<u4")
+        is_upper = values >= int(leaves[split])
+        bits = np.packbits(is_upper, bitorder="little")
+        nodes.append((split, word_count, 0))
+        parts += bits, padding[: -len(bits) % 8]
+        word_count += -(-len(bits) // 8)
+        if end - split > 1:
+            pending.append((values.compress(is_upper), split, end))
+        if split - first > 1:
+            pending.append((values.compress(~is_upper), first, split))
+    words = np.concatenate(parts).view("<u8")
+    ranks = np.append(0, np.bitwise_count(words).cumsum(dtype=np.int64)).astype("<u4")
+    node_table = np.array([*nodes, (0, word_count, 0)], "<u4")
+    node_table[:, 2] = ranks[node_table[:, 1]]
+    arrays = words, ranks[::RANK_WORD_COUNT].copy(), node_table.ravel(), leaves.astype("<u4")
     return dict(zip(TREE_SUFFIXES, arrays, strict=True))
 
 
@@ -60,7 +60,7 @@ def compute_ranks(indexes: NDArray[Any], length: int) -> NDArray[Any]:
 
 def find_coarse_leaves(codes: NDArray[Any], coarse_codes: NDArray[Any]) -> NDArray[Any]:
     """Return the coarse code of each leaf, given both codes of each row."""
-    table = np.full(int(codes.max()) + 1, -1, np.int32)
+    table = np.full(int(codes.max(initial=0)) + 1, -1, np.int32)
     table[codes] = coarse_codes
     return table[table >= 0].astype("<u4")
 

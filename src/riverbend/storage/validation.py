@@ -8,13 +8,14 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.scalars.arrays import to_months
 from riverbend.model.schema import Column, validate_schema
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
     NARROW_SUFFIXES,
+    PATIENT_NUMBERS_NAME,
+    PATIENTS_NAME,
     SPARSE_SUFFIXES,
     TREE_SUFFIXES,
     VALIDITY_SUFFIX,
@@ -26,6 +27,7 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
+from riverbend.storage.months import to_months
 from riverbend.storage.trees import (
     RANK_WORD_COUNT,
     build_tree,
@@ -48,6 +50,26 @@ def validate_manifest(manifest: Manifest) -> None:
         validate_schema(schema)
     except InvalidRequestError as error:
         raise SnapshotError(f"the snapshot's schema is invalid: {error}") from None
+    has_tables = tuple(table.schema for table in manifest.tables) == schema.tables
+    _require(has_tables, "the stored tables are not the schema's")
+    _validate_table(manifest, False)
+    for table in manifest.tables:
+        is_aligned = _list_shared_facts(table) == _list_shared_facts(manifest) and not table.tables
+        _require(is_aligned, f"table {table.schema.table} does not have the dataset's segments")
+        _validate_table(table, True)
+
+
+def _list_shared_facts(manifest: Manifest) -> list[object]:
+    return [
+        (item.file_name, item.size, item.sha256, item.patient_count, item.arrays.get("seeds"))
+        for item in manifest.segments
+    ]
+
+
+def _validate_table(manifest: Manifest, is_one_of_several: bool) -> None:
+    schema = manifest.schema
+    is_bounded = manifest.max_patient_row_count <= 1 or not schema.one_row_per_patient
+    _require(is_bounded, f"a patient has several rows in {schema.table}")
     columns = {column.name: column for column in manifest.columns}
     declared = {c.name: c for c in schema.columns if c.name != schema.privacy_unit}
     stored_names = columns.keys() - {schema.order_column + MONTH_SUFFIX}
@@ -58,17 +80,22 @@ def validate_manifest(manifest: Manifest) -> None:
         is_known = columns.keys() >= {projection.column, *projection.columns}
         _require(is_known, "a projection names an unknown column")
         bounds = [0, *itertools.chain(*projection.partitions)]
-        bounds.append(len(columns[projection.column].dictionary))
+        bounds.append(columns[projection.column].value_count)
         _require(bounds == sorted(bounds), "a projection has invalid partitions")
     file_names = {segment.file_name for segment in manifest.segments}
     _require(len(file_names) == len(manifest.segments), "two segments share a file")
     for segment in manifest.segments:
         _require(bool(_FILE_NAME_PATTERN.fullmatch(segment.file_name)), "a file name is invalid")
-        has_valid_counts = 0 < segment.patient_count <= segment.row_count <= _MAX_COUNT
+        has_valid_counts = 0 < segment.patient_count <= segment.row_count or is_one_of_several
+        has_valid_counts &= 0 <= segment.row_count <= _MAX_COUNT
         _require(has_valid_counts, f"{segment.file_name} has invalid row and patient counts")
         shapes = {name: (array.length, array.bit_width) for name, array in segment.arrays.items()}
+        expected_shapes = dict(_list_array_shapes(manifest, segment))
+        if is_one_of_several:
+            expected_shapes[PATIENTS_NAME] = segment.patient_count, 1
+            expected_shapes[PATIENT_NUMBERS_NAME] = _get_length(segment, PATIENT_NUMBERS_NAME), 32
         _require(
-            shapes == dict(_list_array_shapes(manifest, segment))
+            shapes == expected_shapes
             and not any(array.byte_offset % ARRAY_ALIGNMENT for array in segment.arrays.values()),
             f"{segment.file_name} does not have the arrays that its columns need",
         )
@@ -78,12 +105,20 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
     """Raise SnapshotError unless each offset, row number and code of segment is in range."""
     row_count, file_name = segment.description.row_count, segment.description.file_name
     offsets = segment.read_array("offsets").astype(np.int64)
+    has_rows = np.diff(offsets) > 0
+    if PATIENTS_NAME in segment.description.arrays:
+        has_valid_patients = np.array_equal(segment.read_array(PATIENTS_NAME), has_rows)
+        numbers = segment.read_array(PATIENT_NUMBERS_NAME)
+        has_valid_patients &= np.array_equal(numbers, np.flatnonzero(has_rows))
+    else:
+        has_valid_patients = bool(has_rows.all() and (np.diff(offsets, 2) >= 0).all())
+    first_rows = offsets[:-1][has_rows]
     _require(
         _spans_range(offsets, row_count)
         and np.diff(offsets).max() <= manifest.max_patient_row_count
-        and bool((np.diff(offsets, 2) >= 0).all())
-        and np.array_equal(np.flatnonzero(segment.read_array("starts")), offsets[:-1])
-        and np.array_equal(segment.read_array("ranks"), compute_ranks(offsets, row_count)),
+        and has_valid_patients
+        and np.array_equal(np.flatnonzero(segment.read_array("starts")), first_rows)
+        and np.array_equal(segment.read_array("ranks"), compute_ranks(first_rows, row_count)),
         f"{file_name} has inconsistent patient boundaries",
     )
     for column in manifest.columns:
@@ -92,7 +127,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             is_valid = segment.read_array(column.name + VALIDITY_SUFFIX)
             is_equal = np.array_equal(is_valid, codes < column.value_count)
             _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
-        is_in_range = codes.max() < column.value_count + column.has_nulls
+        is_in_range = codes.max(initial=-1) < column.value_count + column.has_nulls
         _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
     _validate_months(manifest, segment)
     _validate_search_structures(manifest, segment)
@@ -111,6 +146,13 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
             f"the projection on {projection.column} in {file_name} does not match its rows",
         )
         _validate_entry_patients(projection, segment, np.searchsorted(offsets, rows, "right") - 1)
+
+
+def validate_row_totals(segment: "MappedSegment", tables: "list[MappedSegment]") -> None:
+    """Raise SnapshotError unless a dataset's segment counts the rows of its tables' segments."""
+    offsets = sum(table.read_array("offsets").astype(np.int64) for table in tables)
+    is_equal = np.array_equal(segment.read_array("offsets"), offsets)
+    _require(is_equal, f"{segment.description.file_name} does not count the rows of its tables")
 
 
 def _validate_entry_patients(

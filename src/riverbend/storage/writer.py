@@ -7,60 +7,111 @@ import hashlib
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.encoding import BlockEncoder
+from riverbend.storage.encoding import BlockEncoder, PatientBlock
 from riverbend.storage.format import FORMAT_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.segment import WrittenSegment, write_segment
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill
+from riverbend.system.cores import count_cores
 from riverbend.system.files import replace_file, sync_path
+from riverbend.system.threads import ThreadPool, open_thread_pool
 
 SEGMENT_ROW_COUNT = 8_000_000
 # Rows that are encoded together. Their temporary arrays stay in the processor's caches.
 _BLOCK_ROW_COUNT = 1 << 17
+# Each block reads from every run of the spill, so larger inputs have larger blocks.
+_MAX_BLOCK_COUNT = 1 << 10
+# Writing a full segment takes about half of this.
+_MEMORY_BYTES_PER_SEGMENT = 1_500_000_000
 _STAGING_PREFIX = ".staging-"
 
 
+class WriterPools(NamedTuple):
+    """The threads of one or more writers. The task of a segment waits for tasks in `compute`."""
+
+    compute: ThreadPool
+    segments: ThreadPool
+
+
+def count_concurrent_segments() -> int:
+    """Return how many segments the cores can write at once, in half of the memory."""
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return max(1, min(count_cores(), memory_bytes // _MEMORY_BYTES_PER_SEGMENT))
+
+
+@contextlib.contextmanager
+def open_writer_pools() -> Iterator[WriterPools]:
+    """Yield threads for every core."""
+    with (
+        open_thread_pool(-(-count_concurrent_segments() // 2)) as segments,
+        open_thread_pool(count_cores()) as compute,
+    ):
+        yield WriterPools(compute, segments)
+
+
 def write_snapshot(
-    batches: Iterable[pa.RecordBatch],
+    batches: Iterable[pa.RecordBatch] | Mapping[str, Iterable[pa.RecordBatch]],
     schema: Schema,
     output_directory: str | os.PathLike[str],
     *,
     on_progress: Callable[[int, int], None] | None = None,
     segment_row_count: int = SEGMENT_ROW_COUNT,
     checks_spellings: bool = False,
+    pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
 
-    The rows may come in any order, which does not change the id. Once batches is exhausted,
-    on_progress receives the encoded and the total row count. checks_spellings refuses patients
-    such as 7 and 007, who may be one.
+    For several tables, batches is by table. The rows may come in any order, which does not change
+    the id. Once batches is exhausted, on_progress receives the written and the total row count.
+    checks_spellings refuses patients such as 7 and 007, who may be one. Without pools, the calling
+    thread does all the work.
     """
-    with (
-        create_staging_directory(Path(output_directory)) as staging_directory,
-        tempfile.TemporaryFile(dir=staging_directory) as spill_file,
-    ):
-        spill = RowSpill(spill_file, schema, batches)
-        layout = plan_layout(schema, spill.open_text_values, spill.patient_row_bound)
-        encoder = BlockEncoder(layout, checks_spellings)
-        row_counts = spill.bucket_row_counts
+    pool, segment_pool = pools or (ThreadPool(), ThreadPool())
+    batches_by_table = batches if isinstance(batches, Mapping) else {schema.table: batches}
+    with contextlib.ExitStack() as stack:
+        staging_directory = stack.enter_context(create_staging_directory(Path(output_directory)))
+        spills, identifier_counts = [], np.zeros(1, np.int64)
+        for table in schema.list_tables():
+            file = stack.enter_context(tempfile.TemporaryFile(dir=staging_directory))
+            spills.append(RowSpill(file, table, batches_by_table[table.table], pool))
+            column_count = len(list_ranked_identifiers(table))
+            identifier_counts = identifier_counts + spills[-1].slot_row_counts * column_count
+        value_encoders = [spill.encoder for spill in spills]
+        distinct_values = [item.value_numbers for item in value_encoders]
+        layout = plan_layout(schema, distinct_values, int(identifier_counts.max()))
+        encoder = BlockEncoder(layout, value_encoders, checks_spellings)
+        row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
+        total_row_count = int(row_counts.sum())
+        block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
+
+        def encode_buckets(buckets: range) -> PatientBlock:
+            return encoder.encode_block([spill.read_buckets(buckets) for spill in spills])
+
+        def write_buckets(index: int, buckets: range) -> WrittenSegment:
+            groups = _group_buckets(buckets, row_counts, block_row_count)
+            blocks = list(pool.run_tasks(partial(encode_buckets, group) for group in groups))
+            return write_segment(get_segment_path(staging_directory, index), layout, blocks, pool)
+
+        groups = _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count)
+        results = segment_pool.run_tasks(
+            partial(write_buckets, *item) for item in enumerate(groups)
+        )
         segments: list[WrittenSegment] = []
-        for buckets in _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count):
-            blocks = []
-            for block_buckets in _group_buckets(buckets, row_counts, _BLOCK_ROW_COUNT):
-                blocks.append(encoder.encode_block(spill.read_buckets(block_buckets)))
-                if on_progress:
-                    encoded_row_count = int(row_counts[: block_buckets[-1] + 1].sum())
-                    on_progress(encoded_row_count, int(row_counts.sum()))
-            path = get_segment_path(staging_directory, len(segments))
-            segments.append(write_segment(path, layout, blocks))
+        for written in stack.enter_context(contextlib.closing(results)):
+            segments.append(written)
+            if on_progress:
+                on_progress(sum(item.segment.row_count for item in segments), total_row_count)
         return publish_snapshot(staging_directory, layout, segments)
 
 
@@ -94,22 +145,7 @@ def publish_snapshot(
     staging_directory: Path, layout: Layout, segments: list[WrittenSegment]
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    columns = dict(layout.columns)
-    for name in list_ranked_identifiers(layout.schema):
-        columns[name] = msgspec.structs.replace(
-            columns[name],
-            is_increasing=all(name in written.increasing_identifiers for written in segments),
-            is_unique=all(name in written.unique_identifiers for written in segments),
-        )
-    manifest = Manifest(
-        format_version=FORMAT_VERSION,
-        schema=layout.schema,
-        max_patient_row_count=max((item.max_patient_row_count for item in segments), default=0),
-        columns=tuple(columns.values()),
-        projections=layout.projections,
-        segments=tuple(written.segment for written in segments),
-    )
-    content = msgspec.json.encode(manifest, order="deterministic")
+    content = msgspec.json.encode(_build_manifest(layout, segments), order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())
     try:
@@ -125,15 +161,39 @@ def publish_snapshot(
     return directory.name
 
 
-def _group_buckets(buckets: Iterable[int], row_counts: Array, max_rows: int) -> list[list[int]]:
-    """Return the non-empty buckets, in groups of at most max_rows rows or of a single bucket."""
-    groups: list[list[int]] = []
+def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
+    columns = dict(layout.columns)
+    for name in list_ranked_identifiers(layout.schema):
+        columns[name] = msgspec.structs.replace(
+            columns[name],
+            is_increasing=all(name in written.increasing_identifiers for written in segments),
+            is_unique=all(name in written.unique_identifiers for written in segments),
+        )
+    return Manifest(
+        format_version=FORMAT_VERSION,
+        schema=layout.schema,
+        max_patient_row_count=max((item.max_patient_row_count for item in segments), default=0),
+        columns=tuple(columns.values()),
+        projections=layout.projections,
+        segments=tuple(written.segment for written in segments),
+        tables=tuple(
+            _build_manifest(table, [written.tables[index] for written in segments])
+            for index, table in enumerate(layout.tables)
+        ),
+    )
+
+
+def _group_buckets(buckets: range, row_counts: Array, max_rows: int) -> list[range]:
+    """Return ranges of buckets, each with 1 to max_rows rows or with a single bucket."""
+    groups: list[range] = []
     group_row_count = max_rows
-    for bucket in filter(row_counts.__getitem__, buckets):
+    for bucket in (
+        np.flatnonzero(row_counts[buckets.start : buckets.stop]) + buckets.start
+    ).tolist():
         if group_row_count + row_counts[bucket] > max_rows:
-            groups.append([])
+            groups.append(range(bucket, bucket))
             group_row_count = 0
-        groups[-1].append(bucket)
+        groups[-1] = range(groups[-1].start, bucket + 1)
         group_row_count += row_counts[bucket]
     return groups
 

@@ -9,24 +9,40 @@ from riverbend.model.schema import Column
 from riverbend.storage.arrow_columns import Array, build_arrow_array
 
 MAX_VISIT_COUNT = 1_500
+# No generator gives a visit more distinct identifiers than this factor.
+MAX_IDENTIFIER_COUNT = 40 * MAX_VISIT_COUNT
 LOOKUP_TABLE_SIZE = 1 << 16
 
 
 @dataclass(frozen=True)
 class GeneratedColumn:
-    """Stored values, or for text the indexes into dictionary or else the declared values."""
+    """Indexes into dictionary if there is one, else into a text's values, else stored values."""
 
     values: Array
     is_null: Array | None = None
-    dictionary: tuple[str, ...] = ()
+    dictionary: tuple[str | int, ...] = ()
+
+    def take_rows(self, rows: Array | slice) -> "GeneratedColumn":
+        """Return the values of the given rows."""
+        is_null = None if self.is_null is None else self.is_null[rows]
+        return GeneratedColumn(self.values[rows], is_null, self.dictionary)
 
     def convert_to_arrow(self, column: Column) -> pa.Array:
         """Return the values as an Arrow array of column's type."""
         if column.type != "text":
-            return build_arrow_array(column, self.values, self.is_null)
+            values = np.take(self.dictionary, self.values) if self.dictionary else self.values
+            return build_arrow_array(column, values, self.is_null)
         indexes = pa.array(self.values.astype(np.int32), mask=self.is_null)
         dictionary = pa.array(self.dictionary or column.values)
         return pa.DictionaryArray.from_arrays(indexes, dictionary, safe=False)
+
+
+@dataclass(frozen=True)
+class GeneratedTable:
+    """The visit of each row, ascending, and the columns that a model has values for."""
+
+    visits: Array
+    columns: dict[str, GeneratedColumn]
 
 
 class Patients:

@@ -16,8 +16,10 @@ from riverbend.model.schema import Schema
 from riverbend.storage.encoding import BlockEncoder
 from riverbend.storage.layout import Layout, plan_layout
 from riverbend.storage.segment import WrittenSegment, write_segment
-from riverbend.synthetic.columns import MAX_VISIT_COUNT
-from riverbend.synthetic.rows import generate_block, split_blocks
+from riverbend.storage.values import ValueEncoder
+from riverbend.synthetic.columns import MAX_IDENTIFIER_COUNT
+from riverbend.synthetic.rows import generate_block, generate_columns, split_blocks
+from riverbend.system.threads import ThreadPool
 
 
 class SegmentTask(msgspec.Struct, frozen=True):
@@ -32,28 +34,29 @@ class SegmentTask(msgspec.Struct, frozen=True):
 
 
 @functools.lru_cache(maxsize=1)
-def plan_synthetic_layout(schema: Schema) -> Layout:
-    """Return the layout of every synthetic dataset of schema."""
+def plan_synthetic_layout(schema: Schema) -> tuple[Layout, list[ValueEncoder]]:
+    """Return the layout of every synthetic dataset of schema, and the encoders of its tables."""
+    encoders = list(map(ValueEncoder, schema.list_tables()))
     # Every block has the same dictionaries, so one row shows them.
-    sample = generate_block(schema, range(1), 0, 0)
-    open_text_values = {
-        column.name: sample[column.name].dictionary.to_pylist()
-        for column in schema.columns
-        if column.type == "text"
-    }
-    return plan_layout(schema, open_text_values, MAX_VISIT_COUNT)
+    for encoder, columns in zip(encoders, generate_columns(schema, range(1), 0, 0), strict=True):
+        for name in encoder.value_numbers:
+            encoder.add_values(encoder.schema.get_column(name), columns[name].dictionary)
+    distinct_values = [encoder.value_numbers for encoder in encoders]
+    return plan_layout(schema, distinct_values, MAX_IDENTIFIER_COUNT), encoders
 
 
 def write_synthetic_segment(task: SegmentTask, on_rows: Callable[[int], None]) -> WrittenSegment:
     """Execute task. on_rows receives the row count of each generated block."""
-    layout = plan_synthetic_layout(task.schema)
-    encoder = BlockEncoder(layout)
+    layout, value_encoders = plan_synthetic_layout(task.schema)
+    encoder = BlockEncoder(layout, value_encoders)
     blocks = []
     for rows in split_blocks(range(task.start_row, task.end_row)):
-        batch = generate_block(task.schema, rows, task.seed, task.variant)
-        blocks.append(encoder.encode_block(batch))
+        batches = generate_block(task.schema, rows, task.seed, task.variant)
+        blocks.append(
+            encoder.encode_block([*map(ValueEncoder.encode_batch, value_encoders, batches)])
+        )
         on_rows(len(rows))
-    return write_segment(Path(task.path), layout, blocks)
+    return write_segment(Path(task.path), layout, blocks, ThreadPool())
 
 
 class SegmentWorker:
