@@ -20,8 +20,8 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 
 def build_draft(sql, **changes):
-    empty_sections = {"parameters": {}, "bounds": {}, "keys": {}}
-    return load_request_draft(DIABETES_TABLE | empty_sections | {"sql": sql} | changes)
+    defaults = {"max_rows_per_patient": 3, "parameters": {}, "bounds": {}, "keys": {}}
+    return load_request_draft(DIABETES_TABLE | defaults | {"sql": sql} | changes)
 
 
 def test_check_reports_cost_shape_and_error():
@@ -30,12 +30,12 @@ def test_check_reports_cost_shape_and_error():
     assert (check.cell_count, check.columns) == (18, ["age_band", "sex", "stays", "mean_days"])
     assert "total_cost" not in check.columns_read
     assert "diagnosis_code" in check.columns_read
-    # 9.689 scales for 12 owners. The scale is 3 rows per patient over one component's epsilon,
-    # which is half of the 0.09 that the cut-off counts leave.
-    margin = 9.689 * 3 / 0.045
-    assert check.value_count == 2 * 18 + 2
+    # 9.689 scales for 12 owners. The scale is 1 row per patient over one component's epsilon,
+    # which is half of the 0.09 that the cut-off count leaves.
+    margin = 9.689 / 0.045
+    assert check.value_count == 2 * 18 + 1
     assert {error.name: error.margin for error in check.errors} == pytest.approx(
-        {"stays": margin, "mean_days": margin * 30 / 2 / 10_000}, rel=0.002
+        {"stays": margin, "mean_days": margin * 45 / 2 / 10_000}, rel=0.002
     )
     assert msgspec.json.decode(msgspec.json.encode(check), type=type(check)) == check
 

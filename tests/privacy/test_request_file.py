@@ -38,8 +38,8 @@ def test_example_has_the_declared_values():
     draft = load_request_draft(DIABETES_PATH)
     assert draft.epsilon == 100_000_000
     assert draft.datasets == tuple(f"hospital-{index:02}/visits" for index in range(1, 13))
-    assert draft.statistic.max_rows_per_patient == 3
-    assert draft.statistic.bounds == {"length_of_stay": Bounds(Decimal(0), Decimal(30))}
+    assert draft.statistic.max_rows_per_patient == 1
+    assert draft.statistic.bounds == {"length_of_stay": Bounds(Decimal(0), Decimal(45))}
     assert draft.statistic.parameters["since"].maximum == "2026-12-31"
     assert expand_key_domain(draft.statistic.keys["age_band"], "key") == [0, 20, 40, 60, 80, 100]
 

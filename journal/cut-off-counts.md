@@ -1,0 +1,64 @@
+# Bias that a result did not show
+
+## Problem
+
+Four defaults gave wrong answers with narrow intervals.
+
+| Case | Cause |
+|---|---|
+| A median cost of 10,002 (10,000 to 10,017) instead of 191 | 501 equal bins over 0 to 10,000,000, and an interval without the bin |
+| `count(*) FILTER (WHERE died)` of 19,010 instead of 35,635 | The bound chose 3 rows before the filter |
+| A readmission rate of 14.6% instead of 17.1% | A bound of 3 stays, and nothing in the result about it |
+| 5 patients in a self-join instead of 10 | Patients with over 4,096 stored rows were left out before any filter |
+
+## Bins
+
+| Bins, at most 512, over 10^9 cents | Width at 191.00 | |
+|---|--:|---|
+| Equal | 20,000.00 | |
+| Refuse a quantile without bounds | | Moves the guess to the researcher, who cannot see the data |
+| Geometric | about 7.00 | Needs a search or a logarithm per row, and logarithms need not agree between executors |
+| 19 equal bins per octave, with widths that are powers of two | 5.12 | Chosen: two table lookups per row |
+
+The estimate is interpolated in its bin, and was within 1% on log-normal costs. Each replicate takes one end of
+its bin. Alternating the ends would cancel in an interquartile range, so the choice is drawn per measure and cell.
+
+## Samples
+
+One sample per aggregate turns 3 readmissions in 30 stays into 100%. One sample for all aggregates, as before, makes
+a filtered count depend on its neighbours in the `SELECT`. So the compiler traces the measures through the output plan,
+and those that meet in an expression share a sample. A ratio that the researcher computes afterwards from two separate columns
+is not covered, nor one of two different aggregations; the denominator's cut-off count then shows the bias.
+
+## Counts
+
+A count of the dropped rows has no bounded sensitivity, so the counts are of patients. They are a last cell table without
+keys, so the sampler, the ledger and the audit needed no change. With a tenth of epsilon 0.1 and 12 hospitals, one count
+has a margin of 969 patients, and the other values have 11% more noise. Fifty patients with 5,000 rows each are within that margin,
+so a count that is not detected is still shown, with its upper end.
+
+## Join limit
+
+The limit is now on the product of the rows on the two sides of a join. Testing it inside the join would be cheapest, but the
+engine narrows patients and pushes filters according to the dataset's selectivities. Whether a patient reached the test would then
+depend on other patients. Instead the join's inputs are evaluated separately, and only for patients whose stored rows could
+pass the limit. One limit per plan replaced a limit of n rows per input: a code list joined to visits would otherwise have
+inherited the 4,096 rows of a self-join elsewhere in the plan.
+
+## Examples
+
+On 3 million synthetic rows, the share of rows that a bound cuts off, for the worst parameters:
+
+| Example | Bound | Cut off | Bound | Cut off |
+|---|--:|--:|--:|--:|
+| `readmission_rate` | 3 | 24% | 50 | 0.02% |
+| `length_of_stay_summary` | 3 | 30% | 80 | 0 |
+| `two_by_two_hypertension` | 12 | 37% | 500 | 0.03% |
+
+Unbiased totals of visits therefore need 10 to 160 times the noise. For `diabetes`, a bound of 50 gave a margin of 10,766 stays per
+cell, so it now takes each patient's first stay.
+
+## Earlier requests
+
+An owner requires that the SQL compiles to the approved release, so the earlier rules stay, selected by the absence of
+`Statistic.version`. The field is in the statistic, not the request, so that no cache keyed by statistic can confuse the two.
