@@ -34,14 +34,11 @@ def count_cutoffs(
 ) -> list[Cutoff]:
     """Return one entry for each limit of each aggregation, whether or not it cuts anything."""
     from riverbend.engine.executor import prepare_statistic
-    from riverbend.query.samples import list_cutoff_components
 
     def execute_count(aggregation: Aggregation) -> int:
-        counts = CellTable((), tuple(list_cutoff_components(aggregation, 0, {})), ())
-        release = msgspec.structs.replace(plan.release, tables=(aggregation.table, counts))
+        release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
         count_plan = Plan((aggregation,), release, plan.columns_read, plan.cost_class)
-        values = prepare_statistic(count_plan, snapshot).execute(parameters)
-        return int(values[: aggregation.table.value_count].sum())
+        return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
 
     cutoffs = []
     for aggregation in plan.aggregations:
@@ -119,5 +116,6 @@ def _build_count(
         contributions=(Contribution(None, None),),
         max_rows=bound,
         max_cells=bound,
+        counts_left_out=False,
         samples=(Sample(_join_conditions(conditions), (0,)),),
     )

@@ -103,7 +103,7 @@ def list_cutoff_components(
         for sample in aggregation.samples
         for test in sample.cutoff_tests
     ]
-    if aggregation.row_limits:
+    if aggregation.counts_left_out:
         label = "too many rows for a join or for memory"
         components.append(create_component("join", label, range(len(table.components))))
     return components

@@ -41,6 +41,7 @@ class Aggregation:
             self._row_limits = RowLimits(
                 aggregation, lambda relation: bind_relation(create_binder(), storage, relation)
             )
+        self._counts_left_out = aggregation.counts_left_out
         self._left_out_count = 0
 
     def add_block(self, block: Block) -> None:
@@ -62,4 +63,4 @@ class Aggregation:
     def collect_cutoff_counts(self) -> list[int]:
         """Return the cut-off counts, in the order of the release."""
         counts = [count for sample in self._samples for count in sample.cutoff_counts]
-        return [*counts, self._left_out_count] if self._row_limits else counts
+        return [*counts, self._left_out_count] if self._counts_left_out else counts

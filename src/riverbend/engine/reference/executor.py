@@ -106,7 +106,7 @@ class ReferenceStatistic:
                 cursor.execute(render_sample(aggregation, sample, table_sql, parameters))
                 cutoff_counts += add_sample_rows(table, sample, cursor.fetchall(), blocks)
             values += [block.ravel() for block in blocks]
-            if aggregation.row_limits:
+            if aggregation.counts_left_out:
                 cutoff_counts.append(len(left_out))
         return np.concatenate([*values, np.array(cutoff_counts, np.int64)])
 

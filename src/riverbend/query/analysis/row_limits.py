@@ -97,6 +97,7 @@ def add_row_limits(
         aggregation,
         row_limits=tuple(tuple(indexes[id(node)] for node in inputs) for inputs in factors),
         max_row_product=max_row_product,
+        counts_left_out=bool(factors) and not is_version_1,
         max_unchecked_rows=bisect.bisect_right(
             range(1, limits.MAX_PATIENT_ROW_COUNT + 1),
             max_row_product,
