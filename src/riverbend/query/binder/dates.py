@@ -37,6 +37,7 @@ DATE_PART_FUNCTIONS = (
     *("dayofmonth", "dayofweek", "dayofyear", "weekday", "weekofyear"),
 )
 _INTERVAL_FUNCTIONS = {f"to_{unit}s": unit for unit in (*_MONTHS_PER_UNIT, *_DAYS_PER_UNIT)}
+_NUMBER_PATTERN = re.compile(r"[0-9]+(\.[0-9]*)?")
 _INTERVAL_TEXT_PATTERN = re.compile(r"\s*([+-]?[0-9]{1,9})\s*([a-zA-Z]+)\s*")
 
 
@@ -166,6 +167,7 @@ def bind_arithmetic(block: Block, node: exp.Expr) -> Expression:
 
 def bind_date_part(block: Block, unit_text: str, node: exp.Expr) -> Expression:
     """Return one part of the date `node`, of a difference of dates, or of age(later, earlier)."""
+    call = node.parent
     unit, node = _normalize_unit(unit_text), unwrap_parentheses(node)
     if (
         get_function_name(node) == "age"
@@ -177,10 +179,44 @@ def bind_date_part(block: Block, unit_text: str, node: exp.Expr) -> Expression:
         return split_months(_count_age_months(later, earlier), build.make_constant(12))
     value = block.bind(node)
     if unit == "epoch":
+        if _find_divisor(call) < _UNITS_PER_DAY["second"]:
+            check_resolution(block, "second")
         epoch = Constant(0, DATE)
         days = value if value.type == INTEGER else build.make_subtract(value, epoch)
         return build.make_multiply(days, Constant(86400.0, DOUBLE))
     return value if value.type == INTEGER and unit == "day" else _make_part(unit, value)
+
+
+def check_resolution(block: Block, unit_text: str) -> None:
+    """Refuse a unit below a day, unless the statistic was approved when that was accepted."""
+    is_below_day = _UNITS_PER_DAY.get(_normalize_unit(unit_text), 1) > 1
+    if is_below_day and not block.compilation.declarations.is_version_1:
+        raise RefusalError(
+            "import keeps a timestamp's date and not its time of day, so hours, minutes and "
+            "seconds between dates would be wrong; use date_diff('day', a, b), or ask the "
+            "hospitals to export the duration as an integer column"
+        )
+
+
+def _find_divisor(node: exp.Expr | None) -> float:
+    """Return the product of the literals that divide node, or the difference that contains it."""
+    divisor = 1.0
+    while node and isinstance(node.parent, exp.Paren | exp.Sub | exp.Cast | exp.Div | exp.IntDiv):
+        if isinstance(node.parent, exp.Div | exp.IntDiv):
+            divisor *= _multiply_literals(node.parent.expression)
+        node = node.parent
+    return divisor
+
+
+def _multiply_literals(node: exp.Expr) -> float:
+    node = unwrap_parentheses(node)
+    if isinstance(node, exp.Mul):
+        return _multiply_literals(node.this) * _multiply_literals(node.expression)
+    return (
+        float(node.name)
+        if isinstance(node, exp.Literal) and _NUMBER_PATTERN.fullmatch(node.name)
+        else 1
+    )
 
 
 def _count_age_months(later: Expression, earlier: Expression) -> Expression:

@@ -278,7 +278,12 @@ def bind_function(block: Block, node: exp.Anonymous) -> Expression:
         count, make_expression = _UNIT_FUNCTIONS[name]
         _check_argument_count(node, count, count)
         dates = list(map(block.bind, arguments[1:]))
-        return _apply_unit(block, arguments[0], lambda unit: make_expression(unit, *dates))
+
+        def make_for_unit(unit: str) -> Expression:
+            date_binder.check_resolution(block, unit)
+            return make_expression(unit, *dates)
+
+        return _apply_unit(block, arguments[0], make_for_unit)
     if name == "date_add":
         _check_argument_count(node, 2, 2)
         interval = date_binder.bind_interval(block, arguments[1])
