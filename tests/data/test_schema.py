@@ -74,4 +74,4 @@ def test_invalid_schema_is_refused_with_its_cause(tmp_path, columns, expected_me
 
 def test_unknown_name_lists_the_shipped_schemas():
     with pytest.raises(InvalidRequestError, match="omop_visit_occurrence"):
-        load_schema("omop")
+        load_schema("ohdsi")

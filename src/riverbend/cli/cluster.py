@@ -51,7 +51,7 @@ _OPTION_NAMES = {
     "--from-files",
     type=Path,
     metavar="DATA_DIR",
-    help="Import one CSV or Parquet file per hospital.",
+    help="Import one CSV or Parquet file, or one directory, per hospital.",
 )
 @click.option("--schema", metavar="FILE", help="A schema file, or a shipped schema's name.")
 @mapping_option

@@ -38,6 +38,7 @@ def list_table_files(
         for table in schema.list_tables()
     }
     others = [entry for entry in entries if _get_table_name(entry) not in matches]
+    # Beside visits.csv, any other file may be a further part of the only table.
     if not schema.tables:
         return {schema.table: _list_data_files(paths)}, []
     for name, table_entries in matches.items():

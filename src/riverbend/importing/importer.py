@@ -1,8 +1,10 @@
 """Imports CSV and Parquet files: read, convert, validate, and write one snapshot."""
 
 import contextlib
+import functools
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -19,6 +21,7 @@ from riverbend.storage.writer import (
     open_writer_pools,
     write_snapshot,
 )
+from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
 
 ProgressCallback = Callable[[str, int, int], None]
@@ -109,3 +112,22 @@ def import_files(
         notes,
         row_counts,
     )
+
+
+def import_datasets(
+    datasets: Sequence[tuple[str, Path]], schema: Schema, mapping: Mapping | None
+) -> Generator[ImportReport]:
+    """Import each (path, output_directory), several at a time, and yield the reports in order."""
+    thread_count = max(1, min(len(datasets), count_cores()))
+    with ThreadPoolExecutor(thread_count) as importers, open_writer_pools() as pools:
+        compute = pools.compute.limit_pending(2 + 2 * count_cores() // thread_count)
+        import_dataset = functools.partial(
+            import_files, mapping=mapping, pools=pools._replace(compute=compute)
+        )
+        # After an error the shared pools close first, which ends the other imports.
+        futures = [
+            importers.submit(import_dataset, [path], schema, directory)
+            for path, directory in datasets
+        ]
+        for future in futures:
+            yield future.result()

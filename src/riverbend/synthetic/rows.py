@@ -12,6 +12,7 @@ from riverbend.storage.arrow_columns import Array
 from riverbend.synthetic import generic
 from riverbend.synthetic.columns import GeneratedColumn, GeneratedTable, Patients
 from riverbend.synthetic.hospital import VisitGenerator, draw_hospital
+from riverbend.synthetic.omop import OmopGenerator
 
 # Each block has its own random stream, so a change of this size changes every dataset.
 BLOCK_ROW_COUNT = 1 << 17
@@ -88,8 +89,10 @@ def _draw_tables(
 ) -> list[GeneratedTable]:
     if not schema.tables:
         return [GeneratedTable(np.arange(patients.row_count), {})]
+    model = OmopGenerator(patients, visits, visit_ids, random)
     return [
-        GeneratedTable(generic.select_visits(table, patients, random), {})
+        model.generate_table(table)
+        or GeneratedTable(generic.select_visits(table, patients, random), {})
         for table in schema.tables
     ]
 

@@ -1,5 +1,6 @@
 """The rows of a local cluster's hospitals: generated, imported or taken from snapshots."""
 
+import contextlib
 import errno
 import functools
 import os
@@ -20,19 +21,25 @@ _ESTIMATED_BYTES_PER_ROW = 50
 
 
 def list_data_files(directory: Path) -> list[str]:
-    """Return the CSV, compressed CSV and Parquet files in directory, in name order."""
+    """Return the CSV and Parquet files and the subdirectories in directory, in name order."""
+    from riverbend.importing.files import list_directory
+
     if not directory.is_dir():
         raise InvalidRequestError(f"{directory} is not a directory with one file per hospital")
-    paths = [
-        path
-        for path in sorted(directory.iterdir())
-        if path.is_file()
-        and not path.name.startswith((".", "~$"))
-        and _DATA_SUFFIXES.intersection(suffix.lower() for suffix in path.suffixes[-2:])
-    ]
+    entries = list_directory(directory)
+    paths = [entry for entry in entries if entry.is_dir() or _is_data_file(entry)]
     if not paths:
         raise InvalidRequestError(f"{directory} contains no .csv, .tsv or .parquet file")
     return [str(path.absolute()) for path in paths]
+
+
+def _count_bytes(path: str) -> int:
+    entries = Path(path), *Path(path).rglob("*")
+    return sum(entry.stat().st_size for entry in entries if entry.is_file())
+
+
+def _is_data_file(path: Path) -> bool:
+    return bool(_DATA_SUFFIXES.intersection(suffix.lower() for suffix in path.suffixes[-2:]))
 
 
 def find_mapping_file(name: str) -> str:
@@ -47,7 +54,7 @@ def estimate_row_counts(settings: ClusterSettings) -> list[int]:
     if settings.row_counts:
         return settings.row_counts
     if settings.data_files:
-        return [os.path.getsize(path) // _ESTIMATED_BYTES_PER_ROW for path in settings.data_files]
+        return [_count_bytes(path) // _ESTIMATED_BYTES_PER_ROW for path in settings.data_files]
     if settings.snapshot_paths:
         from riverbend.storage.snapshot import open_snapshot
 
@@ -69,10 +76,10 @@ def create_snapshots(
             for hospital, directory in output_directories.items()
         }
     if settings.data_files:
-        return {
-            hospital: _import_file(settings, indexes[hospital], directory, on_progress)
-            for hospital, directory in output_directories.items()
+        paths = {
+            hospital: settings.data_files[indexes[hospital]] for hospital in output_directories
         }
+        return _import_hospitals(settings, paths, output_directories, on_progress)
     from riverbend.engine.synthetic import create_synthetic_snapshots
 
     row_counts = estimate_row_counts(settings)
@@ -111,15 +118,23 @@ def _link_file(source: str, destination: str) -> None:
         shutil.copy2(source, destination)
 
 
-def _import_file(
-    settings: ClusterSettings, index: int, output_directory: Path, on_progress: ProgressCallback
-) -> str:
-    from riverbend.importing.importer import import_files
+def _import_hospitals(
+    settings: ClusterSettings,
+    paths: dict[str, str],
+    output_directories: dict[str, Path],
+    on_progress: ProgressCallback,
+) -> dict[str, str]:
+    from riverbend.importing.importer import import_datasets
     from riverbend.importing.mapping import load_mapping
 
-    path = Path(settings.data_files[index])
-    on_progress(f"Importing {path.name}", index, len(settings.data_files))
     mapping = load_mapping(settings.mapping_path) if settings.mapping_path else None
-    report = import_files([path], settings.schema, output_directory, mapping=mapping)
-    assert report.snapshot_id is not None
-    return report.snapshot_id
+    hospitals = sorted(paths, key=lambda hospital: -_count_bytes(paths[hospital]))
+    datasets = [(paths[hospital], output_directories[hospital]) for hospital in hospitals]
+    snapshot_ids: dict[str, str] = {}
+    on_progress("Importing hospitals", 0, len(hospitals))
+    with contextlib.closing(import_datasets(datasets, settings.schema, mapping)) as reports:
+        for hospital, report in zip(hospitals, reports, strict=True):
+            assert report.snapshot_id is not None
+            snapshot_ids[hospital] = report.snapshot_id
+            on_progress("Importing hospitals", len(snapshot_ids), len(hospitals))
+    return {hospital: snapshot_ids[hospital] for hospital in paths}
