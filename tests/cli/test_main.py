@@ -5,12 +5,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pyarrow.csv
 import pytest
 
 from riverbend.cli.main import COMMANDS, create_app
-from riverbend.engine.synthetic import generate_batches
-from riverbend.protocol.schema import load_default_schema
 
 HEAVY_MODULES = {"aiohttp", "duckdb", "numpy", "opendp", "pyarrow", "pydantic", "sqlglot"}
 
@@ -35,18 +32,6 @@ def test_help_imports_no_command():
 @pytest.mark.parametrize("name", ["run", "request", "dataset", "cluster", "node"])
 def test_commands_import_no_compute_library_before_they_need_it(name):
     assert not list_imports(name, "--help") & HEAVY_MODULES
-
-
-def test_pyarrow_does_not_import_pandas(tmp_path):
-    table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 10, seed=0))
-    pyarrow.csv.write_csv(table, tmp_path / "rows.csv")
-    modules = list_imports("dataset", "import", "--dry-run", tmp_path / "rows.csv")
-    assert "pyarrow" in modules and "pandas.core" not in modules
-
-
-def test_run_commands_work_without_the_ssl_module(cluster):
-    modules = list_imports("run", "list", "--profile", cluster.get_profile_path("rika"))
-    assert "asyncio" in modules and "_ssl" not in modules
 
 
 def test_run_commands_import_the_client_only_after_they_have_forked():

@@ -51,18 +51,6 @@ _EXIT_CODES: dict[type[Exception], int] = {
 }
 
 
-class _ImportBlocker:
-    """Makes modules appear not to be installed, to libraries for which they are optional."""
-
-    def __init__(self, command_name: str) -> None:
-        # PyArrow would import pandas, in 0.3 s. asyncio would import ssl, and TLS is pyOpenSSL's.
-        self._names = ("pandas", "ssl") if command_name == "run" else ("pandas",)
-
-    def find_spec(self, name: str, *_: object, **__: object) -> None:
-        if name in self._names:
-            raise ModuleNotFoundError(f"this command does not load {name}", name=name)
-
-
 def create_app(selected_name: str) -> click.Group:
     """Return the application, with only the command selected_name loaded."""
     app = CommandGroup(
@@ -100,7 +88,6 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    sys.meta_path.insert(0, _ImportBlocker("".join(sys.argv[1:2])))
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
     gc.set_threshold(_GC_THRESHOLD)
     exit_code: object = None
