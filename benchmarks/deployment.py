@@ -166,15 +166,19 @@ def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
         print(f"started {len(stopped_names)} nodes in {time.monotonic() - started_at:.1f} s")
 
 
+def load_examples(patterns: Sequence[str]) -> dict[tuple[str, str], dict[str, Any]]:
+    """Return the fields of the matching examples, by category and name."""
+    return {
+        (path.parent.name, path.stem): tomllib.loads(path.read_text(), parse_float=Decimal)
+        for path in find_request_files(patterns)
+    }
+
+
 async def approve_examples(
     cluster: LocalCluster, patterns: Sequence[str]
 ) -> list[ApprovedStatistic]:
     """Integrate the matching examples. Each researcher belongs to the team of one of them."""
-    requests = {
-        (path.parent.name, path.stem): tomllib.loads(path.read_text(), parse_float=Decimal)
-        for path in find_request_files(patterns)
-    }
-    return await approve_requests(cluster, requests)
+    return await approve_requests(cluster, load_examples(patterns))
 
 
 async def approve_requests(

@@ -1,6 +1,7 @@
 """Faults that hit a local cluster in the middle of a burst."""
 
 import collections
+import contextlib
 import os
 import shutil
 import signal
@@ -17,9 +18,21 @@ from riverbend.protocol.documents import get_owner
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.disk_faults import FaultyDisk, compile_library
 
-FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", "pause-hospital", "power-loss")
-DEFAULT_DURATION_SECONDS = {"pause-hospital": 180.0, "power-loss": 2.0}
+_OUTAGE_SECONDS = {"pause-hospital": 180.0, "power-loss": 2.0}
+DEFAULT_DURATION_SECONDS = _OUTAGE_SECONDS | {"pause-worker": 5.0, "slow-replica": 5.0}
+FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", *DEFAULT_DURATION_SECONDS)
+# A slow replica's processes run for the first duration, and are then paused for the second.
+_SLOW_RUN_SECONDS, _SLOW_PAUSE_SECONDS = 0.002, 0.018
 _DISK_STATE_NAME = "disk-faults"
+
+
+def _list_children(pid: int) -> list[int]:
+    children = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if int(path.read_text().rpartition(")")[2].split()[1]) == pid:
+                children.append(int(path.parent.name))
+    return sorted(children)
 
 
 class FaultPlan(msgspec.Struct, frozen=True):
@@ -40,11 +53,13 @@ class Fault:
         busiest_hospital = get_owner(counts.most_common(1)[0][0])
         group = HUB_GROUP if plan.kind == "kill-hub-leader" else busiest_hospital
         # The hospital that runs may exclude. The loss of a leader excuses none.
-        self.unhealthy_hospital = group if plan.kind in DEFAULT_DURATION_SECONDS else None
+        self.unhealthy_hospital = group if plan.kind in _OUTAGE_SECONDS else None
         if self.unhealthy_hospital:
             self.node_names = cluster.get_node_names(group)
         else:
             self.node_names = [cluster.find_leader(group).name]
+        if plan.kind == "slow-replica":
+            self.node_names = [min({*cluster.get_node_names(group)} - {*self.node_names})]
         self._disks = self._record_writes() if plan.kind == "power-loss" else []
         self._pids = [pid for name in self.node_names if (pid := cluster.get_pid(name))]
 
@@ -61,6 +76,12 @@ class Fault:
                 time.sleep(self.plan.duration_seconds)
             finally:
                 self._signal_nodes(signal.SIGCONT)
+            return processes
+        if self.plan.kind == "pause-worker":
+            self._pause_worker()
+            return processes
+        if self.plan.kind == "slow-replica":
+            self._throttle_nodes()
             return processes
         self._cluster.stop(*self.node_names, force=True)
         if self.plan.kind == "power-loss":
@@ -93,6 +114,28 @@ class Fault:
             LocalCluster(cluster.directory, cluster.environment | disks[-1].environment).start(name)
         cluster.wait_until_ready(self.node_names)
         return disks
+
+    def _pause_worker(self) -> None:
+        """Pause the leader's first worker, which the scheduler prefers to all others."""
+        (template_pid,) = _list_children(self._pids[0])
+        worker_pid = _list_children(template_pid)[0]
+        os.kill(worker_pid, signal.SIGSTOP)
+        try:
+            time.sleep(self.plan.duration_seconds)
+        finally:
+            # The node may have replaced it.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker_pid, signal.SIGCONT)
+
+    def _throttle_nodes(self) -> None:
+        end_time = time.monotonic() + self.plan.duration_seconds
+        while time.monotonic() < end_time:
+            self._signal_nodes(signal.SIGSTOP)
+            try:
+                time.sleep(_SLOW_PAUSE_SECONDS)
+            finally:
+                self._signal_nodes(signal.SIGCONT)
+            time.sleep(_SLOW_RUN_SECONDS)
 
     def _signal_nodes(self, signal_number: int) -> None:
         for pid in self._pids:

@@ -6,7 +6,7 @@ import contextlib
 import math
 import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -17,7 +17,7 @@ from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
-from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, PlannedRun
+from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, COSTLY, PlannedRun
 from riverbend.client.models import Debit
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
@@ -53,15 +53,20 @@ class BurstRecord(msgspec.Struct, kw_only=True):
         ]
 
     def list_latencies(self) -> list[float]:
-        """Return the counted runs' latencies."""
-        return list(map(self.get_latency, self.list_counted_outcomes()))
+        """Return the latencies of the counted ordinary runs."""
+        outcomes = self.list_counted_outcomes()
+        return [self.get_latency(outcome) for outcome in outcomes if outcome.run.is_ordinary]
 
     def list_problems(self) -> list[str]:
-        """Return the ledgers' discrepancies, and then the runs that are infinitely late."""
+        """Return the ledgers' discrepancies, and then the runs that are infinitely late.
+
+        A costly run may miss its deadline, since its padded time can exceed it.
+        """
         return self.ledger_problems + [
             f"run {outcome.run_id} of {outcome.run.statistic}: {outcome.error or outcome.excluded}"
             for outcome in self.list_counted_outcomes()
             if math.isinf(self.get_latency(outcome))
+            and (outcome.run.category, {*outcome.excluded.values()}) != (COSTLY, {"deadline"})
         ]
 
 
@@ -74,6 +79,7 @@ def measure_burst(
     start_time: float | None = None,
     outage_hospital: str | None = None,
     barrier: ShardBarrier | None = None,
+    run_other_traffic: Callable[[float], None] | None = None,
 ) -> BurstRecord:
     """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
     shard = barrier.shard if barrier else ALL_RESEARCHERS
@@ -87,6 +93,8 @@ def measure_burst(
     start_time = start_time or ready_at + _START_DELAY_SECONDS
     generator.start_runs(start_time)
     faulted_processes = fault.inject_fault(start_time) if fault else {}
+    if run_other_traffic:
+        run_other_traffic(start_time)
     client_seconds = generator.wait_for_runs()
     cpu_seconds = subtract_samples(faulted_processes | sample_processes(cluster), before)
     if barrier:
@@ -149,6 +157,8 @@ def _group_affected_outcomes(record: BurstRecord) -> dict[str, list[Outcome]]:
     for outcome in record.outcomes:
         if outcome.state == "refused":
             name = "were refused"
+        elif not outcome.run.is_ordinary:
+            name = f"are {outcome.run.category} and {outcome.state}"
         elif hospital is None:
             continue
         elif hospital in outcome.excluded:

@@ -30,7 +30,12 @@ _GROWTH_PRESET = {
     "epsilon": [Decimal("0.002"), Decimal("0.002")],
     "all_hospitals_share": 0.01,
 }
-_PRESETS = {"burst": _BURST_PRESET, "growth": _GROWTH_PRESET}
+_PRESETS = {
+    "burst": _BURST_PRESET,
+    "mixed": _BURST_PRESET | {"integrated_requests": 5_000},
+    "large-results": _BURST_PRESET | {"rows": 12_000_000, "hospitals": 12, "runs": 200},
+    "growth": _GROWTH_PRESET,
+}
 
 
 def parse_count(text: str) -> int:
@@ -43,7 +48,7 @@ def parse_count(text: str) -> int:
 
 def add_preset_option(parser: argparse.ArgumentParser) -> None:
     """Add --preset."""
-    parser.add_argument("--preset", choices=_PRESETS, default="burst", help="default sizes")
+    parser.add_argument("--preset", choices=_PRESETS, default="burst", help="the workload")
 
 
 def add_size_options(parser: argparse.ArgumentParser) -> None:
@@ -78,6 +83,7 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     add_statistics_option(parser)
     parser.add_argument("--bursts", type=parse_count, default=4)
     parser.add_argument("--runs", type=parse_count, help="runs per burst")
+    parser.add_argument("--integrated-requests", type=parse_count, help="for --preset mixed")
     parser.add_argument("--window", type=float, help="seconds within which the runs arrive")
     parser.add_argument("--epsilon", type=Decimal, nargs=2, metavar=("MIN", "MAX"))
     parser.add_argument("--deadline", type=float, default=30.0, help="seconds")

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import msgspec
 
 from benchmarks.barrier import ShardBarrier
-from benchmarks.deployment import approve_examples, find_snapshots, get_row_counts
+from benchmarks.deployment import approve_requests, find_snapshots, get_row_counts, load_examples
 from benchmarks.faults import FaultPlan
 from benchmarks.load import LoadGenerator
 from benchmarks.machine import (
@@ -18,9 +18,10 @@ from benchmarks.machine import (
     subtract_samples,
 )
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
+from benchmarks.mixed import LARGE_RESULT_REQUEST, MixedTraffic
 from benchmarks.options import build_traffic
 from benchmarks.values import check_values
-from benchmarks.workload import describe_mix, plan_burst, select_datasets
+from benchmarks.workload import LARGE_RESULT, describe_mix, plan_burst, select_datasets
 from riverbend.deploy.local.cluster import LocalCluster
 
 # Owners plan a request when it is integrated, which in practice is long before its first run.
@@ -59,13 +60,22 @@ def run_bursts(
     active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
-        statistics = asyncio.run(approve_examples(cluster, arguments.statistics))
+        requests = load_examples(arguments.statistics)
+        if arguments.preset == "large-results":
+            requests = {("single_pass", LARGE_RESULT): LARGE_RESULT_REQUEST}
+        statistics = asyncio.run(approve_requests(cluster, requests))
+        mixed = None
+        if arguments.preset == "mixed":
+            mixed = MixedTraffic(cluster, statistics, arguments.integrated_requests, arguments.runs)
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
         _wait_until_planned(cluster)
         start_times = arguments.start_at or [None] * arguments.bursts
         for index, start_time in enumerate(start_times, first_index):
             traffic = build_traffic(arguments, index - first_index)
             runs = plan_burst(traffic, statistics, active_row_counts, index)
+            if mixed:
+                runs = mixed.extend_runs(runs)
+                _wait_until_planned(cluster)
             record = measure_burst(
                 cluster,
                 generator,
@@ -75,6 +85,7 @@ def run_bursts(
                 start_time,
                 arguments.outage,
                 barrier,
+                mixed.approve_new_requests if mixed else None,
             )
             print_burst(f"burst {index + 1}", cluster, record)
             print(f"  traffic seed {traffic.seed}: {describe_mix(runs)}")

@@ -18,6 +18,8 @@ from riverbend.system.errors import InvalidRequestError
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parent.parent / "examples"
 CATEGORY_SHARES = {"single_pass": 0.5, "patient_level": 0.3, "temporal": 0.2}
+# The categories of runs that enumerate pairs of rows, and of runs with 10,000 groups.
+COSTLY, LARGE_RESULT = "costly", "large_result"
 SELECTIVE_COUNTS = "count_*"
 _USUAL_HOSPITAL_COUNT = 12
 _SMALL_HOSPITAL_COUNT = 3
@@ -60,6 +62,8 @@ class PlannedRun(msgspec.Struct, frozen=True, kw_only=True):
     datasets: list[str]
     epsilon: Decimal
     deadline_seconds: float
+    # False for a run whose wait is reported separately.
+    is_ordinary: bool = True
 
 
 class Shard(msgspec.Struct, frozen=True):

@@ -129,3 +129,15 @@ def test_resources():
     assert rows == ["Disk", "Generating", "Private", "CPU", "Memory", "Burst", "Restart"]
     assert "| Memory after 4, 12 and 20 runs |" in output
     assert "RESULT problems=0 " in output
+
+
+@pytest.mark.parametrize("fault", ["pause-worker", "slow-replica"])
+def test_worker_fault_costs_no_run(fault):
+    options = f"--fault {fault} --fault-at 0 --fault-duration 4 --check none"
+    assert "10 complete" in run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
+
+
+def test_mixed_reports_costly_runs_and_large_results_separately():
+    options = "--preset mixed --integrated-requests 10 --sample-size 1"
+    output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
+    assert "1 runs are large_result and complete" in output and "1 runs are costly" in output
