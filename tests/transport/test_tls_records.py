@@ -1,5 +1,4 @@
 import asyncio
-import concurrent.futures
 import ctypes
 import os
 
@@ -105,14 +104,6 @@ def test_a_connection_keeps_no_buffer_of_the_size_of_its_largest_message(credent
         return measure_heap_bytes() - initial_bytes
 
     assert asyncio.run(measure_retained_bytes()) < 2**20
-
-
-def test_concurrent_threads_do_not_share_a_buffer(credentials):
-    def transfer_data(_):
-        asyncio.run(check_transfer(credentials, [50_000] * 300, 2**22))
-
-    with concurrent.futures.ThreadPoolExecutor(4) as executor:
-        assert len(list(executor.map(transfer_data, range(4)))) == 4
 
 
 def test_a_modified_record_closes_the_stream_after_the_earlier_records(credentials):

@@ -5,16 +5,19 @@ connection. pyOpenSSL uses the current one that cryptography bundles. See journa
 """
 
 import asyncio
+import contextlib
 from typing import Any, cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from OpenSSL import SSL
 
-from riverbend.transport.tls_records import RecordLayer
-
 # SSL_MODE_NO_AUTO_CHAIN: the CA certificate is not sent, since every peer has it.
 _MODE_NO_AUTO_CHAIN = 0x8
+# A memory BIO keeps its peak size until the connection ends, so data passes through it in slices.
+# This is also the most plaintext that a record holds.
+_SLICE_BYTES = 2**14
+_READ_BYTES = 2 * _SLICE_BYTES
 
 
 def create_context(
@@ -57,7 +60,6 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._tls.set_accept_state()
         else:
             self._tls.set_connect_state()
-        self._records = RecordLayer(self._tls)
         self._inner = inner
         self._socket: asyncio.Transport
         self._is_established = False
@@ -80,12 +82,8 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def data_received(self, data: bytes) -> None:
         chunks: list[bytes] = []
         try:
-            if not self._is_established:
-                self._continue_handshake(data)
-                data = b""
-            self._records.decrypt_records(data, chunks)
-        except SSL.WantReadError:
-            pass
+            for offset in range(0, len(data) or 1, _SLICE_BYTES):
+                self._decrypt_slice(data[offset : offset + _SLICE_BYTES], chunks)
         except SSL.Error as error:
             self._error = _describe_error(error)
         if chunks:
@@ -95,9 +93,16 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._send_ciphertext()
             self._socket.close()
 
-    def _continue_handshake(self, data: bytes) -> None:
-        if data:
-            self._records.add_ciphertext(data)
+    def _decrypt_slice(self, ciphertext: bytes, chunks: list[bytes]) -> None:
+        if ciphertext:
+            self._tls.bio_write(ciphertext)
+        with contextlib.suppress(SSL.WantReadError):
+            if not self._is_established:
+                self._continue_handshake()
+            while True:
+                chunks.append(self._tls.recv(_SLICE_BYTES))
+
+    def _continue_handshake(self) -> None:
         try:
             self._tls.do_handshake()
         finally:
@@ -107,9 +112,16 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         if not self.handshake.done():
             self.handshake.set_result(None)
 
+    def _take_ciphertext(self) -> bytes:
+        chunks: list[bytes] = []
+        with contextlib.suppress(SSL.WantReadError):
+            while not chunks or len(chunks[-1]) == _READ_BYTES:
+                chunks.append(self._tls.bio_read(_READ_BYTES))
+        return b"".join(chunks)
+
     def _send_ciphertext(self) -> None:
         if not self._socket.is_closing():
-            self._socket.write(self._records.take_ciphertext())
+            self._socket.write(self._take_ciphertext())
 
     def connection_lost(self, exc: Exception | None) -> None:
         error = self._error or exc
@@ -131,9 +143,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._inner.resume_writing()
 
     def write(self, data: Any) -> None:
-        ciphertext = self._records.encrypt_data(data)
-        if not self._socket.is_closing():
-            self._socket.write(ciphertext)
+        if self.is_closing():
+            return
+        records = []
+        for offset in range(0, len(data), _SLICE_BYTES):
+            self._tls.sendall(data[offset : offset + _SLICE_BYTES])
+            records.append(self._take_ciphertext())
+        self._socket.write(b"".join(records))
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         """Add "peer_certificate", the verified certificate of the peer."""
