@@ -34,6 +34,6 @@ loopback, with caches flushed before each; the median of 150, taking turns on a 
 | Those, without the read that ends in `WantReadError` | 265 |
 | OpenSSL's functions on pyOpenSSL's handles, with a reused buffer | 205 |
 
-The last was chosen. The measured prototype read one record; `tls_records.py` makes one more call to find the end of the
+The last was chosen for 0.1, and [later deleted](deferred-applies-and-tls-handles.md). The measured prototype read one record; `tls_records.py` makes one more call to find the end of the
 input. It depends on private names of pyOpenSSL, so the version has an upper bound, and `test_tls_records.py` covers
 split, large and modified records. Handshakes and certificate checks still use the public interface.

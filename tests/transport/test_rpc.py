@@ -161,6 +161,27 @@ def test_a_dial_cancelled_as_its_handshake_completes_raises_nothing_later(issue,
         server_loop.call_soon_threadsafe(server_loop.stop)
 
 
+@pytest.mark.parametrize("address", ["hub.example.org:7400", "[2001:db8::1]:7400"])
+def test_a_proxy_gets_the_authority_in_target_and_host_and_its_refusal_is_named(issue, address):
+    requests = []
+
+    async def refuse_tunnel(reader, writer):
+        requests.append((await reader.readuntil(b"\r\n\r\n")).decode().splitlines())
+        writer.write(b"HTTP/1.1 403 Forbidden\r\n\r\n")
+        writer.close()
+
+    async def dial():
+        async with await asyncio.start_server(refuse_tunnel, "127.0.0.1", 0) as server:
+            proxy = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            await sockets.dial(address, issue("rika", "researcher", "consortium"), "hub", proxy)
+
+    with pytest.raises(UnavailableError, match="the proxy answered 403"):
+        asyncio.run(dial())
+    [(request_line, *headers)] = requests
+    assert request_line == f"CONNECT {address} HTTP/1.1"
+    assert f"Host: {address}" in headers
+
+
 def test_a_key_of_small_order_verifies_no_signature(issue):
     """With the neutral point as key and as R, and S = 0, the equation holds for any message."""
     user = issue("rika", "researcher", "consortium")

@@ -29,7 +29,10 @@ from riverbend.transport.identity import Credentials, load_certificate
 
 MIN_REPLICA_COUNT = 3
 MAX_REPLICA_COUNT = 5
-_SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+CONTAINER_WITNESS_DIRECTORY = Path("/var/tmp")
+# Docker and Podman create these files, and a new /dev/shm at each start of a container.
+_CONTAINER_MARKER_PATHS = (Path("/.dockerenv"), Path("/run/.containerenv"))
 
 
 def parse_member(text: str, is_learner: bool = False) -> Member:
@@ -60,7 +63,7 @@ def create_node_config(path: Path, files: IdentityFiles, **fields: Any) -> NodeC
     config = NodeConfig(
         name=subject.name,
         group=subject.group,
-        witness_directory=fields.pop("witness_directory") or choose_witness_directory(subject.name),
+        witness_directory=fields.pop("witness_directory") or choose_witness_directory(subject.name, path.parent / fields["data_directory"]),
         **get_relative_paths(files, path.parent),
         **fields,
     )
@@ -70,11 +73,33 @@ def create_node_config(path: Path, files: IdentityFiles, **fields: Any) -> NodeC
     return config
 
 
-def choose_witness_directory(node_name: str) -> str:
-    """Return a path on tmpfs that no earlier node of the same name has used."""
-    # The fallback serves development on macOS. `node check` reports it.
-    has_tmpfs = _SHARED_MEMORY_DIRECTORY.is_dir()
-    parent = _SHARED_MEMORY_DIRECTORY if has_tmpfs else Path(tempfile.gettempdir())
+def is_in_container() -> bool:
+    """Return whether this process runs in a container whose restart empties /dev/shm."""
+    return any(path.exists() for path in _CONTAINER_MARKER_PATHS)
+
+
+def share_mount(first: Path, second: Path) -> bool:
+    """Return whether a copy of one mounted file system would include both paths."""
+    first_mount, second_mount = (
+        next(filter(os.path.ismount, (path, *path.parents)))
+        for path in (first.resolve(), second.resolve())
+    )
+    return first_mount == second_mount
+
+
+def choose_witness_directory(node_name: str, data_directory: Path | None = None) -> str:
+    """Return a new path that outlives a restart of the node, and no copy of its data includes."""
+    if (
+        data_directory
+        and is_in_container()
+        and not share_mount(data_directory, CONTAINER_WITNESS_DIRECTORY)
+    ):
+        parent = CONTAINER_WITNESS_DIRECTORY
+    elif SHARED_MEMORY_DIRECTORY.is_dir():
+        parent = SHARED_MEMORY_DIRECTORY
+    else:
+        # For development on macOS. `node check` reports it.
+        parent = Path(tempfile.gettempdir())
     return str(parent / f"riverbend-{node_name}-{secrets.token_hex(8)}")
 
 

@@ -14,7 +14,7 @@ from typing import Literal
 import msgspec
 
 from riverbend.deploy.backup import is_node_running
-from riverbend.deploy.configuration import validate_node_config, verify_identity
+from riverbend.deploy.configuration import SHARED_MEMORY_DIRECTORY, is_in_container, share_mount, validate_node_config, verify_identity
 from riverbend.deploy.probes import probe_node, probe_nodes
 from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
@@ -111,8 +111,12 @@ def _check_witness(config: NodeConfig) -> Finding:
         tempfile.TemporaryFile(dir=_find_existing_directory(path)).close()
     except OSError as error:
         return Finding("witness", "failed", f"cannot write to {path}: {error.strerror}")
-    if not path.is_relative_to("/dev/shm") and not path.is_relative_to("/run"):
-        return Finding("witness", "warning", f"{path} must be on tmpfs, such as /dev/shm")
+    if share_mount(path, Path(config.data_directory)):
+        detail = f"{path} must be on another file system than data_directory, such as /dev/shm"
+        return Finding("witness", "warning", detail)
+    if is_in_container() and path.is_relative_to(SHARED_MEMORY_DIRECTORY):
+        detail = f"a restart of the container empties {path}, and so counts as a reboot"
+        return Finding("witness", "warning", detail)
     return Finding("witness", "ok", str(path))
 
 

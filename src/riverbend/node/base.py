@@ -103,7 +103,7 @@ class Node(abc.ABC):
         status = self.replica.get_status()
         if status.detail:
             return [status.detail]
-        if status.role not in ("leader", "follower") or status.leader is None:
+        if status.role not in ("leader", "follower", "learner") or status.leader is None:
             return [f"the replica is {status.role} and knows no leader"]
         return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
 
@@ -215,6 +215,8 @@ class Node(abc.ABC):
 
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
         self._check_operator(caller)
+        if call.member.is_learner and self.config.group != HUB_GROUP:
+            raise InvalidRequestError(f"only the hub has learners, not {self.config.group}")
         await self.replica.add_member(call.member)
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:

@@ -11,7 +11,7 @@ from riverbend.node.waiters import Waiters
 from riverbend.owner.compute import tasks
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
-from riverbend.transport.group import Endpoint
+from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
 
 _STATUS_INTERVAL_SECONDS = 0.3

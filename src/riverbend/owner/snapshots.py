@@ -27,7 +27,7 @@ from riverbend.storage.format import (
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import NotFoundError, UnavailableError
 from riverbend.system.files import sync_path
-from riverbend.transport.group import Endpoint
+from riverbend.transport.endpoint import Endpoint
 
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0

@@ -28,8 +28,6 @@ from riverbend.transport.endpoint import (
 )
 from riverbend.transport.identity import Credentials
 
-__all__ = ["DEFAULT_HEDGE_SECONDS", "Endpoint", "GroupClient", "discard_outcome"]
-
 DEFAULT_HEDGE_SECONDS = 1.0
 # The first replies of a new or idle client wait for the standby's revocation list, until this long
 # after their calls were sent.

@@ -1,6 +1,7 @@
 """Listening and dialing with mutual TLS, directly or through an HTTP CONNECT proxy."""
 
 import asyncio
+import contextlib
 import select
 import socket
 from collections.abc import Callable
@@ -75,6 +76,7 @@ async def dial(address: str, credentials: Credentials, group: str, proxy: str = 
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if proxy:
                 tunnel = await asyncio.to_thread(_open_tunnel, proxy, host, port)
+                tunnel.setblocking(False)
                 await loop.create_connection(lambda: stream, sock=tunnel)
             else:
                 await loop.create_connection(lambda: stream, host, port)
@@ -116,17 +118,21 @@ def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
     url = urlsplit(proxy)
     if url.scheme != "http" or not url.hostname:
         raise InvalidRequestError("proxy is not of the form http://[user:password@]host:port")
-    headers = {}
+    authority = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
+    headers = {"Host": authority}
     if url.username:
         secret = f"{unquote(url.username)}:{unquote(url.password or '')}"
         headers["Proxy-Authorization"] = "Basic " + b64encode(secret.encode()).decode()
     client = HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
-    client.set_tunnel(host, port, headers)
-    try:
-        client.connect()
-    except HTTPException as error:
-        client.close()
-        raise OSError(f"malformed reply from the proxy: {error!r}") from None
-    tunnel: socket.socket = client.sock
-    tunnel.setblocking(False)
-    return tunnel
+    # Before Python 3.12, set_tunnel sends neither the Host header nor an IPv6 address's brackets.
+    with contextlib.closing(client):
+        client.request("CONNECT", authority, headers=headers)
+        # The client closes its own descriptor with the response.
+        with client.sock.dup() as tunnel:
+            try:
+                with client.getresponse() as response:
+                    if response.status // 100 != 2:
+                        raise OSError(f"the proxy answered {response.status} {response.reason!r}")
+            except HTTPException as error:
+                raise OSError(f"malformed reply from the proxy: {error!r}") from None
+            return socket.socket(fileno=tunnel.detach())

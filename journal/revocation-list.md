@@ -1,0 +1,33 @@
+# Revocation at clients
+
+## Problem
+
+Only nodes had the revocation list. A researcher's client accepted a revoked hub node, and the aggregator accepted a
+partial that a revoked key had signed.
+
+## Learning the list
+
+| Option | Fault |
+|---|---|
+| A file that the admin hands to 2,000 researchers | Nobody does that by default |
+| The server sends it on connecting | A revoked server withholds it |
+| Lists that expire | The authority is offline, and would have to sign daily |
+| **Ask two replicas** | A second handshake per new client, about 1.3 ms of CPU on both sides together |
+
+A ping carries the caller's list number, and its reply any newer list. The first replies of a new or idle client wait up to
+0.1 s for the second replica's answer, which overlaps the call. We considered skipping that replica for an hour after the last
+check. It would halve the handshakes, but leaves a stolen key an hour, and benchmarks with many clients per machine would
+gain more than real users. The second connection also pays for itself: it is the standby for failover, and dialing two
+addresses at once passes a dead one without a timeout.
+
+Whoever can block every honest replica can still hide a new list from a client. Only expiring lists would prevent that.
+
+## Partials
+
+Refusing every revoked signer would make all earlier results unreadable after a routine key rotation. So the revocation date is
+compared with the run's start. The hub's time of admission could be backdated, so a generated idempotency key now holds the
+researcher's clock, and she signs it. A timestamp field in the run was rejected: a repeated submission would differ from the
+first, and noise derives from the run. A list number in the run would be stale at a client's first contact. With a key that
+the researcher chose, the start is the hub's word.
+
+X.509 dates are whole seconds. The authority rounds up and waits for that second, so the comparison is exact on both sides.
