@@ -1,6 +1,7 @@
 """Follows docs/operations.md on the hub. The tests share one network, in order."""
 
 import datetime
+import re
 import shutil
 
 import pytest
@@ -30,6 +31,13 @@ def test_replacing_a_dead_hub_machine_fails_no_run(network):
         network.run_operation("Replace a machine of the hub")
     assert list(network.get_group("admin")) == ["hub-1", "hub-2", "hub-4"]
     assert "failed" not in network.run_commands("hospital-01-1", "riverbend node check node.toml")
+
+
+def test_adding_and_removing_a_learner_fails_no_run(network):
+    with network.expect_no_failed_run():
+        output = network.run_operation("Add or remove a machine of the hub")
+    assert re.search(r"hub-5 .* learner", output)
+    assert list(network.get_group("admin")) == ["hub-1", "hub-2", "hub-4"]
 
 
 def test_a_renewed_hub_certificate_is_served_without_a_restart(network):

@@ -1,10 +1,34 @@
 import asyncio
 import shutil
 from types import SimpleNamespace
+from unittest import mock
 
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import create_synthetic_snapshots
 from riverbend.owner.snapshots import SnapshotStore
+
+
+def create_store(directory):
+    paths = {"snapshot_directory": directory, "verification_directory": directory / "verified"}
+    return SnapshotStore(SimpleNamespace(**paths))
+
+
+def test_a_restart_hashes_a_snapshot_only_after_a_reboot_or_a_change(tmp_path):
+    create_synthetic_snapshots(ClusterSettings().schema, [(1000, 0, tmp_path)])
+    [path] = tmp_path.iterdir()
+
+    def is_hashed_at_start(boot_id):
+        with (
+            mock.patch("riverbend.owner.snapshots.read_boot_id", return_value=boot_id),
+            mock.patch("riverbend.owner.snapshots.verify_segment_hashes") as verify_hashes,
+        ):
+            assert asyncio.run(create_store(tmp_path).install_snapshot(path.name))
+        return verify_hashes.called
+
+    assert list(map(is_hashed_at_start, [b"1", b"1", b"2", b"2"])) == [True, False, True, False]
+    segment_path = max(path.iterdir(), key=lambda item: item.stat().st_size)
+    shutil.copy2(segment_path, tmp_path / "copy").replace(segment_path)
+    assert is_hashed_at_start(b"2")
 
 
 def test_the_verification_at_the_start_accepts_only_intact_snapshots(tmp_path):
@@ -16,7 +40,7 @@ def test_the_verification_at_the_start_accepts_only_intact_snapshots(tmp_path):
     content = segment_path.read_bytes()
     segment_path.chmod(0o600)
     segment_path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
-    store = SnapshotStore(SimpleNamespace(snapshot_directory=tmp_path))
+    store = create_store(tmp_path)
     assert not store.list_snapshot_ids()
     asyncio.run(store.verify_installed_snapshots())
     assert store.list_snapshot_ids() == {intact_path.name}
@@ -25,7 +49,7 @@ def test_the_verification_at_the_start_accepts_only_intact_snapshots(tmp_path):
 def test_a_verification_in_progress_does_not_bring_back_a_removed_snapshot(tmp_path):
     create_synthetic_snapshots(ClusterSettings().schema, [(1000, 0, tmp_path)])
     [path] = tmp_path.iterdir()
-    store = SnapshotStore(SimpleNamespace(snapshot_directory=tmp_path))
+    store = create_store(tmp_path)
 
     async def verify_and_remove():
         await asyncio.gather(store.verify_installed_snapshots(), store.remove_snapshot(path.name))

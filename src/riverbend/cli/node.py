@@ -91,7 +91,10 @@ backup_argument = click.argument(
     help="Workers or gateways. 0 is one per core.",
 )
 @click.option(
-    "--witness-directory", type=Path, metavar="DIR", help="Default: under /dev/shm, or /var/tmp in a container."
+    "--witness-directory",
+    type=Path,
+    metavar="DIR",
+    help="Default: under /dev/shm, or /var/tmp in a container.",
 )
 @click.option("--joining", is_flag=True, help="Wait for `group add` instead of founding the group.")
 def initialize_node(

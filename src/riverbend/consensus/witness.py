@@ -5,9 +5,9 @@ from pathlib import Path
 from urllib.parse import quote
 
 from riverbend.consensus.files import DamagedStorageError, pack_header, unpack_header, write_fully
+from riverbend.system.files import read_boot_id
 
 _MAGIC = b"RBWITNES"
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class Witness:
@@ -19,7 +19,7 @@ class Witness:
 
     def __init__(self, directory: Path, group: str, name: str) -> None:
         self.path = directory / f"{quote(group, safe='')}@{quote(name, safe='')}.witness"
-        self._boot_id = _BOOT_ID_PATH.read_bytes() if _BOOT_ID_PATH.exists() else b""
+        self._boot_id = read_boot_id()
         self._descriptor: int | None = None
 
     def read_digest(self) -> bytes | None:

@@ -63,7 +63,8 @@ def create_node_config(path: Path, files: IdentityFiles, **fields: Any) -> NodeC
     config = NodeConfig(
         name=subject.name,
         group=subject.group,
-        witness_directory=fields.pop("witness_directory") or choose_witness_directory(subject.name, path.parent / fields["data_directory"]),
+        witness_directory=fields.pop("witness_directory")
+        or choose_witness_directory(subject.name, path.parent / fields["data_directory"]),
         **get_relative_paths(files, path.parent),
         **fields,
     )

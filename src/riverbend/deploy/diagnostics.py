@@ -14,7 +14,13 @@ from typing import Literal
 import msgspec
 
 from riverbend.deploy.backup import is_node_running
-from riverbend.deploy.configuration import SHARED_MEMORY_DIRECTORY, is_in_container, share_mount, validate_node_config, verify_identity
+from riverbend.deploy.configuration import (
+    SHARED_MEMORY_DIRECTORY,
+    is_in_container,
+    share_mount,
+    validate_node_config,
+    verify_identity,
+)
 from riverbend.deploy.probes import probe_node, probe_nodes
 from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
@@ -52,7 +58,7 @@ def check_node(config: NodeConfig) -> list[Finding]:
         _check_witness(config),
     ]
     if config.group != HUB_GROUP:
-        findings += _check_snapshots(config.snapshot_directory)
+        findings += _check_snapshots(config)
     if certificate_finding.result != "failed":
         findings += asyncio.run(_check_network(config))
     return findings
@@ -120,11 +126,11 @@ def _check_witness(config: NodeConfig) -> Finding:
     return Finding("witness", "ok", str(path))
 
 
-def _check_snapshots(directory: Path) -> Iterator[Finding]:
+def _check_snapshots(config: NodeConfig) -> Iterator[Finding]:
     from riverbend.storage.format import SnapshotError
     from riverbend.storage.snapshot import open_snapshot
 
-    paths = sorted(directory.glob("[0-9a-f]" * 64))
+    paths = sorted(config.snapshot_directory.glob("[0-9a-f]" * 64))
     if not paths:
         yield Finding("dataset", "warning", "this replica has no snapshot yet")
     for path in paths:
@@ -133,6 +139,7 @@ def _check_snapshots(directory: Path) -> Iterator[Finding]:
             snapshot = open_snapshot(path)
             snapshot.verify()
         except (OSError, SnapshotError) as error:
+            (config.verification_directory / path.name).unlink(missing_ok=True)
             yield Finding(check, "failed", f"{error}; a restart fetches it from a peer")
         else:
             yield Finding(check, "ok", f"{snapshot.row_count:,} rows of {snapshot.schema.table}")

@@ -1,7 +1,7 @@
 """A replica's snapshot files: verification, upload, fetching from peers and removal.
 
-A snapshot is used only after this process has checked every file against the manifest, so a
-damaged disk costs a download and never a wrong answer.
+A snapshot is used only after every file has been checked against the manifest, since both its last
+change and the machine's boot. So a damaged disk costs a download and never a wrong answer.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import os
 import shutil
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import msgspec
 
@@ -26,7 +27,7 @@ from riverbend.storage.format import (
 )
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import NotFoundError, UnavailableError
-from riverbend.system.files import sync_path
+from riverbend.system.files import read_boot_id, sync_path
 from riverbend.transport.endpoint import Endpoint
 
 _logger = logging.getLogger(__name__)
@@ -48,6 +49,7 @@ class SnapshotStore:
     def __init__(self, config: NodeConfig) -> None:
         self._directory = config.snapshot_directory
         self._directory.mkdir(exist_ok=True)
+        self._verification_directory = config.verification_directory
         self._manifests: dict[str, Manifest] = {}
         self._installation_lock = asyncio.Lock()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
@@ -89,7 +91,7 @@ class SnapshotStore:
                 continue
             try:
                 manifest = _parse_manifest((path / MANIFEST_NAME).read_bytes(), snapshot_id)
-                verify_segment_hashes(path, manifest)
+                self._verify_files(snapshot_id, path, manifest)
             except (OSError, ValueError, SnapshotError, msgspec.DecodeError) as error:
                 _logger.error("a snapshot is damaged", extra={"path": path, "reason": str(error)})
                 continue
@@ -101,6 +103,21 @@ class SnapshotStore:
                 sync_path(self._directory)
             return manifest
         return None
+
+    def _verify_files(self, snapshot_id: str, path: Path, manifest: Manifest) -> None:
+        """Hash the files, which takes seconds, unless an earlier process of this boot has."""
+        statuses = [(path / segment.file_name).stat() for segment in manifest.segments]
+        versions = [(item.st_dev, item.st_ino, item.st_ctime_ns) for item in statuses]
+        boot_id = read_boot_id()
+        record = boot_id + msgspec.json.encode(versions)
+        record_path = self._verification_directory / snapshot_id
+        with contextlib.suppress(OSError):
+            if boot_id and record_path.read_bytes() == record:
+                return
+        verify_segment_hashes(path, manifest)
+        with contextlib.suppress(OSError):
+            self._verification_directory.mkdir(exist_ok=True)
+            record_path.write_bytes(record)
 
     async def write_chunk(self, snapshot_id: str, file_name: str, offset: int, data: bytes) -> None:
         """Write into the staging directory. The manifest is written last."""
@@ -160,6 +177,7 @@ class SnapshotStore:
         path = self._directory / snapshot_id
         async with self._installation_lock:
             self._manifests.pop(snapshot_id, None)
+            (self._verification_directory / snapshot_id).unlink(missing_ok=True)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     def get_age_seconds(self, snapshot_id: str) -> float | None:

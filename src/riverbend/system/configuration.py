@@ -78,6 +78,11 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
         return Path(self.data_directory, "snapshots")
 
     @property
+    def verification_directory(self) -> Path:
+        """The directory that records which snapshots have been hashed since the boot."""
+        return Path(self.data_directory, "verified")
+
+    @property
     def lock_path(self) -> Path:
         """The file that a running node locks."""
         return Path(self.data_directory, "lock")

@@ -20,6 +20,12 @@ def read_file(path: Path) -> bytes:
         raise InvalidRequestError(f"cannot read {path}: {error.strerror}") from None
 
 
+def read_boot_id() -> bytes:
+    """Return the kernel's identifier of this boot, or b"" on a system without one."""
+    path = Path("/proc/sys/kernel/random/boot_id")
+    return path.read_bytes() if path.exists() else b""
+
+
 def hash_file(path: Path) -> str:
     """Return the hexadecimal SHA-256 of a file of any size."""
     digest = hashlib.sha256()
