@@ -12,6 +12,7 @@ from benchmarks.workload import Traffic
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import split_row_counts
 
+_HUB_VOTER_COUNT = 3
 _BURST_PRESET = {
     "rows": 1_200_000_000,
     "hospitals": 40,
@@ -57,6 +58,12 @@ def add_size_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rows", type=parse_count, help="rows of all hospitals together")
     parser.add_argument("--hospitals", type=parse_count)
     parser.add_argument("--researchers", type=parse_count)
+    parser.add_argument(
+        "--hub-machines",
+        type=parse_count,
+        default=_HUB_VOTER_COUNT,
+        help="any above 3 are learners",
+    )
     parser.add_argument("--seed", type=int, default=0, help="seed of the synthetic data")
 
 
@@ -161,6 +168,7 @@ def build_settings(arguments: argparse.Namespace) -> ClusterSettings:
         # rika is the first researcher.
         researcher_count=arguments.researchers - 1,
         seed=arguments.seed,
+        hub_learner_count=arguments.hub_machines - _HUB_VOTER_COUNT,
         row_counts=split_row_counts(arguments.rows, arguments.hospitals, arguments.seed),
     )
 

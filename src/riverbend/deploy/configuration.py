@@ -29,8 +29,8 @@ from riverbend.transport.identity import Credentials, load_certificate
 
 MIN_REPLICA_COUNT = 3
 MAX_REPLICA_COUNT = 5
-SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
-CONTAINER_WITNESS_DIRECTORY = Path("/var/tmp")
+_SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+_CONTAINER_WITNESS_DIRECTORY = Path("/var/tmp")
 # Docker and Podman create these files, and a new /dev/shm at each start of a container.
 _CONTAINER_MARKER_PATHS = (Path("/.dockerenv"), Path("/run/.containerenv"))
 
@@ -93,11 +93,11 @@ def choose_witness_directory(node_name: str, data_directory: Path | None = None)
     if (
         data_directory
         and is_in_container()
-        and not share_mount(data_directory, CONTAINER_WITNESS_DIRECTORY)
+        and not share_mount(data_directory, _CONTAINER_WITNESS_DIRECTORY)
     ):
-        parent = CONTAINER_WITNESS_DIRECTORY
-    elif SHARED_MEMORY_DIRECTORY.is_dir():
-        parent = SHARED_MEMORY_DIRECTORY
+        parent = _CONTAINER_WITNESS_DIRECTORY
+    elif _SHARED_MEMORY_DIRECTORY.is_dir():
+        parent = _SHARED_MEMORY_DIRECTORY
     else:
         # For development on macOS. `node check` reports it.
         parent = Path(tempfile.gettempdir())

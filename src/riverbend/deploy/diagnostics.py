@@ -15,8 +15,6 @@ import msgspec
 
 from riverbend.deploy.backup import is_node_running
 from riverbend.deploy.configuration import (
-    SHARED_MEMORY_DIRECTORY,
-    is_in_container,
     share_mount,
     validate_node_config,
     verify_identity,
@@ -119,9 +117,6 @@ def _check_witness(config: NodeConfig) -> Finding:
         return Finding("witness", "failed", f"cannot write to {path}: {error.strerror}")
     if share_mount(path, Path(config.data_directory)):
         detail = f"{path} must be on another file system than data_directory, such as /dev/shm"
-        return Finding("witness", "warning", detail)
-    if is_in_container() and path.is_relative_to(SHARED_MEMORY_DIRECTORY):
-        detail = f"a restart of the container empties {path}, and so counts as a reboot"
         return Finding("witness", "warning", detail)
     return Finding("witness", "ok", str(path))
 

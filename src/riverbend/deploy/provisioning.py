@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from riverbend.consensus.leadership import MAX_MEMBER_COUNT
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.configuration import (
@@ -64,6 +65,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     data_files: list[str] = []
     # The mapping file for every one of data_files.
     mapping_path: str = ""
+    # Hub machines after the first hub_replica_count, which do not vote.
+    hub_learner_count: int = 0
 
     def get_hospital_names(self) -> list[str]:
         """Return hospital-01, hospital-02 and so on."""
@@ -76,7 +79,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
 
     def get_node_groups(self) -> dict[str, str]:
         """Return the group of every node, by node name, the hub first."""
-        counts = {HUB_GROUP: self.hub_replica_count}
+        counts = {HUB_GROUP: self.hub_replica_count + self.hub_learner_count}
         counts |= dict.fromkeys(self.get_hospital_names(), self.replica_count)
         return {
             f"{group}-{number}": group
@@ -113,6 +116,8 @@ def validate_settings(settings: ClusterSettings) -> None:
     check_count(settings.seed, "seed", 2**32 - 1, 0)
     for name in ("replica_count", "hub_replica_count"):
         check_count(getattr(settings, name), name, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT)
+    max_learner_count = MAX_MEMBER_COUNT - settings.hub_replica_count
+    check_count(settings.hub_learner_count, "hub_learner_count", max_learner_count, 0)
     parse_epsilon(settings.budget, "budget")
     sources = [
         name for name in ("row_counts", "snapshot_paths", "data_files") if getattr(settings, name)
@@ -146,7 +151,9 @@ def provision_network(
         members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
     groups: dict[str, list[Member]] = {}
     for name, group in node_groups.items():
-        groups.setdefault(group, []).append(members[name])
+        replicas = groups.setdefault(group, [])
+        is_learner = group == HUB_GROUP and len(replicas) >= settings.hub_replica_count
+        replicas.append(msgspec.structs.replace(members[name], is_learner=is_learner))
 
     # The directory holds private keys and patient rows, and is often created inside a work tree.
     (directory / ".gitignore").write_text("*\n")
