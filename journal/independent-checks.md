@@ -72,7 +72,7 @@ member that is added at a valid address, which the deployment tests cover.
 
 The [history checker](fault-checks.md) had only seen 50 to 80 runs a second of one count. Batched holds, queued
 computations, admission control and a full escrow allowance all need a burst. So the runner now records the
-benchmark's own bursts, with [faults in the middle of each](../docs/guarantees.md#under-burst). The list below was
+benchmark's own bursts, with [faults in the middle of each](../docs/fault-testing.md#under-burst). The list below was
 derived again from the requirements and the manual, by a model that wrote none of the product. New rules are in bold.
 
 ### The promises

@@ -27,9 +27,13 @@ def compute_digest(content):
     return hashlib.sha256(content).hexdigest()[:16]
 
 
+# One count, and the counts of the patients whom its limits affect.
+_MAX_LISTED_VALUE_COUNT = 3
+
+
 def summarize_partial(values):
     """Return a PartialView. A burst's values would take a hundred times the space of its events."""
-    if values is None or len(values) == 1:
+    if values is None or len(values) <= _MAX_LISTED_VALUE_COUNT:
         return values
     return f"{len(values)}:{compute_digest(array.array('q', values))}"
 
@@ -246,6 +250,8 @@ class Hold(LedgerEntry, kw_only=True):
 class Settlement(LedgerEntry, kw_only=True):
     settled: list[str] = []
     voided: list[str] = []
+    # Refused debits whose envelope never left.
+    unsent: list[str] = []
 
 
 class Supersession(LedgerEntry, kw_only=True):

@@ -29,6 +29,8 @@ def _convert_entry(record, dataset):
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
         case ledger.SettlementEntry():
             return history.Settlement(settled=entry.settled, voided=entry.voided, **common)
+        case ledger.UnsentEntry():
+            return history.Settlement(unsent=entry.run_ids, **common)
         case ledger.SupersessionEntry():
             return history.Supersession(run_id=entry.run_id, **common)
         case ledger.DecisionEntry():

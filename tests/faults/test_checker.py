@@ -365,6 +365,7 @@ BAD_HISTORIES = [
     ("repaired_owners_answer", set_field("burst.is_final", True)),
     ("hub_verdicts_are_final", add_copy("refusal", outcome="accepted")),
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
+    ("refunded_envelopes_never_left", set_field("late_ledger.entries.4.unsent", ["run"])),
     ("voids_follow_a_refusal", set_field("refusal", None)),
     ("ledger_is_hash_chained", lambda history: history.ledger.chain.reverse()),
     ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (2, "other")})),

@@ -21,6 +21,7 @@ from riverbend.query.compiler import compile_statistic
 
 DATASET = "hospital-01/visits"
 UNIT = 10**9
+SENDER = b"sender"
 DATA_OWNER = ("hospital-01-owner-1", b"key")
 
 
@@ -52,7 +53,7 @@ class OwnerHarness:
         self.database = database or sqlite3.connect(":memory:")
         self.state = OwnerState()
         self.state.open(self.database)
-        self.clock = 1000
+        self.clock, self.inputs_id = 1000, "inputs"
         if database is None:
             self.apply(commands.OpenYear, 2027)
             self.set_data_owner(*DATA_OWNER)
@@ -98,10 +99,15 @@ class OwnerHarness:
     def hold(self, run_id, epsilon=UNIT // 10, allows_strict=True, researcher="rika", partial=b"p"):
         terms = commands.RunTerms(run_id, self.request_id, DATASET, researcher, epsilon)
         candidate = commands.Candidate("1", b"plaintext-" + partial, b"hash-" + partial, partial)
-        return self.apply(commands.Hold, terms, {}, "a", candidate, allows_strict)
+        return self.apply(
+            commands.Hold, terms, {}, "a", candidate, allows_strict, SENDER, self.inputs_id
+        )
 
     def list_claims(self):
-        return self.state.release.list_claims(self.state.ledger.position, (), 2**20)
+        return {
+            position: self.state.release.build_claim(debit, may_send=True, may_have_left=False)
+            for position, debit in self.state.debits.outbox.debits.items()
+        }
 
     def answer_claims(self, outcome=Outcome.ACCEPTED):
         outcomes = [

@@ -40,7 +40,7 @@ def test_a_second_candidate_never_replaces_the_first(owner):
     assert owner.get_budget().spent == UNIT // 10
 
 
-@pytest.mark.parametrize("outcome", list(Outcome))
+@pytest.mark.parametrize("outcome", [Outcome.ACCEPTED, Outcome.REFUSED, Outcome.UNKNOWN_RUN])
 def test_an_answered_run_is_never_debited_again(owner, outcome):
     owner.hold("run")
     owner.answer_claims(outcome)

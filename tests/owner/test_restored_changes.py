@@ -2,7 +2,7 @@
 
 import pytest
 
-from riverbend.owner.leader.reports import ReportBuilder
+from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import Policy, ReceiptDocument, compute_record_hash
@@ -103,10 +103,12 @@ def test_a_recovered_policy_continues_in_a_year_that_the_backup_opened_early(own
 
 def send_receipts(owner, position):
     """Return the receipts that a new session sends."""
-    reports = ReportBuilder(owner.state, lambda _, payload: Signed(payload, b"", b""), 1, position)
+    builder = ReceiptBuilder(
+        owner.state, lambda _, payload: Signed(payload, b"", b""), b"", position, []
+    )
     receipts = []
-    while (report := reports.build_report()) and report.receipt:
-        receipts.append(decode(report.receipt.payload, ReceiptDocument))
+    while signed := builder.build_receipt().signed:
+        receipts.append(decode(signed.payload, ReceiptDocument))
     return receipts
 
 

@@ -2,12 +2,12 @@
 
 import collections
 import datetime
-import itertools
 from functools import partial
 from typing import NamedTuple
 
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
+from riverbend.protocol.hub_calls import Report
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
@@ -55,6 +55,8 @@ class NodeProcess(Process):
         )
         self.activate()
         self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
+        if group.name != HUB_GROUP:
+            self.node.hub.call = partial(self._call_hub, self.node.hub.call)
         self.replica.on_start, self.replica.on_crash = self._start_serving, self._handle_crash
         for callback_name in ("on_applied", "on_role_change", "on_restored"):
             setattr(self.replica, callback_name, partial(self._notify, callback_name))
@@ -77,6 +79,11 @@ class NodeProcess(Process):
     def observe_call(self, body):
         self.pass_crash_point("before a call")
         self._checker.observe_owner_call(self._group_name, self.replica, body)
+
+    def _call_hub(self, call_hub, call, *arguments):
+        if isinstance(call, Report) and not self.is_closed():
+            self._checker.observe_report(self._group_name, call)
+        return call_hub(call, *arguments)
 
     def _start_serving(self):
         self.activate()
@@ -112,7 +119,6 @@ class Deployment:
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
         self.compute_seconds = choose([0.003, 0.03, 0.2])
         self.max_open_run_count = choose([4, 1000, 1000])
-        self.value_sequence = itertools.count()
         self.clock_offsets = collections.defaultdict(float)
         self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])
         self.checker = PromiseChecker(self)
@@ -147,6 +153,9 @@ class Deployment:
 
     def get_leader_state(self, group_name):
         return self._processes[self.groups[group_name].find_leader().name].node.state
+
+    def list_nodes(self, group_name):
+        return [self._processes[name].node for name in self.groups[group_name].replicas]
 
     def connect(self, client, name, identity):
         server = self._processes[name]

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.owner.compute import tasks
 from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.documents import PartialDocument, RequestDocument, RunDocument, RunLimits
@@ -12,7 +13,7 @@ from riverbend.transport.approvals import verify_integration
 
 
 class FakeWorker:
-    """The node's connection to a worker, which gives each candidate a unique value."""
+    """The node's connection to a worker, whose value repeats for equal inputs."""
 
     def __init__(self):
         self._process = asyncio.get_running_loop()
@@ -80,7 +81,13 @@ class FakeWorker:
             if is_interrupted or task.part_count > 1:
                 values = [], b"" if is_interrupted else bytes(8 * len(runs))
             else:
-                values = list(map(self._create_candidate, task.runs, runs)), b""
+                values = (
+                    [
+                        self._create_candidate(task, *item)
+                        for item in zip(task.runs, runs, strict=True)
+                    ],
+                    b"",
+                )
             reply.set_result(encode(tasks.Computed(*values, *times)))
 
     def _observe_run(self, signed, assignment):
@@ -94,10 +101,11 @@ class FakeWorker:
         self._deployment.checker.observe_execution(payload, run, dataset)
         return run
 
-    def _create_candidate(self, signed_run, run):
+    def _create_candidate(self, task, signed_run, run):
         credentials = self._process.node.credentials
         owner = credentials.identity.group
-        plaintext = b"value-%08d" % next(self._deployment.value_sequence)
+        inputs = (task.noise_secret, task.snapshot_id, signed_run.payload)
+        plaintext = hashlib.sha256(encode(inputs)).digest()
         commitment = hashlib.sha256(plaintext).digest()
         self._deployment.checker.observe_candidate(owner, commitment, plaintext)
         document = PartialDocument(
@@ -107,7 +115,7 @@ class FakeWorker:
             envelope=plaintext,
         )
         signed = encode(credentials.sign("partial", encode(document)))
-        return Candidate(run.researcher, plaintext, commitment, signed)
+        return Candidate(run.researcher, plaintext, commitment, signed, ENGINE_VERSION)
 
 
 class FakeWorkerTemplate:

@@ -20,7 +20,7 @@ from riverbend.transport.identity import Identity, RevocationList
 from tests.simulation.fake_workers import FakeWorkerTemplate
 
 SCHEMA = Schema("visits", "patient_id", (Column("patient_id", "identifier"),))
-SNAPSHOT_ID = "5" * 64
+SNAPSHOT_IDS = [digit * 64 for digit in "12345"]
 get_process = asyncio.get_running_loop
 
 
@@ -64,8 +64,6 @@ class ReplicaAdapter:
         self._process = get_process()
         self._replica = self._process.replica
         self.subscribe_to_commits = self._replica.subscribe_to_commits
-        self.is_deferrable = lambda _: False
-        self._replica.is_deferrable = lambda command: self.is_deferrable(command)
 
     @property
     def is_leader(self):
@@ -105,7 +103,7 @@ class FakeSnapshotStore:
         return True
 
     def list_snapshot_ids(self):
-        return frozenset([SNAPSHOT_ID])
+        return frozenset(SNAPSHOT_IDS)
 
     def get_manifest(self, snapshot_id):
         return SimpleNamespace(schema=SCHEMA)
@@ -176,6 +174,7 @@ def install_fakes(simulation):
         "owner.node.bind_socket": lambda *_: None,
         "owner.node.listen": _listen,
         "owner.peers.time": clock,
+        "owner.leader.envelopes.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "owner.leader.session.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "transport.endpoint.dial": _dial,
         "transport.group.random": simulation.random,

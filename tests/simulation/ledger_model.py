@@ -14,6 +14,7 @@ class Debit:
     hold: ledger.HoldEntry
     is_recovered: bool
     state: str = "held"
+    is_unsent: bool = False
 
 
 def compute_expected_cost(policy, epsilon):
@@ -65,6 +66,10 @@ class LedgerModel:
                     for run_id in run_ids:
                         assert self.debits[run_id].state == "held", "a debit has two verdicts"
                         self.debits[run_id].state = state
+            case ledger.UnsentEntry():
+                for debit in (self.debits[run_id] for run_id in entry.run_ids):
+                    assert debit.state != "held" and not debit.is_unsent, "a refund is not due"
+                    debit.state, debit.is_unsent = "voided", True
             case ledger.SupersessionEntry():
                 debit = self.debits.pop(entry.run_id)
                 assert debit.state == "held", "a debit with a verdict was superseded"
@@ -120,7 +125,10 @@ class LedgerModel:
             allowance = policy.escrow_allowance
             limit = compute_limit(policy, policy.budget // 10 if allowance is None else allowance)
             cost = self.sum_costs(
-                hold.year, lambda debit: debit.hold.is_escrow and debit.state != "settled"
+                hold.year,
+                lambda debit: (
+                    debit.hold.is_escrow and debit.state != "settled" and not debit.is_unsent
+                ),
             )
             cost += sum(
                 item.cost

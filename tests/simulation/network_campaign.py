@@ -19,10 +19,10 @@ RARE_PATHS = (
     "answer budget_exhausted",
     "answer deadline",
     "answer lost",
+    "answer removed",
     "answer request_cap",
     "answer researcher_cap",
     "answer revoked",
-    "apply deferred",
     "basic hold",
     "batch of runs",
     "budget set before recovery",
@@ -31,6 +31,7 @@ RARE_PATHS = (
     "candidate dropped: already_answered",
     "candidate dropped: budget_exhausted",
     "candidate dropped: held",
+    "candidate dropped: restored",
     "candidate dropped: revoked",
     "change timed out",
     "clock jump",
@@ -50,8 +51,10 @@ RARE_PATHS = (
     "owner restored",
     "policy refused",
     "power loss of the network",
+    "query",
     "recovered DataOwnerEntry",
     "recovered DecisionEntry",
+    "recovered EarlierRunsEntry",
     "recovered HoldEntry",
     "recovered PolicyEntry",
     "recovered YearEntry",
@@ -69,6 +72,7 @@ RARE_PATHS = (
     "strict debit voided",
     "strict hold",
     "subscription",
+    "unsent escrow envelope",
     "unsynced write lost",
     "verdict after the new year",
     "worker crash",
@@ -104,6 +108,7 @@ def _check_convergence(deployment, workload):
         _wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
         for group in groups:
             group.wait_until_converged()
+    _wait_until(simulation, checker.has_no_unpaid_refund, "the refund of every unsent envelope")
     checker.check_final_state()
 
 

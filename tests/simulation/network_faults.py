@@ -2,6 +2,8 @@
 
 import itertools
 
+from riverbend.hub.commands import SetOwnerRemoved
+from riverbend.protocol.encoding import encode
 from tests.simulation.faults import FaultInjector, randomize_network
 
 _CLOCK_OFFSETS = (0, -0.5, 2, -30, 3600, -400 * 86_400, 400 * 86_400)
@@ -35,6 +37,7 @@ class NetworkFaultInjector:
             self._isolate_leader: 2,
             self._crash_leader: 2,
             self._cut_all_power: 0.2,
+            self._remove_owner: 0.5,
             self._jump_clocks: 2,
             self._back_up_owner: 1,
             self._restore_owner: 1,
@@ -151,6 +154,14 @@ class NetworkFaultInjector:
     def _crash_leader(self, owner):
         if leader := self._deployment.groups[owner].find_leader():
             leader.arm_crash(self._random.randrange(12), lambda: self._restart_later(leader))
+
+    def _remove_owner(self, owner, is_removed=True):
+        if self._is_running and (leader := self._deployment.groups["hub"].find_leader()):
+            command = SetOwnerRemoved(owner, is_removed, refuses_deliveries=True)
+            leader.propose(encode(command), lambda *_: None, timeout_seconds=0.05)
+            if is_removed:
+                delay_seconds = self._draw_outage_seconds()
+                self._simulation.schedule(delay_seconds, self._remove_owner, owner, False)
 
     def _cut_all_power(self, _):
         self._checker.is_hub_healthy = False

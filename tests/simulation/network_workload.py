@@ -21,17 +21,19 @@ from riverbend.protocol.encoding import encode
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import (
     ConflictError,
+    InvalidRequestError,
     NotFoundError,
     OverloadedError,
     UnavailableError,
 )
 from riverbend.transport.group import GroupClient
 from tests.simulation.change_checker import DEPUTY_NAME
-from tests.simulation.fakes import SCHEMA, SNAPSHOT_ID, FakeCredentials
+from tests.simulation.fakes import SCHEMA, SNAPSHOT_IDS, FakeCredentials
 
 _BUDGET = 10 * 10**9
 _STATISTIC = Statistic(sql="SELECT COUNT(*) AS visit_count FROM visits", max_rows_per_patient=1)
 _RESEARCHERS = [FakeCredentials(f"researcher-{n}", "researcher", "consortium") for n in (1, 2)]
+_ADMIN = FakeCredentials("admin", "admin", "consortium")
 _MAX_OVERLOAD_SECONDS = 10
 _CALL_TIMEOUT_SECONDS = 6.0
 
@@ -103,7 +105,7 @@ class NetworkWorkload:
         certificate, dataset = _create_data_owner(owner).certificate, f"{owner}/visits"
         for build_call in (
             lambda nonce: owner_calls.AddDataOwner(nonce, certificate, ()),
-            lambda nonce: owner_calls.PublishDataset(nonce, dataset, SNAPSHOT_ID, _BUDGET),
+            lambda nonce: owner_calls.PublishDataset(nonce, dataset, SNAPSHOT_IDS[0], _BUDGET),
         ):
             await make_change(functools.partial(self._call, operator, owner), build_call)
         await self._list_deputy(owner, is_listed=True)
@@ -126,8 +128,11 @@ class NetworkWorkload:
             self._revoke_request: 0.3,
             self._read_any_request: 1.5,
             self._change_policy: self._random.choice([0.2, 1.5]),
+            self._read_debits: 1,
             self._read_budget: 1,
+            self._import_rows: 0.2,
         }
+        self._checker.on_restore = self._react_to_restore
         deputy_probability = self._random.choice([0, 0.05, 0.3])
         while self.is_running:
             if self._simulation.draw_chance(deputy_probability):
@@ -164,7 +169,12 @@ class NetworkWorkload:
 
     async def _race_decisions(self):
         datasets = self._draw_datasets(self._datasets)
-        request_id = await self._submit_request(datasets, self._random.choice([2, 1000]))
+        try:
+            request_id = await self._submit_request(datasets, self._random.choice([2, 1000]))
+        except InvalidRequestError as error:
+            # The datasets of a removed hospital are unlisted.
+            assert "unknown dataset" in str(error), error
+            return
         operations = [self._decide(request_id, dataset, "approve") for dataset in datasets]
         if self._simulation.draw_chance(0.5):
             operations.append(self._decide(request_id, self._random.choice(datasets), "reject"))
@@ -348,7 +358,31 @@ class NetworkWorkload:
         except ConflictError:
             self._simulation.path_counts["policy refused"] += 1
 
-    async def _read_budget(self):
+    def _react_to_restore(self, owner):
+        self._deployment.client_process.activate()
+        self._start_operation(self._read_budget(owner, read_count=10))
+        if self._simulation.draw_chance(0.4):
+            self._start_operation(self._import_rows(owner))
+
+    async def _import_rows(self, owner=None):
+        owner = owner or self._random.choice(self._deployment.owners)
+        fields = (f"{owner}/visits", self._random.choice(SNAPSHOT_IDS), _BUDGET)
+        call_hospital = functools.partial(self._call, _create_operator(owner), owner)
+        with contextlib.suppress(ConflictError):
+            await make_change(
+                call_hospital, lambda nonce: owner_calls.PublishDataset(nonce, *fields)
+            )
+
+    async def _read_budget(self, owner=None, read_count=1):
+        owner, checker = owner or self._random.choice(self._deployment.owners), self._checker
+        call = owner_calls.GetBudget(f"{owner}/visits")
+        for _ in range(read_count):
+            model, delivered_ids = checker.ledgers[owner], checker.list_delivered_ids(owner)
+            budget = await self._call(_create_data_owner(owner), owner, call)
+            if model is checker.ledgers[owner]:
+                checker.check_budget(owner, budget, delivered_ids)
+
+    async def _read_debits(self):
         owner = self._random.choice(self._deployment.owners)
         model = self._checker.ledgers[owner]
         earlier_ids = set(model.debits)
@@ -364,6 +398,8 @@ class NetworkWorkload:
 
     async def check_progress(self):
         """Require that a new request is integrated, and that every owner contributes to its run."""
+        for owner in self._deployment.owners:
+            await self._call(_ADMIN, "hub", hub_calls.SetOwnerRemoved(owner, False))
         changes = {"budget": 10 * _BUDGET, "request_cap": None, "researcher_cap": None}
         await asyncio.gather(*(self._set_policy(item, changes) for item in self._deployment.owners))
         request_id = await self._integrate_request()

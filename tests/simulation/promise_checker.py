@@ -6,6 +6,7 @@ The first replica to apply an entry defines the moment of its commit.
 import collections
 import datetime
 import hashlib
+import math
 
 from riverbend.aggregator.verification import verify_partial
 from riverbend.hub import commands as hub_commands
@@ -16,6 +17,7 @@ from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.owner_calls import get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
 from tests.simulation.change_checker import ChangeChecker
+from tests.simulation.envelope_checker import EnvelopeChecker
 from tests.simulation.fakes import FakeVerifier
 from tests.simulation.ledger_model import LedgerModel, compute_expected_cost, compute_limit
 
@@ -33,7 +35,7 @@ class PromiseChecker:
         # Called with an owner at the start of a short window that deserves a fault.
         self.on_transition = lambda owner: None
         self.on_change_delayed = lambda owner: None
-        self.on_session_opened = lambda owner: None
+        self.on_session_opened = self.on_restore = lambda owner: None
         # The bounds on a run's duration hold only while the hub and its clocks are healthy.
         self.is_hub_healthy = self.are_clocks_accurate = True
         self.restore_counts = collections.Counter()
@@ -42,6 +44,7 @@ class PromiseChecker:
         # The (request id, owner) pairs with an acknowledged rejection or revocation.
         self.acknowledged_blocks = set()
         self.changes = ChangeChecker(deployment.simulation)
+        self.envelopes = EnvelopeChecker(deployment.simulation)
         self.first_submission_times = {}
         # The hub's committed state: by request id, and by run id and then owner.
         self.request_states, self.answers = {}, {}
@@ -50,6 +53,8 @@ class PromiseChecker:
         self._path_counts = deployment.simulation.path_counts
         self._applied_indexes = collections.Counter()
         self._deadlines = {}
+        # (run id, owner) of each acceptance. A removal can still refuse its delivery.
+        self._accepted_keys = set()
         self._unfinished_ids = {}
         self._receipted_hashes = set()
         self._sent_commitments = set()
@@ -133,7 +138,10 @@ class PromiseChecker:
                 continue
             self._path_counts[f"answer {answer}"] += 1
             is_final = previous_answer != "pending"
-            is_delivery = previous_answer == "accepted" and answer in _ACCEPTED_ANSWERS
+            is_delivery = previous_answer == "accepted" and answer in (
+                *_ACCEPTED_ANSWERS,
+                "removed",
+            )
             assert is_delivery or not is_final, f"answer {previous_answer} became {answer}"
             assert answer != "lost" or self.restore_counts[owner], "a committed value was lost"
             if self.is_hub_healthy and not is_final:
@@ -142,6 +150,7 @@ class PromiseChecker:
                 seconds = now - self.first_submission_times[run.id]
                 assert seconds * 1000 >= run.document.deadline_milliseconds, "a run closed early"
             if answer in _ACCEPTED_ANSWERS:
+                self._accepted_keys.add((run.id, owner))
                 self.on_transition(owner)
         if run.state in hub_calls.FINAL_RUN_STATES:
             del self._unfinished_ids[run.id]
@@ -157,6 +166,8 @@ class PromiseChecker:
             self._path_counts["restore before the recovery from another"] += 1
         self.ledgers[owner] = LedgerModel()
         self._applied_indexes[owner] = 0
+        self.envelopes.observe_restore(owner)
+        self.on_restore(owner)
 
     def observe_owner_apply(self, owner, index, encoded_command, result, state):
         if index <= self._applied_indexes[owner]:
@@ -170,7 +181,8 @@ class PromiseChecker:
             if isinstance(command, owner_commands.Hold):
                 self._path_counts[f"candidate dropped: {result}"] += 1
         elif isinstance(command, owner_commands.PublishDataset):
-            self._observe_budget_change(owner, command.budget)
+            if not self._budget_changes[owner]:
+                self._observe_budget_change(owner, command.budget)
         elif isinstance(command, owner_commands.SetPolicy) and "budget" in command.changes:
             self._observe_budget_change(owner, command.changes["budget"])
             start_position = get_nonce_position(command.nonce)
@@ -241,6 +253,10 @@ class PromiseChecker:
                 self._check_hold(owner, record.entry)
             elif isinstance(record.entry, ledger.SettlementEntry):
                 self._check_settlement(owner, record.entry)
+            elif isinstance(record.entry, ledger.UnsentEntry):
+                self._check_settlement(owner, ledger.SettlementEntry([], record.entry.run_ids))
+                for run_id in record.entry.run_ids:
+                    self.envelopes.observe_refund(owner, model.debits[run_id].hold)
             elif isinstance(record.entry, ledger.YearEntry):
                 self._check_year(owner, record.entry.year)
             elif isinstance(record.entry, ledger.SupersessionEntry):
@@ -299,7 +315,7 @@ class PromiseChecker:
             mode = "escrow" if model.debits[run_id].hold.is_escrow else "strict"
             self._path_counts[f"{mode} debit voided"] += 1
         for run_id in settlement.settled:
-            is_accepted = self.answers[run_id][owner] in _ACCEPTED_ANSWERS
+            is_accepted = (run_id, owner) in self._accepted_keys
             assert is_accepted, "a debit was settled without the hub's acceptance"
         for run_id in (*settlement.settled, *settlement.voided):
             if model.debits[run_id].hold.year < model.year:
@@ -334,6 +350,14 @@ class PromiseChecker:
         self._plaintexts[commitment] = plaintext
         self._candidate_restore_counts[commitment] = self.restore_counts[owner]
 
+    def observe_report(self, owner, report):
+        """Called when a session passes report to its hub client."""
+        for answer in report.answers:
+            debit = self.ledgers[owner].debits.get(answer.run_id)
+            has_deadline = self.is_hub_healthy and debit and debit.hold.is_escrow
+            latest_time = self._deadlines[answer.run_id] + 1 if has_deadline else math.inf
+            self.envelopes.observe_answer(owner, answer, latest_time)
+
     def observe_owner_call(self, owner, replica, body):
         if replica.is_leader:
             self._follower_pull_counts[replica.name] = 0
@@ -361,6 +385,19 @@ class PromiseChecker:
 
     # What clients see
 
+    def list_delivered_ids(self, owner):
+        return [key for key, answers in self.answers.items() if answers.get(owner) == "delivered"]
+
+    def check_budget(self, owner, budget, delivered_ids):
+        """delivered_ids are the runs with the owner's partial at the start of the read."""
+        debits, policy = self.ledgers[owner].debits, budget.policy
+        assert debits.keys() >= set(delivered_ids), "a budget omits a released partial"
+        holds = [debits[run_id].hold for run_id in delivered_ids]
+        released_cost = sum(hold.cost for hold in holds if hold.year == budget.year)
+        assert budget.spent >= released_cost, "a budget omits a released partial"
+        if (owner, policy.budget) not in self._unverified_budgets:
+            assert budget.spent <= compute_limit(policy, policy.budget), "a read exceeds the budget"
+
     def check_run_status(self, run_id, status, earlier_answers):
         """earlier_answers are the hub's committed answers at the start of the call."""
         document = decode(status.run.payload, RunDocument)
@@ -369,7 +406,7 @@ class PromiseChecker:
         for owner, answer in zip(owners, status.answers, strict=True):
             earlier_answer = earlier_answers.get(owner, "pending")
             allowed_answers = {earlier_answer, self.answers[run_id][owner]}
-            if earlier_answer == "pending" and allowed_answers & {"delivered", "lost"}:
+            if earlier_answer == "pending" and allowed_answers & {"delivered", "lost", "removed"}:
                 allowed_answers.add("accepted")
             assert answer in allowed_answers, "a run's status is stale or invented"
         if status.state == "running":
@@ -396,7 +433,10 @@ class PromiseChecker:
             released = {key[0]: item for key, item in self._released_values.items() if owner in key}
             assert released.keys() <= charged.keys(), "a released partial has no debit"
             for run_id in charged.keys() - released.keys():
-                assert self.answers[run_id][owner] == "lost", "an excluded owner was charged"
+                answer = self.answers[run_id][owner]
+                # A strict envelope that may have left stays charged.
+                is_strict_removal = answer == "removed" and not model.debits[run_id].hold.is_escrow
+                assert answer == "lost" or is_strict_removal, "an excluded owner was charged"
             assert released.items() <= charged.items(), "a debit's value is not the released one"
             state = self._deployment.get_leader_state(owner)
             self.changes.check_values(owner, model.get_policy(model.year), model.listed_names)
@@ -413,6 +453,14 @@ class PromiseChecker:
             for hold in model.superseded_holds:
                 plaintext = self._plaintexts[hold.commitment]
                 assert plaintext.hex().upper() not in dump, "a superseded value is still stored"
+
+    def has_no_unpaid_refund(self):
+        deployment = self._deployment
+        return not any(
+            self.envelopes.has_unpaid_refund(owner, node)
+            for owner in deployment.owners
+            for node in deployment.list_nodes(owner)
+        )
 
     def has_only_final_runs(self):
         return not self._unfinished_ids

@@ -6,15 +6,18 @@ from riverbend.hub.runs import RunTable
 from riverbend.hub.state import HubState
 from riverbend.hub.user_api import UserApi
 from riverbend.owner import api
-from riverbend.owner.leader.holds import HoldQueue
+from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.leader.scheduler import Scheduler
 from riverbend.owner.leader.session import HubSession
+from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.state import release
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.restoration import Restoration
+from tests.simulation.fake_workers import FakeWorker
 
 _OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
 
@@ -31,14 +34,13 @@ RELEASE_BUGS = {
     "sending before commit": (
         "without a committed debit",
         (
-            HoldQueue,
-            "_propose_hold",
-            "self._node.replica.propose(",
-            "from riverbend.protocol.hub_calls import Answer, Report; "
-            "answer = Answer(hold.terms.run_id, partial=hold.candidate.partial); "
-            "report = Report(self._session._reports.session, answers=[answer]); "
+            Scheduler,
+            "_try_run",
+            "result = await self._session.holds",
+            "answer = hub_calls.Answer(terms.run_id, partial=candidate.partial); "
+            "report = hub_calls.Report(self._session._reports.session, answers=[answer]); "
             "self._session.start_task(self._session.call_hub(report)); "
-            "self._node.replica.propose(",
+            "result = await self._session.holds",
         ),
     ),
     "checking the budget at proposal": ("exceed the budget", _skip_obstacle("budget_exhausted")),
@@ -47,15 +49,16 @@ RELEASE_BUGS = {
         "voided without the hub's refusal",
         (
             HubSession,
-            "_send_reports",
-            "outcomes = await self.call_hub(report)",
+            "_send_report",
+            "outcomes = await self.node.hub.call(report, timeout_seconds)",
             "call = self.start_task(self.call_hub(report)); "
             "done, _ = await asyncio.wait([call], timeout=1); "
             "outcomes = call.result() if done else [2] * len(report.answers)",
         ),
     ),
     "noising again on retry": (
-        "a second value was sent",
+        "a second value was sent|two values of one run",
+        (FakeWorker, "_create_candidate", "task.noise_secret", "self._simulation.now"),
         (Scheduler, "_try_run", "if obstacle:", "if obstacle and obstacle != release.HELD:"),
         (
             ReleaseRule,
@@ -76,7 +79,7 @@ RELEASE_BUGS = {
     ),
     "skipping recovery": (
         "precedes the recovery",
-        (HubSession, "run_until_error", "await recover_ledger(self, session)", "0"),
+        (Recovery, "confirm_ledger", "await self._recover_records(session)", "0"),
     ),
     "recovering no revocation": (
         "acknowledged revocation",
@@ -88,7 +91,7 @@ RELEASE_BUGS = {
     ),
     "sending a strict partial with its claim": (
         "before its settlement",
-        (ReleaseRule, "list_claims", 'is_escrow or state == "settled"', "True"),
+        (ReleaseRule, "build_claim", "debit.entry.is_escrow or debit.is_settled", "True"),
     ),
     "forgetting voided escrow": (
         "exceed the allowance",
@@ -137,6 +140,23 @@ RELEASE_BUGS = {
     "keeping the escrow allowance in a recovery": (
         "lost envelope is outside the allowance",
         (Restoration, "finish_recovery", "self._forfeit_escrow(records)", "pass"),
+    ),
+    "refunding a sent envelope": (
+        "refunded envelope was sent",
+        (Sender, "withhold_envelopes", " and position not in self._sent_positions", ""),
+    ),
+    "refunding the envelope of another process": (
+        "refunded envelope was sent",
+        (Sender, "withhold_envelopes", "sender == self.id and ", ""),
+        (ReleaseRule, "_refund_unsent_envelopes", " == settle.sender", ""),
+    ),
+    "answering for no envelope as a follower": (
+        "refund of every unsent envelope",
+        (Settlements, "commit_verdicts", "outbox.refused_senders | ", ""),
+    ),
+    "reading a budget before the recovery": (
+        "budget omits a released partial",
+        (Restoration, "are_budgets_current", "self.confirmed_epoch >= epoch and", ""),
     ),
     "rejecting an integrated request": (
         "outcome .* became rejected",

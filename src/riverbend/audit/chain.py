@@ -82,6 +82,8 @@ class LedgerVerification:
                 "one was and every later hash was recomputed",
                 self._position,
             )
+        if missing := self._rules.find_missing_values():
+            raise self._build_error(str(missing), missing.position)
         return self._build_report()
 
     def _build_error(self, cause: str, position: int) -> VerificationError:

@@ -20,6 +20,8 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.HoldEntry: "debit",
     ledger.SettlementEntry: "settlement",
     ledger.SupersessionEntry: "supersession",
+    ledger.UnsentEntry: "unsent",
+    ledger.EarlierRunsEntry: "earlier_runs",
     ledger.RecoveryEntry: "recovery",
 }
 _ENTRY_TYPES = {_ENTRY_NAMES[entry_type]: entry_type for entry_type in get_args(ledger.LedgerEntry)}

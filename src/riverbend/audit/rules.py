@@ -76,6 +76,10 @@ class LedgerRules:
         self._excess_positions: dict[str, int] = {}
         # Superseded debits whose replacement has not followed yet, by run id.
         self._superseded_debits: dict[str, ledger.HoldEntry] = {}
+        # The debits that an UnsentEntry may name: voided ones in escrow release, and settled ones
+        # in strict release whose values are erased. It must name each of the latter.
+        self._voided_escrow_debits: dict[str, ledger.HoldEntry] = {}
+        self._erased_strict_debits: dict[str, _HeldDebit] = {}
         self._notes: list[str] = []
         self.held_debits: dict[str, _HeldDebit] = {}
         self.budgets: dict[tuple[str, int], BudgetStatus] = {}
@@ -110,10 +114,20 @@ class LedgerRules:
                 self._check_debit(entry, record, plaintext)
             case ledger.SettlementEntry():
                 self._check_settlement(entry)
+            case ledger.UnsentEntry():
+                for run_id in entry.run_ids:
+                    self._check_unsent_envelope(run_id)
             case ledger.SupersessionEntry():
                 self._check_supersession(entry.run_id)
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
+
+    def find_missing_values(self) -> MissingValuesError | None:
+        """After the last record, return the error of a charged strict debit without values."""
+        for run_id, debit in self._erased_strict_debits.items():
+            if not debit.is_recovered:
+                return MissingValuesError(run_id, self._debit_positions[run_id])
+        return None
 
     def list_notes(self) -> list[str]:
         """Return what the replay could check only in part."""
@@ -301,7 +315,9 @@ class LedgerRules:
     def _check_settlement(self, entry: ledger.SettlementEntry) -> None:
         for run_id in entry.settled:
             debit = self._pop_held_debit(run_id)
-            if not debit.has_values and not debit.is_recovered:
+            if not debit.has_values and not debit.entry.is_escrow:
+                self._erased_strict_debits[run_id] = debit
+            elif not debit.has_values and not debit.is_recovered:
                 raise MissingValuesError(run_id, self._debit_positions[run_id])
             self._adjust_totals(debit.entry, spent=0, held=-debit.entry.cost, voided=0)
             self.counts["release"] += debit.has_values
@@ -311,6 +327,17 @@ class LedgerRules:
             cost = debit.entry.cost
             self._adjust_totals(debit.entry, spent=-cost, held=-cost, voided=cost)
             self.counts["voided"] += 1
+            if debit.entry.is_escrow:
+                self._voided_escrow_debits[run_id] = debit.entry
+
+    def _check_unsent_envelope(self, run_id: str) -> None:
+        if entry := self._voided_escrow_debits.pop(run_id, None):
+            self._adjust_totals(entry, spent=0, held=0, voided=-entry.cost)
+        elif debit := self._erased_strict_debits.pop(run_id, None):
+            self._adjust_totals(debit.entry, spent=-debit.entry.cost, held=0, voided=0)
+            self.counts["voided"] += 1
+        else:
+            raise ViolationError(f"run {run_id} is listed as unsent, but has no refused envelope")
 
     def _check_supersession(self, run_id: str) -> None:
         require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")

@@ -142,7 +142,8 @@ class HubState:
         (number,) = self.store.execute(query, (command.owner,)).fetchone()
         self._sessions[command.owner] = number
         receipts = self.list_receipts(command.owner, 2**62, 1)
-        return Session(number, *receipts[0][::-1]) if receipts else Session(number, None, 0)
+        sequence, receipt = receipts[0] if receipts else (0, None)
+        return Session(number, receipt, sequence, list(self.runs.inboxes[command.owner]))
 
     def _apply_report(self, owner: str, report: Report) -> list[Outcome]:
         is_inquiry = owner in self._removed_owners and not report.session

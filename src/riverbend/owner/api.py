@@ -75,11 +75,20 @@ class OwnerApi:
             self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
         if dataset and dataset not in self._state.governance.datasets:
             raise NotFoundError(f"{caller.group} has no dataset {dataset!r}")
+        if dataset:
+            await self._wait_for_current_budgets()
         # A read just after a result should show that run's debit as settled, not as still held.
         position = self._state.ledger.position
         await self._wait_until(
             lambda: not self._state.debits.has_held_debit(position), _SETTLEMENT_WAIT_SECONDS
         )
+
+    async def _wait_for_current_budgets(self) -> None:
+        if not await self._wait_until(self._node.are_budgets_current, _REPORT_WAIT_SECONDS):
+            raise UnavailableError(
+                "most replicas were rebooted or restored, so the debits may be out of date until "
+                "they are compared with the hub's receipts; `audit export` shows them as they are"
+            )
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         loop = asyncio.get_running_loop()
@@ -140,6 +149,7 @@ class OwnerApi:
                 get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes
             )
         )
+        await self._wait_for_current_budgets()
         return self._state.budgets.get_budget(call.dataset)
 
     async def _get_budget(self, caller: Identity, call: owner_calls.GetBudget) -> BudgetStatus:

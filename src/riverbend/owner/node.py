@@ -11,15 +11,16 @@ from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
 from riverbend.node.waiters import Waiters
 from riverbend.owner.api import OwnerApi
+from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.leader.session import serve_as_leader
+from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
-from riverbend.owner.state.commands import is_debit_command
 from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.accountant import convert_to_epsilon
+from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
@@ -54,6 +55,7 @@ class OwnerNode(Node):
             self.state, self.replica, self.approved_code, self.workers, self.peers, self.snapshots
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
+        self.settlements = Settlements(self.state, self.replica.propose)
         # On the event loop's clock.
         self.hub_answered_at = -math.inf
         self.on_ledger_change: Callable[[], None] = lambda: None
@@ -64,7 +66,6 @@ class OwnerNode(Node):
         self._led_since = 0.0
         self._seen_position = 0
         self.replica.on_role_change = self._handle_role_change
-        self.replica.is_deferrable = is_debit_command
         self.replica.on_restored = self.handle_applied
         self.workers.on_change = self.compute.update_workers
 
@@ -103,6 +104,7 @@ class OwnerNode(Node):
         """Wake whatever waits for the ledger."""
         super().handle_applied()
         self.waiters.notify_key("applied")
+        self.settlements.check_refusals()
         if self.state.ledger.position != self._seen_position:
             self._seen_position = self.state.ledger.position
             self.on_ledger_change()
@@ -133,22 +135,26 @@ class OwnerNode(Node):
             problems.append(f"a run has waited {age_seconds:.0f} s for a worker")
         return problems
 
+    def get_warnings(self) -> list[str]:
+        """Name the datasets whose escrow allowance is low."""
+        return list_escrow_warnings(self._list_current_budgets())
+
+    def are_budgets_current(self) -> bool:
+        """Tell whether no restore can have left the debits out of date."""
+        return self.state.restoration.are_budgets_current(self.replica.epoch)
+
+    def _list_current_budgets(self) -> list[BudgetStatus]:
+        datasets = self.state.governance.datasets if self.are_budgets_current() else {}
+        return [self.state.budgets.get_budget(dataset) for dataset in datasets]
+
     def collect_metrics(self) -> list[Metric]:
         """Add the budgets, the queue and the hub link."""
-        limits, spent = [], []
-        for dataset in self.state.governance.datasets:
-            budget = self.state.budgets.get_budget(dataset)
-            policy, labels = budget.policy, {"dataset": dataset}
-            epsilon = convert_to_epsilon(policy.accountant, budget.spent, policy.budget)
-            limits.append(Sample(policy.budget / 1e9, labels))
-            spent.append(Sample(epsilon / 1e9, labels))
         results = [Sample(count, {"result": name}) for name, count in self.run_results.items()]
         queue_age_seconds = self.compute.get_queue_age_seconds()
         silence_seconds = self.get_hub_silence_seconds() or 0
         return [
             *super().collect_metrics(),
-            Metric("budget_limit", "The open year's budget, as epsilon", "gauge", limits),
-            Metric("budget_spent", "The open year's held and settled debits", "gauge", spent),
+            *build_budget_metrics(self._list_current_budgets()),
             Metric("runs", "Runs that this replica served as leader", "counter", results),
             create_gauge("queue_age_seconds", "The longest wait for a worker", queue_age_seconds),
             create_gauge("hub_silence_seconds", "Time since the hub answered", silence_seconds),

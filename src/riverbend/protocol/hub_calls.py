@@ -210,6 +210,8 @@ class Session(msgspec.Struct, frozen=True):
     number: Count
     receipt: Signed | None
     receipt_sequence: Count
+    # The runs that await the owner's answer.
+    open_run_ids: list[Name] = []
 
 
 class OpenSession(Call[Session], frozen=True):

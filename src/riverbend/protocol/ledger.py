@@ -173,6 +173,22 @@ class SupersessionEntry(_Entry, frozen=True):
     run_id: Name
 
 
+class UnsentEntry(_Entry, frozen=True):
+    """The hub refused these runs, and the only process that could send their envelopes never did.
+
+    An escrow debit stops counting against the allowance, and a settled strict one is voided.
+    """
+
+    run_ids: list[Name]
+
+
+class EarlierRunsEntry(_Entry, frozen=True):
+    """These runs were open after a possible restore, and are noised only under inputs_ids."""
+
+    run_ids: list[Name]
+    inputs_ids: list[Name]
+
+
 class RecoveryEntry(_Entry, frozen=True):
     """The ledger was behind this receipt at the hub, and the records before this one restore it."""
 
@@ -191,6 +207,8 @@ LedgerEntry = (
     | HoldEntry
     | SettlementEntry
     | SupersessionEntry
+    | UnsentEntry
+    | EarlierRunsEntry
     | RecoveryEntry
 )
 # Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
@@ -201,6 +219,7 @@ REPORTED_ENTRY_TYPES = (
     YearEntry,
     DecisionEntry,
     HoldEntry,
+    EarlierRunsEntry,
 )
 
 
@@ -224,11 +243,14 @@ def compute_record_hash(encoded_record: bytes) -> bytes:
 class ReceiptDocument(Document, frozen=True, kw_only=True):
     """The reported records since the previous receipt, and the position and hash of the last."""
 
+    format_version: Literal[1, 2] = 2  # type: ignore[assignment]
     position: Count
     record_hash: bytes
     records: list[bytes]
     # The id of the last receipt that the ledger had to recover, if any.
     recovered_id: bytes = b""
+    # The inputs id of each dataset; see owner/state/earlier_runs.py. Version 1 has none.
+    inputs_ids: list[Name] | msgspec.UnsetType = msgspec.UNSET
 
     def compute_id(self) -> bytes:
         """Return a hash that identifies everything that the ledger held at this receipt."""

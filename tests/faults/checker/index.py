@@ -118,11 +118,13 @@ class LedgerLog:
             entry.run_id: entry for entry in ledger.entries if isinstance(entry, history.Hold)
         }
         self.debits = {debit.run_id: debit for debit in ledger.debits}
-        self.settlements = {}
+        self.settlements, self.unsent_ids = {}, set()
         for entry in ledger.entries:
             if isinstance(entry, history.Settlement):
                 self.settlements |= dict.fromkeys(entry.settled, ("settled", entry.position))
                 self.settlements |= dict.fromkeys(entry.voided, ("voided", entry.position))
+                self.settlements |= dict.fromkeys(entry.unsent, ("voided", entry.position))
+                self.unsent_ids.update(entry.unsent)
 
     def get_state(self, run_id):
         """Return "held", "settled", "voided", or None if the run has no debit."""
@@ -147,7 +149,8 @@ class LedgerLog:
                 spent.update(dict.fromkeys(scopes, entry.epsilon))
             else:
                 is_supersession = isinstance(entry, history.Supersession)
-                for run_id in [entry.run_id] if is_supersession else getattr(entry, "voided", ()):
+                refunded_ids = [*getattr(entry, "voided", ()), *getattr(entry, "unsent", ())]
+                for run_id in [entry.run_id] if is_supersession else refunded_ids:
                     if hold := open_holds.pop(run_id, None):
                         spent.subtract(dict.fromkeys(list_scopes(hold), hold.epsilon))
                 continue
@@ -174,6 +177,10 @@ class LedgerLog:
                 for run_id in entry.voided:
                     if hold := open_holds.pop(run_id, None):
                         spent, held = spent - hold.epsilon, held - hold.epsilon
+                for hold in filter(None, map(self.holds.get, entry.unsent)):
+                    if hold.year == year:
+                        escrow_used -= hold.epsilon * hold.is_escrow
+                        spent -= hold.epsilon * (not hold.is_escrow)
             elif isinstance(entry, history.Supersession) and entry.run_id in open_holds:
                 hold = open_holds.pop(entry.run_id)
                 spent, held = spent - hold.epsilon, held - hold.epsilon

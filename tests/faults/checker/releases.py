@@ -99,6 +99,12 @@ def _check_contribution(run, log):
 
 
 def check_owner_answers(index):
+    commitments = {}
+    # Unlike index.answers, this includes the answers that a restore has erased.
+    for answer in index.list_events(history.OwnerAnswer):
+        key, commitment = (answer.owner, answer.run_id), answer.commitment
+        if commitment and commitments.setdefault(key, commitment) != commitment:
+            yield Violation("one_envelope_per_run", answer.run_id, answer)
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():
         envelopes = {(item.commitment, item.envelope_digest) for item in answers if item.commitment}
@@ -106,6 +112,8 @@ def check_owner_answers(index):
             yield Violation("one_envelope_per_run", run_id, answers)
         if run_id not in index.runs or owner not in logs:
             continue
+        if envelopes and run_id in logs[owner].unsent_ids:
+            yield Violation("refunded_envelopes_never_left", run_id, answers)
         hold = logs[owner].holds.get(run_id)
         accepted_at = _get_first_verdict_time(index, owner, run_id, "accepted")
         for answer in answers:
@@ -136,9 +144,13 @@ def check_tapped_releases(index):
 
 def check_hub_verdicts(index):
     for (owner, run_id), verdicts in index.verdicts.items():
+        run = index.runs.get(run_id)
+        if run and run.result and run.result.excluded.get(owner) == "removed":
+            # A removal refuses the delivery of an accepted strict claim.
+            refused_at = _get_first_verdict_time(index, owner, run_id, "refused")
+            verdicts = [item for item in verdicts if item.sent_at >= refused_at] or verdicts
         if len({verdict.outcome for verdict in verdicts}) > 1:
             yield Violation("hub_verdicts_are_final", run_id, verdicts)
-        run = index.runs.get(run_id)
         answers = index.answers.get((owner, run_id), [])
         if run and run.result and not any(answer.decline_reason for answer in answers):
             is_accepted = verdicts[0].outcome == "accepted"

@@ -28,7 +28,7 @@ def _is_state_at_most(first, second):
 def _is_at_most(first, second):
     return _is_state_at_most(first.state, second.state) and all(
         answer in ("pending", second.owners.get(owner))
-        or (answer == "accepted" and second.owners.get(owner) in ("delivered", "lost"))
+        or (answer == "accepted" and second.owners.get(owner) in ("delivered", "lost", "removed"))
         for owner, answer in first.owners.items()
     )
 
@@ -110,6 +110,12 @@ def check_exclusions(index):
         if reason == "revoked":
             request = index.requests[run.submission.request_id]
             return request.get_first_invocation(dataset, "reject", "revoke") < seen_at
+        if reason == "removed":
+            return any(
+                (fault.action, fault.targets) == ("remove_hospital", [get_owner(dataset)])
+                and fault.injected_at < seen_at
+                for fault in index.list_events(history.Fault)
+            )
         if reason in ("restored", "lost"):
             return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
         if reason == "budget_exhausted" and dataset in index.ledgers:

@@ -198,7 +198,9 @@ class _Worker:
             noised_values, salt, run.payload, run.document.partial_key, self._config.group
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
-        return Candidate(run.signer_serial_number, plaintext, document.commitment, partial)
+        return Candidate(
+            run.signer_serial_number, plaintext, document.commitment, partial, ENGINE_VERSION
+        )
 
 
 if __name__ == "__main__":

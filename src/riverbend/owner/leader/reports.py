@@ -1,146 +1,159 @@
 """What an owner's leader sends to the hub in one session. It does no I/O."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
-from riverbend.model.schema import Schema
-from riverbend.owner.state.commands import Settle
+from msgspec.structs import replace
+
+from riverbend.owner.leader.envelopes import OpenRuns
+from riverbend.owner.leader.receipts import ReceiptBuilder
+from riverbend.owner.leader.settlements import Settlements
+from riverbend.owner.state.commands import Verdict
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.documents import EndorsementDocument
-from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import Answer, BudgetStatus, Outcome, Report
-from riverbend.protocol.ledger import (
-    DecisionEntry,
-    HoldEntry,
-    LedgerRecord,
-    PolicyEntry,
-    ReceiptDocument,
-    YearEntry,
-    compute_record_hash,
-)
-from riverbend.transport.identity import DocumentKind
+from riverbend.owner.state.outbox import ANY_SENDER, OpenDebit
+from riverbend.protocol.hub_calls import Answer, Outcome, Report
 
-_MAX_RECORDS = 1024
-_MAX_RECORD_BYTES = 2 * 2**20
 _MAX_PARTIAL_BYTES = 2 * 2**20
+# A debit without a verdict is asked about again after this long, unless its envelope can be sent.
+_QUERY_INTERVAL_SECONDS = 0.25
+
+
+@dataclass(slots=True)
+class PendingReport:
+    """An unanswered report. report has only its declines, and claims is keyed by position."""
+
+    report: Report
+    claims: dict[int, Answer]
+    is_awaited: bool
 
 
 class ReportBuilder:
-    """Builds each report from applied, and therefore committed, state.
-
-    One report is outstanding at a time, so decisions reach the hub in ledger order, and each
-    receipt continues the previous one.
-    """
+    """Several reports can be outstanding. The hub applies them in the order of their numbers."""
 
     def __init__(
         self,
         state: OwnerState,
-        sign: Callable[[DocumentKind, bytes], Signed],
         session: int,
-        position: int,
+        receipts: ReceiptBuilder,
+        open_runs: OpenRuns,
+        settlements: Settlements,
+        clock: Callable[[], float],
     ) -> None:
         self._state = state
-        self._sign = sign
         self.session = session
+        self._receipts = receipts
+        self._open_runs = open_runs
+        self._settlements = settlements
+        self._sender = settlements.sender
+        self._clock = clock
+        self._number = self._confirmed_number = 0
+        # The numbers of the last reports that changed the allowance, and the inputs ids.
+        self._allowance_number = self._inputs_number = 0
         # The hub has every reported record up to this position.
-        self._position = position
+        self._receipted_position = receipts.position
         # The position of this session's last receipt that the hub has answered, or 0.
-        self.confirmed_position = self._receipt_position = 0
-        self._recovered_id = state.restoration.get_recovered_id()
+        self.confirmed_position = 0
         self._declines: dict[str, str] = {}
-        self._claims: dict[int, Answer] = {}
-        # Debits whose verdict is being committed, and need no further claim unless that fails.
-        self._settling_positions: set[int] = set()
-        self._budgets: dict[str, BudgetStatus] = {}
-        self._schemas: dict[str, Schema] = {}
-        self._needs_settle = position > state.reported_position
-        # Whether the last report reached a size limit, so that another must follow.
-        self.is_truncated = False
+        self._claimed_positions: set[int] = set()
+        self._query_times: dict[int, float] = {}
 
     def decline_run(self, run_id: str, reason: str) -> None:
         """Queue a decline for the next report."""
         self._declines[run_id] = reason
 
-    def build_report(self) -> Report | None:
-        """Return the next report, or None if there is nothing to tell."""
-        state = self._state
-        receipt, endorsements = self._build_receipt()
-        self._claims = state.release.list_claims(
-            self._position, self._settling_positions, _MAX_PARTIAL_BYTES
-        )
-        partial_byte_count = sum(len(claim.partial) for claim in self._claims.values())
-        self.is_truncated |= partial_byte_count >= _MAX_PARTIAL_BYTES
-        answers = [*self._claims.values(), *(Answer(*item) for item in self._declines.items())]
+    def build_report(self) -> PendingReport | None:
+        """Return the next report, or None if there is none yet."""
+        if self._confirmed_number < self._allowance_number:
+            return None
+        receipts, number = self._receipts, self._number + 1
+        earlier_inputs_ids = receipts.inputs_ids
+        receipt = receipts.build_receipt()
+        if receipts.changes_allowance:
+            self._allowance_number = number
+        if receipts.inputs_ids != earlier_inputs_ids:
+            self._inputs_number = number
+        claims = self._build_claims()
+        declines = [Answer(*item) for item in self._declines.items()]
         self._declines.clear()
-        schemas, budgets = {}, []
-        for name, entry in state.governance.datasets.items() if state.budgets.year else ():
-            if self._schemas.get(name) is not entry.schema:
-                schemas[name] = self._schemas[name] = entry.schema
-            budget = state.budgets.get_budget(name)
-            previous = self._budgets.get(name)
-            # A settlement changes only what is held, which is not worth a commit at the hub.
-            if previous is None or _get_summary(previous) != _get_summary(budget):
-                budgets.append(budget)
-                self._budgets[name] = budget
-        if not (receipt or answers or schemas or budgets or self._needs_settle):
+        schemas, budgets = receipts.list_dataset_changes()
+        if self._number and not (receipt.signed or claims or declines or schemas or budgets):
             return None
-        return Report(
-            self.session,
-            receipt,
-            self._position,
-            endorsements,
-            answers,
-            schemas,
-            budgets,
-            self.confirmed_position,
+        self._number = number
+        report = Report(
+            session=self.session,
+            receipt=receipt.signed,
+            receipt_position=receipts.position,
+            endorsements=receipt.endorsements,
+            answers=declines,
+            schemas=schemas,
+            budgets=budgets,
+            confirmed_position=self.confirmed_position,
+            number=number,
         )
+        return PendingReport(report, claims, receipt.is_awaited or number == 1)
 
-    def build_settlement(self, outcomes: list[Outcome], recorded_at: int) -> Settle | None:
-        """Return the command that records the hub's reply to the last report, if one is needed."""
-        self.confirmed_position = self._receipt_position
-        verdicts = [
-            (position, outcome, bool(claim.partial or claim.decline_reason))
-            for (position, claim), outcome in zip(self._claims.items(), outcomes, strict=False)
-        ]
-        if not verdicts and not self._needs_settle:
-            return None
-        self._needs_settle = False
-        self._settling_positions.update(position for position, _, _ in verdicts)
-        return Settle(recorded_at, verdicts, self._position)
+    def build_call(self, pending: PendingReport) -> Report:
+        """Return one attempt, to be sent at once. A query replaces each envelope that expired."""
+        for position, claim in pending.claims.items():
+            if not claim.partial:
+                continue
+            debit = self._state.debits.outbox.debits.get(position)
+            may_have_left = debit is None or self._sender.may_have_left(debit)
+            if debit and self._open_runs.is_run_open(claim.run_id) and self._sender.may_send(debit):
+                self._sender.record_sent(position)
+            else:
+                claim = Answer(claim.run_id, is_query=True)
+            pending.claims[position] = replace(claim, may_have_left=may_have_left)
+        return replace(pending.report, answers=[*pending.claims.values(), *pending.report.answers])
 
-    def finish_settlement(self, settle: Settle) -> None:
-        """Note that settle was applied, or that its proposal failed."""
-        self._settling_positions.difference_update(position for position, _, _ in settle.outcomes)
-        self._needs_settle |= settle.reported_position > self._state.reported_position
+    def record_reply(self, pending: PendingReport, outcomes: list[Outcome]) -> None:
+        """Queue the hub's verdicts for their commit."""
+        report, is_urgent = pending.report, pending.is_awaited
+        self._confirmed_number = max(self._confirmed_number, report.number)
+        self._receipted_position = max(self._receipted_position, report.receipt_position)
+        if report.receipt:
+            self.confirmed_position = max(self.confirmed_position, report.receipt_position)
+        self._claimed_positions.difference_update(pending.claims)
+        verdicts: list[Verdict] = []
+        for (position, claim), outcome in zip(pending.claims.items(), outcomes, strict=False):
+            debit = self._state.debits.outbox.debits.get(position)
+            if debit is None:
+                continue
+            is_last_message = bool(claim.partial or claim.decline_reason or claim.is_query)
+            if outcome in (Outcome.OPEN, Outcome.ACCEPTED) and not debit.entry.is_escrow:
+                self._open_runs.record_acceptance(claim.run_id)
+            # An OPEN verdict is committed only to take over another process's envelope.
+            is_own = debit.sender in (self._sender.id, ANY_SENDER)
+            if outcome == Outcome.UNDECIDED or (outcome == Outcome.OPEN and is_own):
+                self._query_times[position] = self._clock() + _QUERY_INTERVAL_SECONDS
+            else:
+                verdicts.append((position, outcome, is_last_message))
+                is_urgent |= outcome != Outcome.ACCEPTED or not claim.partial
+        self._settlements.add_verdicts(verdicts, report.receipt_position, is_urgent)
 
-    def _build_receipt(self) -> tuple[Signed | None, list[Signed]]:
-        records, endorsements = [], []
-        byte_count = 0
-        rows = self._state.ledger.list_reported_records(self._position, _MAX_RECORDS)
-        for self._position, record in rows:
-            records.append(record)
-            entry = decode(record, LedgerRecord).entry
-            self._needs_settle |= not isinstance(entry, HoldEntry)
-            if isinstance(entry, DecisionEntry):
-                endorsement = EndorsementDocument(
-                    position=self._position, data_owner=entry.data_owner, decision=entry.decision
-                )
-                endorsements.append(self._sign("endorsement", encode(endorsement)))
-            byte_count += len(record)
-            # No envelope leaves under an allowance that a recovery would not know of.
-            if byte_count > _MAX_RECORD_BYTES or isinstance(entry, PolicyEntry | YearEntry):
+    def _build_claims(self) -> dict[int, Answer]:
+        claims: dict[int, Answer] = {}
+        byte_count, now = 0, self._clock()
+        for position, debit in self._state.debits.outbox.debits.items():
+            if position > self._receipts.position or byte_count >= _MAX_PARTIAL_BYTES:
                 break
-        self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
-        if not records:
-            return None, []
-        self._receipt_position = self._position
-        receipt = ReceiptDocument(
-            position=self._position,
-            record_hash=compute_record_hash(records[-1]),
-            records=records,
-            recovered_id=self._recovered_id,
+            if position in self._claimed_positions or position in self._settlements.positions:
+                continue
+            may_send = self._may_send_envelope(debit)
+            if may_send or now >= self._query_times.get(position, now):
+                self._query_times.pop(position, None)
+                may_have_left = self._sender.may_have_left(debit)
+                claim = self._state.release.build_claim(debit, may_send, may_have_left)
+                claims[position] = claim
+                byte_count += len(claim.partial)
+        self._claimed_positions.update(claims)
+        return claims
+
+    def _may_send_envelope(self, debit: OpenDebit) -> bool:
+        # After a restore, the hub's receipts must show either the debit or how it was noised.
+        is_traceable = debit.position <= self._receipted_position or (
+            self._confirmed_number >= self._inputs_number
+            and debit.inputs_id in self._receipts.inputs_ids
         )
-        return self._sign("receipt", encode(receipt)), endorsements
-
-
-def _get_summary(budget: BudgetStatus) -> tuple[object, ...]:
-    return budget.year, budget.policy, budget.spent
+        is_open = self._open_runs.is_run_open(debit.entry.run_id)
+        return is_traceable and is_open and self._sender.may_send(debit)

@@ -8,37 +8,35 @@ import logging
 import os
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner.leader.envelopes import OpenRuns
 from riverbend.owner.leader.holds import HoldQueue
-from riverbend.owner.leader.recovery import recover_ledger
-from riverbend.owner.leader.reports import ReportBuilder
+from riverbend.owner.leader.receipts import ReceiptBuilder
+from riverbend.owner.leader.recovery import Recovery
+from riverbend.owner.leader.reports import PendingReport, ReportBuilder
 from riverbend.owner.leader.scheduler import Scheduler
 from riverbend.owner.state import commands
+from riverbend.owner.state.release import build_query
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call, Reply
-from riverbend.protocol.encoding import encode
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
+from riverbend.system.retries import retry_while_unavailable
 
 if TYPE_CHECKING:
     from riverbend.owner.node import OwnerNode
 
 _logger = logging.getLogger(__name__)
-_RETRY_SECONDS = 0.2
+_SESSION_RETRY_SECONDS = 0.2
 _CALL_TIMEOUT_SECONDS = 10.0
+# A report's envelopes are repeated for this long at most. Then their runs are checked again.
+_ENVELOPE_TIMEOUT_SECONDS = 2.0
 _PULL_TIMEOUT_SECONDS = 4.0
 # How long a pull waits at the hub for a run, and how much longer before another replica is asked.
-_PULL_WAIT_SECONDS, _IDLE_PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.3, 0.6, 0.4
-# An owner is idle when it has had no run for this long.
-_IDLE_SECONDS = 5.0
-# No hold is made unless the hub has answered this recently.
-_FRESHNESS_SECONDS = 1.0
-# After new runs, the next pull waits this long for a report. Sent earlier, it would compete with
-# those runs for the CPU, and cost the owner, a gateway and a hub replica one more wake-up each.
-_PULL_PAUSE_SECONDS = 0.015
-# Nothing waits for the settlement of an escrow debit, so it waits this long to share a commit.
-_SETTLEMENT_DELAY_SECONDS = 0.12
+_PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.5, 0.4
+# No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
+_ENVELOPE_MARGIN_SECONDS = 0.05
+_MAX_OUTSTANDING_REPORT_COUNT = 1
 
 
 async def serve_as_leader(node: "OwnerNode") -> None:
@@ -51,7 +49,7 @@ async def serve_as_leader(node: "OwnerNode") -> None:
             await asyncio.wait([session])
         finally:
             session.cancel()
-        await asyncio.sleep(_RETRY_SECONDS)
+        await asyncio.sleep(_SESSION_RETRY_SECONDS)
 
 
 async def _run_session(node: "OwnerNode") -> None:
@@ -70,26 +68,36 @@ class HubSession:
         self._tasks = asyncio.TaskGroup()
         self.start_task = self._tasks.create_task
         self._has_news = asyncio.Event()
+        self._open_runs = OpenRuns(self._loop.time)
+        self.holds = HoldQueue(node.state, node.replica.propose, self._open_runs, node.settlements)
         self._scheduler = Scheduler(self)
-        self.holds = HoldQueue(self)
-        self._settlement: commands.Settle | None = None
-        self._settlements_queued_at = 0.0
-        self._settlement_timer: asyncio.TimerHandle | None = None
+        self._outstanding_report_count = 0
         self._is_opening_year = False
 
     async def run_until_error(self) -> None:
         """Open the session and serve it."""
-        node = self.node
+        node, state = self.node, self.node.state
         await node.replica.read_barrier()
-        if not node.state.noise_secret:
+        epoch = node.replica.epoch
+        if not state.noise_secret:
             await node.commit_command(commands.CreateNoiseSecret(os.urandom(32)))
-        session = await self.call_hub(hub_calls.OpenSession(os.urandom(16)))
+        try:
+            session = await self.call_hub(hub_calls.OpenSession(os.urandom(16)))
+        except PermissionDeniedError:
+            await self._settle_without_session()
+            raise
         # Whatever an earlier session reported was committed before this barrier.
         await node.replica.read_barrier()
-        position = await recover_ledger(self, session)
-        sign = node.credentials.sign
-        self._reports = ReportBuilder(node.state, sign, session.number, position)
+        recovery = Recovery(state.restoration, node.credentials, self.call_hub, node.commit_command)
+        position, inputs_ids = await recovery.confirm_ledger(session, epoch)
+        receipts = ReceiptBuilder(
+            state, node.credentials.sign, ENGINE_VERSION, position, inputs_ids
+        )
+        self._reports = ReportBuilder(
+            state, session.number, receipts, self._open_runs, node.settlements, self._loop.time
+        )
         node.on_ledger_change = self._has_news.set
+        node.settlements.on_finished = self._resume_work
         _logger.info("opened a hub session", extra={"session": session.number})
         async with self._tasks:
             self.start_task(self._pull_work())
@@ -97,67 +105,74 @@ class HubSession:
 
     async def call_hub(self, call: Call[Reply]) -> Reply:
         """Call the hub until it answers."""
-        while True:
-            with contextlib.suppress(UnavailableError):
-                return await self.node.hub.call(call, _CALL_TIMEOUT_SECONDS)
-            await asyncio.sleep(_RETRY_SECONDS)
+        attempt = functools.partial(self.node.hub.call, call, _CALL_TIMEOUT_SECONDS)
+        return await retry_while_unavailable(attempt)
 
     def decline_run(self, run_id: str, reason: str) -> None:
         """Tell the hub that this owner will not contribute to a run."""
         self._reports.decline_run(run_id, reason)
         self._has_news.set()
 
-    def is_hub_fresh(self) -> bool:
-        """Tell whether the hub has just answered, so that a hold is likely to be accepted."""
-        return self._loop.time() - self.node.hub_answered_at <= _FRESHNESS_SECONDS
+    def _resume_work(self) -> None:
+        self.holds.resume_holds()
+        self._has_news.set()
+
+    async def _settle_without_session(self) -> None:
+        """A removed hospital still needs the verdict on each debit that it holds."""
+        debits = list(self.node.state.debits.outbox.debits.values())
+        settlements = self.node.settlements
+        queries = [build_query(debit, settlements.sender.may_have_left(debit)) for debit in debits]
+        outcomes = await self.call_hub(hub_calls.Report(0, answers=queries)) if debits else []
+        verdicts: list[commands.Verdict] = [
+            (debit.position, outcome, True)
+            for debit, outcome in zip(debits, outcomes, strict=False)
+            if outcome not in (hub_calls.Outcome.OPEN, hub_calls.Outcome.UNDECIDED)
+        ]
+        settlements.add_verdicts(verdicts, 0, is_urgent=True)
 
     async def _pull_work(self) -> None:
         node = self.node
         run_sequence = integration_sequence = 0
         last_run_id = None
-        active_at = self._loop.time()
-        while True:
-            revocation_number = node.state.store.revocations.number
-            sent_at = self._loop.time()
-            if self._scheduler.get_oldest_age_seconds():
-                active_at = sent_at
-            is_idle = sent_at - active_at > _IDLE_SECONDS
-            wait_seconds = _IDLE_PULL_WAIT_SECONDS if is_idle else _PULL_WAIT_SECONDS
+
+        async def send_pull() -> tuple[float, hub_calls.Work]:
             pull = hub_calls.PullWork(
                 run_sequence,
                 integration_sequence,
-                revocation_number,
-                wait_seconds,
+                node.state.store.revocations.number,
+                _PULL_WAIT_SECONDS,
                 self._reports.session,
                 self._reports.confirmed_position,
                 last_run_id,
             )
-            try:
-                hedge_seconds = wait_seconds + _PULL_HEDGE_SECONDS
-                work = await node.hub.call(pull, _PULL_TIMEOUT_SECONDS, hedge_seconds)
-            except UnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
-                continue
+            hedge_seconds = _PULL_WAIT_SECONDS + _PULL_HEDGE_SECONDS
+            return self._loop.time(), await node.hub.call(
+                pull, _PULL_TIMEOUT_SECONDS, hedge_seconds
+            )
+
+        while True:
+            sent_at, work = await retry_while_unavailable(send_pull)
             # The reply was written no earlier than this, however long it then lay in a buffer.
             answered_at = min(sent_at + work.waited_seconds, self._loop.time())
-            if self._loop.time() - answered_at > _FRESHNESS_SECONDS:
+            if not self._open_runs.record_answer(answered_at):
                 continue
             node.hub_answered_at = answered_at
             node.hub.prefer_address(work.preferred_address)
-            self.holds.unblock_holds()
             if work.revocation_list:
                 await node.commit_revocations(work.revocation_list)
             self._check_year(work.clock)
             for open_run in work.runs:
-                run_sequence = open_run.sequence
-                last_run_id = self._scheduler.add_run(
-                    open_run.run, answered_at + open_run.remaining_seconds
-                )
+                run_sequence, last_run_id = open_run.sequence, self._add_run(open_run, answered_at)
             integration_sequence = work.last_integration_sequence
             self._scheduler.prefetch_integrations(work.integrated_request_ids)
-            if work.runs:
-                active_at = answered_at
-                await node.waiters.wait_for_key("report", _PULL_PAUSE_SECONDS)
+            self._resume_work()
+
+    def _add_run(self, open_run: hub_calls.OpenRun, answered_at: float) -> str | None:
+        deadline = answered_at + open_run.remaining_seconds
+        if run_id := self._scheduler.add_run(open_run.run, deadline):
+            margin_seconds = min(_ENVELOPE_MARGIN_SECONDS, open_run.remaining_seconds / 20)
+            self._open_runs.record_deadline(run_id, deadline - margin_seconds)
+        return run_id
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)
@@ -180,46 +195,27 @@ class HubSession:
     async def _send_reports(self) -> None:
         while True:
             self._has_news.clear()
-            if report := self._reports.build_report():
-                self.node.waiters.notify_key("report")
-                outcomes = await self.call_hub(report)
-                if settle := self._reports.build_settlement(outcomes, get_unix_milliseconds()):
-                    self._queue_settlement(settle, bool(report.endorsements))
-            if not self._reports.is_truncated:
-                await self._has_news.wait()
+            while self._outstanding_report_count < _MAX_OUTSTANDING_REPORT_COUNT and (
+                pending := self._reports.build_report()
+            ):
+                self._outstanding_report_count += 1
+                self.start_task(self._deliver_report(pending))
+            await self._has_news.wait()
 
-    def _queue_settlement(self, settle: commands.Settle, is_awaited: bool) -> None:
-        """Merge settle with the waiting one. is_awaited is True if a decision's reply needs it."""
-        is_strict = not all(is_last_message for _, _, is_last_message in settle.outcomes)
-        earlier = self._settlement
-        outcomes = earlier.outcomes + settle.outcomes if earlier else settle.outcomes
-        self._settlement = replace(settle, outcomes=outcomes)
-        if is_strict or is_awaited or self.holds.is_blocked:
-            self.commit_settlements()
-        elif not earlier:
-            self._settlements_queued_at = self._loop.time()
-            self._settlement_timer = self._loop.call_later(
-                _SETTLEMENT_DELAY_SECONDS, self.commit_settlements
-            )
+    async def _deliver_report(self, pending: PendingReport) -> None:
+        outcomes = await retry_while_unavailable(functools.partial(self._send_report, pending))
+        self._reports.record_reply(pending, outcomes)
+        self._outstanding_report_count -= 1
+        self._resume_work()
 
-    def are_settlements_due(self) -> bool:
-        """Tell whether settlements should join this commit. Applying them delays its holds."""
-        return self._loop.time() - self._settlements_queued_at > _SETTLEMENT_DELAY_SECONDS / 2
-
-    def commit_settlements(self) -> None:
-        """Propose the settlements that have waited to share a commit."""
-        if self._settlement_timer:
-            self._settlement_timer.cancel()
-        if settle := self._settlement:
-            self._settlement = None
-            proposal = self.node.replica.propose(encode(settle))
-            proposal.add_done_callback(functools.partial(self._finish_settlement, settle))
-
-    def _finish_settlement(self, settle: commands.Settle, _: object) -> None:
-        """If the proposal failed, the next report asks for the verdicts again."""
-        self._reports.finish_settlement(settle)
-        self._has_news.set()
-        self.holds.unblock_holds()
+    async def _send_report(self, pending: PendingReport) -> list[hub_calls.Outcome]:
+        report = self._reports.build_call(pending)
+        has_envelope = any(answer.partial for answer in report.answers)
+        timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if has_envelope else _CALL_TIMEOUT_SECONDS
+        sent_at = self._loop.time()
+        outcomes = await self.node.hub.call(report, timeout_seconds)
+        self._open_runs.record_answer(sent_at)
+        return outcomes
 
 
 def get_utc_year(unix_time: float) -> int:

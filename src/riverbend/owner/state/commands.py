@@ -9,12 +9,13 @@ import msgspec
 
 from riverbend.model.statistic import EncodedParameters
 from riverbend.node.store import Command, StoreRevocations
-from riverbend.protocol.encoding import Count, Name, Signed, encode
+from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import (
     ChangeStartEntry,
     DataOwnerEntry,
     DatasetEntry,
+    EarlierRunsEntry,
     IntegrationEntry,
     SaltedDatasetEntry,
 )
@@ -129,6 +130,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True):
     plaintext: bytes
     commitment: bytes
     partial: bytes
+    # That of the worker, which may differ from the leader's during an upgrade.
+    engine_version: bytes = b""
 
 
 class Hold(RecordedCommand, frozen=True):
@@ -140,15 +143,25 @@ class Hold(RecordedCommand, frozen=True):
     candidate: Candidate
     # False waits for room in the escrow allowance instead of falling back to strict release.
     allows_strict: bool = False
+    # The only process that may send the envelope; see outbox.py.
+    sender: bytes = b""
+    # See earlier_runs.py.
+    inputs_id: str = ""
+
+
+# (ledger position of the debit, outcome, False for a strict claim, whose partial follows)
+Verdict = tuple[Count, Outcome, bool]
 
 
 class Settle(RecordedCommand, frozen=True):
     """Record the hub's committed reply to a report."""
 
-    # (ledger position of the debit, verdict, False for a strict claim, whose partial follows)
-    outcomes: list[tuple[Count, Outcome, bool]]
+    outcomes: list[Verdict]
     # The hub has committed every reported record up to this position.
     reported_position: Count
+    sender: bytes = b""
+    # The refused debits whose envelope sender has not sent, and never will.
+    unsent_positions: list[Count] = []
 
 
 class RecoverRecords(RecordedCommand, frozen=True):
@@ -172,6 +185,14 @@ class RaiseSlot(RecordedCommand, frozen=True):
     microseconds: Count
 
 
+class ConfirmLedger(RecordedCommand, frozen=True):
+    """Note that in a consensus epoch the ledger covers the receipts, up to resume_position."""
+
+    epoch: Count
+    open_runs: EarlierRunsEntry
+    resume_position: Count
+
+
 OwnerCommand = (
     StartChange
     | SetDataOwner
@@ -184,13 +205,8 @@ OwnerCommand = (
     | Settle
     | RecoverRecords
     | FinishRecovery
+    | ConfirmLedger
     | CreateNoiseSecret
     | RaiseSlot
     | StoreRevocations
 )
-_DEBIT_TAGS = tuple(encode(command.__struct_config__.tag) for command in (Hold, Settle))
-
-
-def is_debit_command(command: bytes) -> bool:
-    """Tell whether command encodes a Hold or a Settle. Its tag follows a one-byte array header."""
-    return command.startswith(_DEBIT_TAGS, 1)

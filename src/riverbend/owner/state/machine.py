@@ -8,8 +8,10 @@ from riverbend.owner.state import (
     changes,
     commands,
     debits,
+    earlier_runs,
     governance,
     ledger,
+    outbox,
     restoration,
 )
 from riverbend.owner.state.release import ReleaseRule
@@ -25,14 +27,16 @@ class OwnerState:
 
     def open(self, database: sqlite3.Connection) -> None:
         """Attach to the database."""
-        modules = (ledger, budgets, governance, debits, changes, restoration)
-        self.store = Store(database, "".join(module.TABLES for module in modules))
+        modules = (ledger, budgets, governance, debits, outbox, changes, restoration)
+        tables = "".join(module.TABLES for module in modules)
+        self.store = Store(database, tables, outbox.MIGRATION + earlier_runs.MIGRATION)
         self.slots = Slots(self.store)
         self.ledger = ledger.Ledger(self.store)
         self.budgets = budgets.Budgets(self.store, self.ledger)
         self.governance = governance.Governance(self.store, self.ledger, self.budgets)
         self.debits = debits.Debits(self.store, self.ledger, self.governance, self.budgets)
-        parts = (self.ledger, self.governance, self.budgets, self.debits)
+        runs = earlier_runs.EarlierRuns(self.store, self.ledger)
+        parts = (self.ledger, self.governance, self.budgets, self.debits, runs)
         self.release = ReleaseRule(*parts)
         self.changes = changes.Changes(self.store, self.ledger, self.governance, self.budgets)
         self.restoration = restoration.Restoration(self.store, *parts, self.changes)
@@ -78,6 +82,8 @@ class OwnerState:
                 self.restoration.recover_records(command.records)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
+            case commands.ConfirmLedger():
+                self.restoration.confirm_ledger(command)
             case commands.StartChange():
                 return self.changes.start_change(command)
             case _:

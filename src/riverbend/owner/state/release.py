@@ -1,11 +1,11 @@
-"""The release rule. No value leaves a hospital except through list_claims.
+"""The release rule. No value leaves a hospital except through build_claim.
 
     hold_debit     one log entry checks the run, debits it and stores its only partial
-    list_claims    the stored bytes go to the hub, again and again until it answers
+    build_claim    the stored bytes go to the hub while the run is open, until the hub answers
     settle_debits  the hub's committed verdict settles the debit or voids it
 
 In escrow release the sealed partial travels with the claim. In strict release it travels only
-after the settlement is committed. Everything here runs when a committed entry is applied.
+after the settlement is committed. Everything here reads or changes committed state alone.
 """
 
 from collections.abc import Container
@@ -14,11 +14,13 @@ from typing import Literal
 from riverbend.owner.state.budgets import Budgets, compute_share
 from riverbend.owner.state.commands import Hold, RunTerms, Settle
 from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.outbox import OpenDebit
 from riverbend.privacy.accountant import compute_cap, compute_cost
 from riverbend.protocol.hub_calls import RESTORED_REASON, Answer, BudgetStatus, Outcome
-from riverbend.protocol.ledger import HoldEntry, SettlementEntry
+from riverbend.protocol.ledger import HoldEntry, SettlementEntry, UnsentEntry
 
 # Results of hold_debit. Any other result is the reason for declining the run.
 HELD = "held"
@@ -38,16 +40,27 @@ def choose_mode(
     return "escrow" if budget.escrow_held + proposed_cost + cost <= room else "wait"
 
 
+def build_query(debit: OpenDebit, may_have_left: bool) -> Answer:
+    """Return the answer that only asks for the verdict on a debit."""
+    return Answer(debit.entry.run_id, is_query=True, may_have_left=may_have_left)
+
+
 class ReleaseRule:
     """Decides which runs are debited, and what is sent for them."""
 
     def __init__(
-        self, ledger: Ledger, governance: Governance, budgets: Budgets, debits: Debits
+        self,
+        ledger: Ledger,
+        governance: Governance,
+        budgets: Budgets,
+        debits: Debits,
+        earlier_runs: EarlierRuns,
     ) -> None:
         self._ledger = ledger
         self._governance = governance
         self._budgets = budgets
         self._debits = debits
+        self._earlier_runs = earlier_runs
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why the run cannot be debited now, or None if it can."""
@@ -64,6 +77,11 @@ class ReleaseRule:
             return "max_runs"
         if self._budgets.year == 0:
             return NOT_READY
+        limit = self._find_exceeded_limit(run)
+        # The verdicts on recovered debits may still refund some of them.
+        return NOT_READY if limit and self._debits.outbox.valueless_positions else limit
+
+    def _find_exceeded_limit(self, run: RunTerms) -> str | None:
         budget = self._budgets.get_budget(run.dataset)
         policy = budget.policy
         cost = compute_cost(policy.accountant, run.epsilon)
@@ -86,6 +104,8 @@ class ReleaseRule:
             return obstacle
         if hold.candidate.signer_serial_number in revoked_serial_numbers:
             return "invalid_run"
+        if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):
+            return RESTORED_REASON
         budget = self._budgets.get_budget(run.dataset)
         cost = compute_cost(budget.policy.accountant, run.epsilon)
         mode = choose_mode(budget, cost)
@@ -104,42 +124,58 @@ class ReleaseRule:
             snapshot_id=hold.snapshot_id,
             commitment=hold.candidate.commitment,
         )
-        self._debits.add_debit(entry, hold.candidate.plaintext, hold.candidate.partial)
+        plaintext, partial = hold.candidate.plaintext, hold.candidate.partial
+        self._debits.add_debit(entry, plaintext, partial, hold.sender, hold.inputs_id)
         return HELD
 
-    def list_claims(
-        self, last_position: int, skipped_positions: Container[int], max_bytes: int
-    ) -> dict[int, Answer]:
-        """Return what to send for each debit up to last_position that awaits the hub."""
-        claims: dict[int, Answer] = {}
-        for position, run_id, state, is_escrow in self._debits.list_outbox(last_position):
-            if position in skipped_positions:
-                continue
-            partial = self._debits.read_partial(position)
-            if not partial:
-                # A debit recovered from a receipt has no value. This only asks for the verdict.
-                claims[position] = Answer(run_id, decline_reason=RESTORED_REASON)
-            elif is_escrow or state == "settled":
-                claims[position] = Answer(run_id, partial=partial)
-                max_bytes -= len(partial)
-            else:
-                claims[position] = Answer(run_id)
-            if max_bytes <= 0:
-                break
-        return claims
+    def build_claim(self, debit: OpenDebit, may_send: bool, may_have_left: bool) -> Answer:
+        """Return what to send for a debit. Without may_send, a query replaces its envelope."""
+        outbox, run_id = self._debits.outbox, debit.entry.run_id
+        if debit.position in outbox.valueless_positions:
+            return Answer(run_id, decline_reason=RESTORED_REASON, may_have_left=may_have_left)
+        if not (debit.entry.is_escrow or debit.is_settled):
+            return Answer(run_id)
+        if not may_send:
+            return build_query(debit, may_have_left)
+        partial = outbox.read_partial(debit.position)
+        return Answer(run_id, partial=partial, may_have_left=may_have_left)
 
     def settle_debits(self, settle: Settle) -> None:
         """Apply the hub's verdicts. Only a refusal voids: a run unknown to the hub is charged."""
+        outbox = self._debits.outbox
         settled_ids, voided_ids = [], []
         for position, outcome, is_last_message in settle.outcomes:
-            if hold := self._debits.find_held_debit(position):
-                if outcome == Outcome.REFUSED:
-                    self._debits.void_debit(hold)
-                    voided_ids.append(hold.entry.run_id)
-                else:
-                    self._debits.settle_debit(hold)
-                    settled_ids.append(hold.entry.run_id)
+            debit = outbox.debits.get(position)
+            if debit is None or outcome == Outcome.UNDECIDED:
+                continue
+            if outcome == Outcome.OPEN:
+                outbox.allow_any_sender(debit)
+                continue
+            is_refused = outcome == Outcome.REFUSED
+            if is_refused and (debit.entry.is_escrow or debit.is_settled):
+                outbox.add_refusal(debit)
+            if is_refused and not debit.is_settled:
+                self._debits.void_debit(debit)
+                voided_ids.append(debit.entry.run_id)
+            elif not debit.is_settled:
+                self._debits.settle_debit(debit)
+                settled_ids.append(debit.entry.run_id)
             if is_last_message or outcome != Outcome.ACCEPTED:
-                self._debits.remove_from_outbox(position)
+                outbox.remove_debit(position)
         if settled_ids or voided_ids:
             self._ledger.append_entry(SettlementEntry(settled_ids, voided_ids))
+        self._refund_unsent_envelopes(settle)
+
+    def _refund_unsent_envelopes(self, settle: Settle) -> None:
+        outbox, run_ids = self._debits.outbox, []
+        for position in settle.unsent_positions:
+            if outbox.refused_senders.get(position) == settle.sender:
+                outbox.remove_refusal(position)
+                debit = self._debits.read_debit(position)
+                if debit.is_settled:
+                    self._debits.void_debit(debit)
+                else:
+                    self._debits.refund_allowance(debit)
+                run_ids.append(debit.entry.run_id)
+        if run_ids:
+            self._ledger.append_entry(UnsentEntry(run_ids))

@@ -14,11 +14,13 @@ from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
 from riverbend.owner.state.commands import (
+    ConfirmLedger,
     FinishRecovery,
     get_data_owner_subject,
     get_policy_subject,
 )
 from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.privacy.accountant import compute_cost
@@ -42,6 +44,7 @@ class Restoration:
         governance: Governance,
         budgets: Budgets,
         debits: Debits,
+        earlier_runs: EarlierRuns,
         changes: Changes,
     ) -> None:
         self._store = store
@@ -50,7 +53,30 @@ class Restoration:
         self._governance = governance
         self._budgets = budgets
         self._debits = debits
+        self._earlier_runs = earlier_runs
         self._changes = changes
+        # The last consensus epoch in which the ledger was found to cover the hub's receipts.
+        self.confirmed_epoch = store.get_setting("confirmed_epoch")
+
+    def are_budgets_current(self, epoch: int) -> bool:
+        """Tell whether the totals have every receipted debit, and none that was voided before."""
+        return self.confirmed_epoch >= epoch and not self._debits.outbox.valueless_positions
+
+    def confirm_ledger(self, command: ConfirmLedger) -> None:
+        """Apply ConfirmLedger."""
+        if command.epoch <= self.confirmed_epoch:
+            return
+        self.confirmed_epoch = command.epoch
+        self._store.set_setting("confirmed_epoch", command.epoch)
+        open_runs, outbox = command.open_runs, self._debits.outbox
+        if open_runs.run_ids:
+            self._earlier_runs.bind_runs(open_runs)
+        for debit in outbox.debits.values():
+            if debit.position > command.resume_position and not (
+                debit.is_settled
+                or self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
+            ):
+                outbox.discard_partial(debit.position)
 
     def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
         """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
@@ -121,7 +147,8 @@ class Restoration:
         for record in records:
             entry, position = record.entry, record.position
             if isinstance(entry, entries.HoldEntry):
-                self._debits.discard_partial(position)
+                # It may be an uncommitted Hold from the backup, whose budget others have spent.
+                self._debits.outbox.discard_partial(position)
             elif isinstance(entry, entries.DecisionEntry):
                 if self._is_recovered_after(get_data_owner_subject(entry.data_owner), position):
                     self._governance.annul_approval(entry, position)
@@ -200,6 +227,8 @@ class Restoration:
                 self._debits.add_debit(entry, None, b"")
             case entries.DecisionEntry():
                 self._governance.record_decision(entry)
+            case entries.EarlierRunsEntry():
+                self._earlier_runs.bind_runs(entry)
             case entries.YearEntry():
                 self._budgets.open_year(entry.year)
             case entries.PolicyEntry():

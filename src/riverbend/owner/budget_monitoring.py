@@ -1,0 +1,46 @@
+"""What a hospital's metrics and health endpoint say about its budgets."""
+
+from riverbend.model.epsilon import format_epsilon
+from riverbend.privacy.accountant import convert_to_epsilon
+from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.system.monitoring import Metric, Sample
+
+_DESCRIPTIONS = {
+    "budget_limit": "The open year's budget, as epsilon",
+    "budget_spent": "The open year's held and settled debits",
+    "escrow_allowance": "The open year's escrow allowance",
+    "escrow_voided": "The part of the allowance that refused envelopes have used",
+}
+
+
+def _convert_amounts(budget: BudgetStatus) -> dict[str, int]:
+    policy = budget.policy
+    return {
+        "budget_limit": policy.budget,
+        "budget_spent": convert_to_epsilon(policy.accountant, budget.spent, policy.budget),
+        "escrow_allowance": policy.get_escrow_allowance(),
+        "escrow_voided": convert_to_epsilon(policy.accountant, budget.escrow_voided, policy.budget),
+    }
+
+
+def build_budget_metrics(budgets: list[BudgetStatus]) -> list[Metric]:
+    """Return the gauges of budgets, by dataset."""
+    rows = [(_convert_amounts(budget), {"dataset": budget.dataset}) for budget in budgets]
+    return [
+        Metric(name, text, "gauge", [Sample(row[name] / 1e9, labels) for row, labels in rows])
+        for name, text in _DESCRIPTIONS.items()
+    ]
+
+
+def list_escrow_warnings(budgets: list[BudgetStatus]) -> list[str]:
+    """Describe each budget that has lost at least half of its escrow allowance."""
+    warnings = []
+    for budget in budgets:
+        amounts = _convert_amounts(budget)
+        voided, allowance = amounts["escrow_voided"], amounts["escrow_allowance"]
+        if 0 < allowance <= 2 * voided:
+            warnings.append(
+                f"{budget.dataset} has used {format_epsilon(voided)} of its escrow allowance of "
+                f"{format_epsilon(allowance)}; runs that do not fit can outlast their deadline"
+            )
+    return warnings

@@ -1,0 +1,49 @@
+"""The runs that a lost history may have noised, and the inputs under which their noise repeats.
+
+An inputs id stands for the noise secret, the software and one publication of a dataset. Each
+receipt lists the current ids, and an envelope leaves only if the hub has its id or its debit. So
+whatever a restore has erased without a trace was noised under the ids of the hub's latest receipt.
+A hospital cannot tell a restore from a power loss, so after either it binds the open runs to them.
+"""
+
+import functools
+import hmac
+
+from riverbend.node.store import Store
+from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.ledger import EarlierRunsEntry
+
+MIGRATION = "CREATE TABLE earlier_runs (run_id TEXT PRIMARY KEY, inputs_ids TEXT) WITHOUT ROWID;"
+
+
+@functools.lru_cache(maxsize=256)
+def compute_inputs_id(
+    noise_secret: bytes, engine_version: bytes, dataset: str, publication_id: str
+) -> str:
+    """Return an id that is equal only where a run gets the same partial. No row affects it."""
+    message = encode(("riverbend/2/inputs", engine_version, dataset, publication_id))
+    return hmac.digest(noise_secret, message, "sha256")[:16].hex()
+
+
+class EarlierRuns:
+    """A run's first binding is final."""
+
+    def __init__(self, store: Store, ledger: Ledger) -> None:
+        self._store = store
+        self._ledger = ledger
+
+    def bind_runs(self, entry: EarlierRunsEntry) -> None:
+        """Record entry. Receipts carry it, so that a further restore keeps the bindings."""
+        inputs_ids = " ".join(entry.inputs_ids)
+        self._store.execute_many(
+            "INSERT OR IGNORE INTO earlier_runs VALUES (?, ?)",
+            [(run_id, inputs_ids) for run_id in entry.run_ids],
+        )
+        self._ledger.append_entry(entry)
+
+    def allows_inputs(self, run_id: str, inputs_id: str) -> bool:
+        """Tell whether a partial under inputs_id equals any that the run may have had."""
+        query = "SELECT inputs_ids FROM earlier_runs WHERE run_id = ?"
+        row = self._store.execute(query, (run_id,)).fetchone()
+        return row is None or inputs_id in row[0].split()

@@ -1,0 +1,109 @@
+"""What a hospital sends and pays when a fault comes between a hold and its envelope."""
+
+import asyncio
+
+import pytest
+
+from riverbend.model.epsilon import parse_epsilon
+from tests.faults.injector import wait_until
+from tests.faults.scenario import run_scenario
+from tests.faults.test_owner_pauses import cut_off_a_claim
+
+HOSPITAL, DATASET = "hospital-01", "hospital-01/visits"
+
+
+async def read_settled_budget(scenario):
+    client = scenario.recorder.get_client(scenario.recorder.get_data_owner(DATASET))
+
+    async def read_budget():
+        return (
+            None if (await scenario.read_budget(DATASET)).held else await client.get_budget(DATASET)
+        )
+
+    return await wait_until(read_budget, "budget without held debits")
+
+
+async def test_a_pause_during_the_commit_of_holds_costs_no_allowance(tmp_path):
+    async with run_scenario(tmp_path, hospital_count=1) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        names = faults.list_nodes(HOSPITAL)
+        client = scenario.recorder.get_client(scenario.recorder.get_data_owner(DATASET))
+        request_id = await workload.integrate_request()
+
+        async def void_holds():
+            """Return the voided debits, of which there are none if the pause missed the commit."""
+            await scenario.complete_runs(request_id)
+            for name in names:
+                faults.set_disk_faults(name, sync_delay_seconds=1.0)
+            runs = [workload.plan_run(request_id, deadline_seconds=4) for _ in range(10)]
+            await asyncio.gather(*map(workload.submit_run, runs))
+            await asyncio.sleep(0.4)
+            faults.pause(*names)
+            await asyncio.gather(*map(workload.read_result, runs))
+            await faults.repair_all()
+            await read_settled_budget(scenario)
+            return [item for item in await client.list_debits(DATASET) if item.state == "voided"]
+
+        voided_debits = await wait_until(void_holds, "hold that outlasts its deadline")
+
+        async def is_refunded():
+            return (await client.get_budget(DATASET)).escrow_used == 0
+
+        await wait_until(is_refunded, "refund of the allowance", 30)
+    for debit in voided_debits:
+        answers = scenario.report.index.answers[HOSPITAL, debit.run_id]
+        assert [answer.commitment for answer in answers if answer.commitment] == []
+
+
+async def test_an_envelope_that_left_uses_the_allowance_and_causes_a_warning(tmp_path):
+    async with run_scenario(tmp_path, hospital_count=1) as scenario:
+        epsilon, faults = scenario.workload.epsilon, scenario.faults
+        await scenario.set_escrow_allowance(DATASET, 2 * epsilon)
+        request_id = await scenario.workload.integrate_request()
+        assert (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings == []
+
+        async def lose_envelope():
+            await cut_off_a_claim(scenario, request_id, HOSPITAL)
+            return (await read_settled_budget(scenario)).escrow_used
+
+        assert await wait_until(lose_envelope, "refused envelope") == epsilon
+        (warning,) = (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings
+        assert f"{DATASET} has used 0.5 of its escrow allowance of 1" in warning
+
+
+@pytest.mark.parametrize("fault", ["pause"])
+async def test_a_hospital_that_is_removed_before_it_delivers_is_not_charged(tmp_path, fault):
+    async with run_scenario(tmp_path) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        names, admin = faults.list_nodes(HOSPITAL), scenario.recorder.get_client("admin")
+        await scenario.set_escrow_allowance(DATASET, 0)
+        request_id = await workload.integrate_request()
+        await scenario.complete_runs(request_id, 1)
+        # Delays the settlement, which must be committed before the envelope leaves.
+        for name in names:
+            faults.set_disk_faults(name, sync_delay_seconds=2.0)
+        run = workload.plan_run(request_id)
+        await workload.submit_run(run)
+
+        async def is_accepted():
+            view = (await scenario.recorder.read_run(run)).view
+            return view and view.owners[HOSPITAL] == "accepted"
+
+        await wait_until(is_accepted, "accepted claim")
+        faults.pause(*names)
+        if fault == "kill":
+            await faults.kill(*names)
+        faults.record_fault("remove_hospital", [HOSPITAL])
+        await admin.set_hospital_removed(HOSPITAL)
+        assert (await workload.read_result(run)).view.result.excluded == {HOSPITAL: "removed"}
+        for name in names:
+            faults.set_disk_faults(name)
+        faults.resume(*names)
+        faults.start(*names)
+
+        async def is_refunded():
+            return (await scenario.read_budget(DATASET)).spent == parse_epsilon(workload.epsilon)
+
+        await wait_until(is_refunded, "refund of the debit", 60)
+        await admin.set_hospital_removed(HOSPITAL, is_removed=False)
+    assert scenario.report.index.ledgers[DATASET].get_state(run.id) == "voided"

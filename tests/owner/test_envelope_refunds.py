@@ -1,0 +1,84 @@
+"""Which refused envelopes cost nothing, and which runs a possibly restored ledger declines."""
+
+import pytest
+
+from riverbend.owner.state import commands
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.ledger import EarlierRunsEntry
+from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
+
+
+@pytest.fixture
+def owner():
+    harness = OwnerHarness()
+    harness.integrate()
+    return harness
+
+
+def hold_debit(owner):
+    assert owner.hold("run", UNIT) == "held"
+    return owner.state.ledger.position
+
+
+def test_only_the_sender_gets_the_allowance_back_and_only_once(owner):
+    position = hold_debit(owner)
+    owner.apply(commands.Settle, [], 0, SENDER, [position])
+    assert owner.get_budget().escrow_held == UNIT
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, b"other", [position])
+    assert owner.get_budget().escrow_voided == UNIT
+    restarted = owner.copy()
+    for _ in range(2):
+        restarted.apply(commands.Settle, [], 0, SENDER, [position])
+        assert (restarted.get_budget().escrow_voided, restarted.get_budget().spent) == (0, 0)
+
+
+def test_an_envelope_that_another_leader_took_over_counts_as_sent(owner):
+    position = hold_debit(owner)
+    owner.answer_claims(Outcome.OPEN)
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, SENDER, [position])
+    assert owner.get_budget().escrow_voided == UNIT
+
+
+def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
+    owner.set_policy(escrow_allowance=0)
+    position = hold_debit(owner)
+    owner.answer_claims()
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.get_budget().spent == UNIT
+    owner.apply(commands.Settle, [], 0, SENDER, [position])
+    budget = owner.get_budget()
+    assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
+
+
+def test_an_earlier_run_stays_bound_to_its_inputs_after_a_further_restore(owner):
+    restored, position = owner.copy(), owner.state.ledger.position
+    restored.request_id = owner.request_id
+    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["inputs"]), position)
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    restored.apply(commands.RecoverRecords, records)
+    restored.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["new"]), position)
+    restored.inputs_id = "new"
+    assert [restored.hold("run"), restored.hold("later")] == ["restored", "held"]
+    restored.inputs_id = "inputs"
+    assert restored.hold("run") == "held"
+
+
+def test_an_unreceipted_debit_under_other_inputs_is_declined(owner):
+    position = hold_debit(owner)
+    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["other"]), position - 1)
+    assert owner.list_claims()[position].decline_reason == "restored"
+
+
+def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
+    restored, position = owner.copy(), owner.state.ledger.position
+    restored.request_id = owner.request_id
+    for index in range(3):
+        assert owner.hold(f"run-{index}", 4 * UNIT) == "held"
+        owner.answer_claims(Outcome.REFUSED)
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    restored.apply(commands.RecoverRecords, records)
+    assert not restored.state.restoration.are_budgets_current(epoch=0)
+    assert restored.hold("new") == "not_ready"
+    restored.answer_claims(Outcome.REFUSED)
+    assert restored.state.restoration.are_budgets_current(epoch=0)
+    assert (restored.get_budget().spent, restored.hold("new")) == (0, "held")
