@@ -14,6 +14,7 @@ from riverbend.model.expressions import (
     DATE,
     DOUBLE,
     INTEGER,
+    Call,
     Constant,
     Expression,
     Operation,
@@ -37,6 +38,7 @@ DATE_PART_FUNCTIONS = (
     *("dayofmonth", "dayofweek", "dayofyear", "weekday", "weekofyear"),
 )
 _INTERVAL_FUNCTIONS = {f"to_{unit}s": unit for unit in (*_MONTHS_PER_UNIT, *_DAYS_PER_UNIT)}
+_TIMESTAMP_PATTERN = re.compile(r"[0-9]{4}-[0-9]{1,2}-[0-9]{1,2}[ T][0:.]*[1-9]")
 _NUMBER_PATTERN = re.compile(r"[0-9]+(\.[0-9]*)?")
 _INTERVAL_TEXT_PATTERN = re.compile(r"\s*([+-]?[0-9]{1,9})\s*([a-zA-Z]+)\s*")
 
@@ -193,9 +195,19 @@ def check_resolution(block: Block, unit_text: str) -> None:
     if is_below_day and not block.compilation.declarations.is_version_1:
         raise RefusalError(
             "import keeps a timestamp's date and not its time of day, so hours, minutes and "
-            "seconds between dates would be wrong; use date_diff('day', a, b), or ask the "
+            "seconds would be wrong; use date_diff('day', a, b), or ask the "
             "hospitals to export the duration as an integer column"
         )
+
+
+def check_time_texts(block: Block, node: exp.Expr, expression: Expression) -> None:
+    """Refuse node, bound as expression, if it is a literal or a format with a time of day."""
+    has_time = node.is_string and _TIMESTAMP_PATTERN.match(node.name)
+    match expression:
+        case Call(function="strftime", arguments=(_, Constant(value=str(date_format)))):
+            has_time = re.search("%-?[HIMSpTX]", date_format.replace("%%", ""))
+    if has_time:
+        check_resolution(block, "second")
 
 
 def _find_divisor(node: exp.Expr | None) -> float:
