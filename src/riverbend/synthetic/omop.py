@@ -165,6 +165,7 @@ class OmopGenerator:
             "condition_start_date": GeneratedColumn(self._days),
             "condition_end_date": GeneratedColumn(self._end_days, self._end_days == self._days),
             "condition_source_value": self._diagnoses,
+            "visit_occurrence_id": GeneratedColumn(self._visit_ids),
         }
         return GeneratedTable(np.arange(self._patients.row_count), columns)
 
