@@ -79,7 +79,7 @@ def test_a_run_does_not_depend_on_the_others_of_its_batch(template_index, snapsh
         batch = [{name: source.choice(VALUES[name]) for name in domains} for _ in range(6)]
         monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", source.choice([30_000, 2 << 20]))
         prepared = executor.prepare_statistic(plan, snapshot)
-        expected = [prepared.execute_natively(parameters) for parameters in batch]
+        expected = [prepared.execute(parameters) for parameters in batch]
         np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"{sql}\n{batch}")
         nonzero_count += np.any(expected)
     assert nonzero_count >= 20

@@ -6,7 +6,6 @@ import random
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.vectors import UnsupportedError
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import open_snapshot
 from tests.engine.cases import REQUEST_PATHS, load_case, write_synthetic_rows
@@ -38,9 +37,9 @@ def test_damage_to_any_array(cases, tmp_path):
                 snapshot.verify()
         for plan, parameters in source.sample(cases, 20) if array else cases:
             try:
-                prepare_statistic(plan, snapshot).execute_natively(parameters)
+                prepare_statistic(plan, snapshot).execute(parameters)
                 outcomes["result"] += 1
-            except (SnapshotError, UnsupportedError, ValueError, IndexError):
+            except (SnapshotError, ValueError, IndexError):
                 assert array, "the undamaged snapshot failed"
                 outcomes["error"] += 1
     assert outcomes["result"] and outcomes["error"]

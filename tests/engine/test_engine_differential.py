@@ -1,20 +1,19 @@
 """The engine equals DuckDB bit for bit. --engine-seeds N runs a longer campaign."""
 
-import collections
 import gc
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.fallback import get_fallback_reason
 from riverbend.engine.operators import blocks, ranges
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.reference import executor as reference
-from riverbend.engine.vectors import UnsupportedError
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
@@ -46,10 +45,7 @@ def assert_same_values(plan, snapshot, parameters, context=""):
     try:
         for part_count, name in enumerate(names, 1):
             kernels.select_instruction_set(name)
-            parts = [
-                prepared.execute_natively(parameters, index, part_count)
-                for index in range(part_count)
-            ]
+            parts = [prepared.execute(parameters, index, part_count) for index in range(part_count)]
             np.testing.assert_array_equal(sum(parts), expected, f"{name}: {context}")
     finally:
         kernels.select_instruction_set(names[0])
@@ -61,7 +57,7 @@ def assert_same_batch_values(plan, snapshot, parameters, seed):
     drawn = QueryGenerator(f"batch {seed}", False).generate_parameters()
     batch = [parameters, {name: drawn[name] for name in parameters}, parameters]
     prepared = executor.prepare_statistic(plan, snapshot)
-    expected = [prepared.execute_natively(item) for item in batch]
+    expected = [prepared.execute(item) for item in batch]
     np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"seed {seed}")
 
 
@@ -78,27 +74,23 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
         monkeypatch.setattr(blocks, "MAX_RANGE_SHARE", 1)
     if shape == 2:
         monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
-        monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 500)
+        monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 500)
     snapshot = write_rows(rows, tmp_path, segment_row_count=150 if shape == 0 else 10**6)
-    outcomes = collections.Counter()
+    nonzero_count = 0
     for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
         statistic, plan, parameters = generate_case(seed)
-        try:
-            values = assert_same_values(
-                plan, snapshot, parameters, f"seed {seed}:\n{statistic.sql}"
-            )
-            assert_same_batch_values(plan, snapshot, parameters, seed)
-            outcomes["nonzero" if values.any() else "zero"] += 1
-        except UnsupportedError:
-            outcomes["fallback"] += 1
-    assert outcomes["nonzero"] >= 5
-    assert outcomes["fallback"] <= 3
+        # The kernels can execute any plan on small patients.
+        plan = replace(plan, duckdb_reason=None)
+        values = assert_same_values(plan, snapshot, parameters, f"seed {seed}:\n{statistic.sql}")
+        assert_same_batch_values(plan, snapshot, parameters, seed)
+        nonzero_count += values.any()
+    assert nonzero_count >= 5
 
 
 @pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
 def test_request_file(path, synthetic_snapshot, monkeypatch):
     plan, parameters = load_case(path)
-    assert get_fallback_reason(plan) is None
+    assert plan.duckdb_reason is None
     expected = assert_same_values(plan, synthetic_snapshot, parameters)
     # Small blocks start inside the segments, and either way of reading few patients has to work.
     monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
@@ -106,7 +98,7 @@ def test_request_file(path, synthetic_snapshot, monkeypatch):
     for min_row_count in (1, 10**9):
         monkeypatch.setattr(blocks, "MIN_ROWS_PER_RANGE", min_row_count)
         prepared = executor.prepare_statistic(plan, synthetic_snapshot)
-        np.testing.assert_array_equal(prepared.execute_natively(parameters), expected)
+        np.testing.assert_array_equal(prepared.execute(parameters), expected)
 
 
 def test_kept_tables_do_not_depend_on_earlier_parameters(synthetic_snapshot):
@@ -216,9 +208,9 @@ def test_every_documented_construct(tmp_path):
             plan = compile_sql(sql, 3)
         except InvalidRequestError:
             continue
-        if get_fallback_reason(plan) is None:
-            assert_same_values(plan, snapshot, {}, sql)
-            compared_count += 1
+        assert plan.duckdb_reason is None, sql
+        assert_same_values(plan, snapshot, {}, sql)
+        compared_count += 1
     assert compared_count >= 150
 
 
@@ -310,32 +302,26 @@ def test_an_empty_snapshot_gives_zeros(tmp_path):
     assert values.tolist() == [0] * plan.release.value_count
 
 
-def test_text_from_a_decimal_falls_back_and_says_so(synthetic_snapshot):
-    plan = compile_sql("SELECT count(*) FROM visits WHERE total_cost::VARCHAR LIKE '%7'")
-    prepared = executor.prepare_statistic(plan, synthetic_snapshot)
-    assert "builds text" in get_fallback_reason(plan)
-    with pytest.raises(UnsupportedError):
-        prepared.execute_natively({})
-    assert (
-        prepared.execute({})[0]
-        == reference.prepare_statistic(plan, synthetic_snapshot).execute({})[0]
-        > 0
-    )
-
-
-def test_parts_add_up_when_only_some_fall_back(tmp_path, monkeypatch):
+def test_duckdb_executes_a_wide_plan_on_any_data(tmp_path, monkeypatch):
+    plan = compile_sql("""SELECT count(*) FROM visits a JOIN visits b USING (patient_id)
+        WHERE (a.total_cost + b.total_cost)::VARCHAR || a.diagnosis_code LIKE '%7E%'""")
+    assert "GiB for one patient" in plan.duckdb_reason
     snapshot = write_rows(generate_rows(0), tmp_path)
-    plan = compile_sql(
-        "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
-    )
-    monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
-    monkeypatch.setattr(ranges, "MAX_PATIENT_PAIR_COUNT", 1000)
+    expected = executor.prepare_statistic(replace(plan, duckdb_reason=None), snapshot).execute({})
+    monkeypatch.delattr(Aggregation, "add_block")
     prepared = executor.prepare_statistic(plan, snapshot)
-    assert prepared.execute_natively({}, 0, 4)[0] > 0
-    with pytest.raises(UnsupportedError):
-        prepared.execute_natively({}, 3, 4)
-    expected = reference.prepare_statistic(plan, snapshot).execute({})
-    assert (sum(prepared.execute({}, index, 4) for index in range(4)) == expected).all()
+    parts = [prepared.execute_batch([{}, {}], index, 4) for index in range(4)]
+    np.testing.assert_array_equal(np.sum(parts, 0), [expected, expected])
+    assert expected[0] > 0
+
+
+def test_an_error_selects_no_other_executor(synthetic_snapshot, monkeypatch):
+    monkeypatch.setattr(Aggregation, "add_block", Mock(side_effect=RuntimeError("kernel")))
+    prepared = executor.prepare_statistic(
+        compile_sql("SELECT count(*) FROM visits"), synthetic_snapshot
+    )
+    with pytest.raises(RuntimeError, match="kernel"):
+        prepared.execute({})
 
 
 def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monkeypatch):
@@ -344,7 +330,7 @@ def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monk
     plan = compile_sql(
         "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
     )
-    monkeypatch.setattr(ranges, "MAX_PAIR_COUNT", 1000)
+    monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 1000)
     assert assert_same_values(plan, write_rows(rows, tmp_path), {})[0] == 50
 
 

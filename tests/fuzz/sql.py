@@ -4,7 +4,6 @@ import re
 
 from msgspec.structs import replace
 
-from riverbend.engine.fallback import get_fallback_reason
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import load_request_draft, validate_draft
 from riverbend.protocol.documents import RequestDocument
@@ -125,5 +124,4 @@ def run_case(rng):
     validate_release(plan.release)
     # A worker receives its plans from the planner process.
     assert decode(encode(plan), Plan) == plan
-    get_fallback_reason(plan)
     return ["accepted"]

@@ -313,10 +313,13 @@ class QueryGenerator(ExpressionGenerator):
             self.bounds[name] = self.choose([0, 30], [-5, 2.5], [40, 60], [-300, -1], [0, 10**12])
         return f"{sql} FILTER (WHERE {condition})" if self.draw_chance(0.2) else sql
 
+    def draw_step_count(self):
+        return self.choose(0, 1, 1, 2, 2, 3, 4)
+
     def generate_sql(self):
         steps = [self.add_projection, self.add_set_operation, self.add_constant_join]
         steps += [self.add_group, self.add_window, self.add_join, self.add_subquery] * 2
-        for _ in range(self.choose(0, 1, 1, 2, 2, 3, 4)):
+        for _ in range(self.draw_step_count()):
             self.choose(*steps)()
         table = self.tables[-1]
         columns = table.qualify("a")

@@ -8,7 +8,7 @@ import re
 import sys
 from pathlib import Path
 
-from riverbend.engine import executor, memory
+from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
 from riverbend.model.schema import MAX_TEXT_BYTES
 from riverbend.query import limits
@@ -21,7 +21,6 @@ LIMIT_NAMES = (
     (limits, "MAX_PATIENT_BYTES"),
     (limits, "MAX_SCRATCH_BYTES"),
     (reference, "MAX_PATIENT_BYTES"),
-    (memory, "MAX_EXECUTION_BYTES"),
 )
 
 

@@ -47,7 +47,7 @@ def test_each_limit_is_listed():
     listed = {
         int(text.replace(",", "")) for text in re.findall(r"\d[\d,]*", PAGE.split("## Limits")[1])
     }
-    internal = ("MAX_PARSER_STEPS", "MAX_INFERENCE_STEPS", "MAX_WORK_FACTORS")
+    internal = ("MAX_PARSER_STEPS", "MAX_INFERENCE_STEPS", "MAX_WORK_FACTORS", "MAX_LISTED_PAIRS")
     values = [
         getattr(limits, name) for name in dir(limits) if name.isupper() and name not in internal
     ]

@@ -27,7 +27,7 @@ def write_patients(row_counts, directory, **options):
 def execute_everywhere(plan, snapshot, part_count=1):
     """Return the totals of the native and of the reference executor."""
     functions = (
-        executor.prepare_statistic(plan, snapshot).execute_natively,
+        executor.prepare_statistic(plan, snapshot).execute,
         reference.prepare_statistic(plan, snapshot).execute,
     )
     return [

@@ -18,7 +18,6 @@ from tests.query.memory_cases import CASES, PAIRS, divide_limits, write_wide_pat
 
 LIMIT_DIVISOR = 32
 DUCKDB_BYTES = (limits.MAX_PATIENT_BYTES + limits.MAX_SCRATCH_BYTES) // LIMIT_DIVISOR
-KERNEL_BYTES = (memory.MAX_EXECUTION_BYTES + memory.MAX_STATIC_TABLE_BYTES) // LIMIT_DIVISOR
 # Parsing and planning do not shrink with the limits.
 FIXED_BYTES = 48 << 20
 
@@ -42,7 +41,7 @@ def test_the_largest_included_patients_stay_within_the_bounds(case, tmp_path, mo
     assert actual["values"] == expected["values"]
     assert any(expected["values"])
     assert expected["peak_bytes"] < DUCKDB_BYTES + FIXED_BYTES
-    assert actual["peak_bytes"] < KERNEL_BYTES + DUCKDB_BYTES + FIXED_BYTES
+    assert actual["peak_bytes"] < DUCKDB_BYTES + FIXED_BYTES
 
 
 def test_width_leaves_no_patient_out_of_an_example(monkeypatch):
@@ -77,7 +76,9 @@ def test_one_patient_may_exceed_the_memory_limit_of_duckdb(tmp_path, monkeypatch
 def test_lookup_tables_past_the_limit_are_not_kept(tmp_path, monkeypatch):
     snapshot = write_wide_patients([1000], tmp_path)
     plan = compile_sql("SELECT COUNT(*) FROM visits WHERE contains(upper(diagnosis_code), 'X')")
-    assert executor.prepare_statistic(plan, snapshot)._static_cache
+    statistic = executor.prepare_statistic(plan, snapshot)
+    statistic.execute({})
+    assert statistic._static_cache
     monkeypatch.setattr(memory, "MAX_STATIC_TABLE_BYTES", 100_000)
     statistic = executor.prepare_statistic(plan, snapshot)
     assert statistic.execute({}).tolist() == [50, 1]

@@ -37,7 +37,7 @@ def count_cutoffs(
 
     def execute_count(aggregation: Aggregation) -> int:
         release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
-        count_plan = Plan((aggregation,), release, plan.columns_read, plan.cost_class)
+        count_plan = msgspec.structs.replace(plan, aggregations=(aggregation,), release=release)
         return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
 
     cutoffs = []

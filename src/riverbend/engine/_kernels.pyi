@@ -83,8 +83,7 @@ def compute_doubles(length: int, bit_width: int, program: Vector, /, *inputs: Ve
     An instruction is four integers: an index in vectors.DOUBLE_OPCODES, and the indexes of up to
     three earlier instructions. Instead, `load` has an index in inputs, `load_integer` also a base
     and the code of NULL, and `constant` the bits of a double. A result that is not finite is NaN.
-    `encode` and `encode_integer` give the codes of ANY_DOUBLE and ANY_INTEGER; the latter raises
-    OverflowError for -2**63.
+    `encode` and `encode_integer` give the codes of ANY_DOUBLE and ANY_INTEGER.
     """
 
 def clamp_values(bit_width: int, values: Vector, low: int, high: int, addend: int, /) -> Vector:

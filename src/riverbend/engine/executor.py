@@ -1,7 +1,5 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
-import contextlib
-import gc
 import math
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -11,29 +9,26 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine import _kernels as kernels
-from riverbend.engine.memory import limit_allocations, limit_static_cache
+from riverbend.engine.memory import limit_static_cache
 from riverbend.engine.operators.aggregation import Aggregation
-from riverbend.engine.operators.blocks import Block, BlockTooLargeError
+from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import create_key_indexes
 from riverbend.engine.operators.sharing import SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
+from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
+from riverbend.engine.scalars.encodings import ANY_TEXT
 from riverbend.engine.scalars.operands import draw_serial_number
-from riverbend.engine.vectors import UnsupportedError
-from riverbend.model.expressions import Parameter
+from riverbend.engine.vectors import BlockTooLargeError
 from riverbend.model.release import MAX_PATIENT_COUNT
-from riverbend.query.plan import Plan, walk_plan
+from riverbend.query.plan import Plan
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
-from riverbend.system.errors import InvalidRequestError
 
 # A block grows or shrinks until its intermediate results take about this many bytes.
 # Twice the L2 cache, within the sizes that were measured (journal/engine-execution.md).
 TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 << 10), 1 << 20)
 FIRST_BLOCK_ROW_COUNT = 1 << 18
-_MAX_ATTEMPT_COUNT = 3
-# A function that DuckDB evaluates reports a failed allocation as one of the last two.
-_FALLBACK_ERRORS = (UnsupportedError, MemoryError, InvalidRequestError, RuntimeError)
 
 
 class _Scan(NamedTuple):
@@ -42,6 +37,7 @@ class _Scan(NamedTuple):
     aggregations: Sequence[Aggregation]
     # No parameter affects an operand whose serial number is lower.
     min_serial_number: int
+    max_block_row_count: int
 
 
 class PreparedStatistic:
@@ -58,67 +54,23 @@ class PreparedStatistic:
         # The row count of a first block, by the index of the aggregation, its cost class, and
         # whether several runs share the block.
         self._block_row_counts: dict[tuple[int, int, bool], int] = {}
-        self._first_block_row_count = FIRST_BLOCK_ROW_COUNT
-        # Binding once builds every table that no parameter affects, so that no run has to.
-        with contextlib.suppress(*_FALLBACK_ERRORS), limit_allocations():
-            list(self._bind_aggregations(_create_sample_parameters(plan)))
-        limit_static_cache(self, self._static_cache)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
     ) -> NDArray[np.int64]:
         """Return the exact components over one part of the patients. The parts add up."""
-        try:
-            return self.execute_natively(parameters, part_index, part_count)
-        except _FALLBACK_ERRORS:
-            # The traceback holds the failed execution's memory until this block ends.
-            pass
-        from riverbend.engine.reference import executor as reference
-
-        limit_static_cache(self, self._static_cache)
-        gc.collect()
-        release_scratch_memory()
-        first, end = (
-            self._storage.find_boundary(index, part_count) for index in (part_index, part_index + 1)
-        )
-        statistic = reference.prepare_statistic(self._plan, self._snapshot)
-        return statistic.execute_patients(parameters, first, end)
-
-    def execute_natively(
-        self, parameters: Parameters, part_index: int = 0, part_count: int = 1
-    ) -> NDArray[np.int64]:
-        """Like execute, but raise UnsupportedError instead of falling back to DuckDB."""
-        with limit_allocations():
-            for _ in range(_MAX_ATTEMPT_COUNT):
-                with contextlib.suppress(MemoryError):
-                    (values,) = self._compute_values([parameters], part_index, part_count)
-                    limit_static_cache(self, self._static_cache)
-                    return values
-                # Operators refer to each other, so reference counts alone do not free their tables.
-                self._static_cache.clear()
-                gc.collect()
-                # Blocks adapt to the memory that they take, so usually the first was too large.
-                self._first_block_row_count //= 32
-                for key, count in self._block_row_counts.items():
-                    self._block_row_counts[key] = max(count // 32, 1)
-        raise UnsupportedError("the kernels need more than MAX_EXECUTION_BYTES")
+        return self.execute_batch([parameters], part_index, part_count)[0]
 
     def execute_batch(
         self, batch: Sequence[Parameters], part_index: int = 0, part_count: int = 1
     ) -> list[NDArray[np.int64]]:
-        """Like execute for each of batch, but read each block from memory once.
-
-        Several runs raise UnsupportedError instead of waiting for one that needs DuckDB.
-        """
-        if len(batch) == 1:
-            return [self.execute(batch[0], part_index, part_count)]
-        try:
-            with limit_allocations():
-                return self._compute_values(batch, part_index, part_count)
-        except _FALLBACK_ERRORS:
-            raise UnsupportedError("the runs have to be executed separately") from None
-        finally:
-            limit_static_cache(self, self._static_cache)
+        """Like execute for each of batch. The kernels read each block from memory once."""
+        if self._plan.duckdb_reason:
+            statistic = reference.prepare_statistic(self._plan, self._snapshot)
+            return [statistic.execute(item, part_index, part_count) for item in batch]
+        values = self._compute_values(batch, part_index, part_count)
+        limit_static_cache(self, self._static_cache)
+        return values
 
     def _compute_values(
         self, batch: Sequence[Parameters], part_index: int, part_count: int
@@ -129,6 +81,9 @@ class PreparedStatistic:
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
         )
+        if len(batch) > 1 and not self._static_cache:
+            # This binds what no parameter affects, which the runs then share.
+            list(self._bind_aggregations(batch[0]))
         min_serial_number = draw_serial_number()
         for index, aggregations in enumerate(
             zip(*map(self._bind_aggregations, batch), strict=True)
@@ -139,7 +94,12 @@ class PreparedStatistic:
                 cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
-                self._scan_ranges(_Scan(group, min_serial_number), index, cost_class, ranges)
+                self._scan_ranges(
+                    _Scan(group, min_serial_number, self._plan.max_block_row_count),
+                    index,
+                    cost_class,
+                    ranges,
+                )
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
                 cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
@@ -158,7 +118,7 @@ class PreparedStatistic:
         """Add all ranges to the runs' aggregations at index, which read about 4**cost_class."""
         key = index, cost_class, len(scan.aggregations) > 1
         row_count = self._block_row_counts.get(key) or max(
-            int(self._first_block_row_count / 4**cost_class), 1
+            int(FIRST_BLOCK_ROW_COUNT / 4**cost_class), 1
         )
         for segment, first, end in ranges:
             if first < end:
@@ -174,11 +134,6 @@ class PreparedStatistic:
             yield Aggregation(create_binder, self._storage, aggregation, key_indexes)
 
 
-def _create_sample_parameters(plan: Plan) -> Parameters:
-    nodes = (node for node in walk_plan(plan) if isinstance(node, Parameter))
-    return {node.name: "1" if node.type.kind == "text" else 1 for node in nodes}
-
-
 def _add_range(scan: _Scan, segment: SegmentVectors, first: int, end: int, row_count: int) -> int:
     """Add a range of patients in blocks, the first of about row_count rows.
 
@@ -188,7 +143,7 @@ def _add_range(scan: _Scan, segment: SegmentVectors, first: int, end: int, row_c
     while first < end:
         first_row = offsets[first]
         remaining = offsets[end] - first_row
-        block_count, last = round(remaining / row_count), end
+        block_count, last = round(remaining / min(row_count, scan.max_block_row_count)), end
         if block_count > 1:
             # Rounding down makes a block that was too large shrink, whatever its patients' sizes.
             row_limit = segment.align_row(first_row + remaining // block_count, first_row)
@@ -202,6 +157,7 @@ def _add_range(scan: _Scan, segment: SegmentVectors, first: int, end: int, row_c
 def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> int:
     """Add one block of patients, and return the row count that would have suited it."""
     block = Block(segment, first, end)
+    ANY_TEXT.start_block()
     sharing = SharedRows(block, scan.min_serial_number) if len(scan.aggregations) > 1 else None
     length, byte_count, stored_byte_count, failed = block.length, 0, 0, []
     kernels.reset_peak_bytes()
@@ -221,10 +177,8 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
     # The mean of the runs' own vectors, and those that the block has held for all of them.
     byte_count = byte_count // len(scan.aggregations) + kernels.reset_peak_bytes()
     if failed:
-        if end == first + 1:
-            raise UnsupportedError("one patient has too many pairs of rows")
         return _add_range(
-            _Scan(failed, scan.min_serial_number), segment, first, end, max(length // 4, 1)
+            scan._replace(aggregations=failed), segment, first, end, max(length // 4, 1)
         )
     if sharing:
         # The next run reads the same rows, so the stored arrays have to fit the cache too.

@@ -1,57 +1,21 @@
-"""Bounds the memory of native executions, and of the lookup tables that they keep."""
+"""Bounds the memory of the lookup tables that statistics keep."""
 
-import contextlib
-import functools
-import mmap
-import os
-import resource
 import sys
 import threading
 import weakref
-from collections.abc import Iterator
 
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.binder import StaticCache
 from riverbend.engine.scalars.operands import Operand
 from riverbend.engine.scalars.tables import Table
 
-MAX_EXECUTION_BYTES = 2 << 30
 # The total for all statistics of a process.
 MAX_STATIC_TABLE_BYTES = 512 << 20
-_STATM_DATA_INDEX = 5
 
-# Both limits are per process, and a client's dry runs execute in threads. Without the lock, one
-# thread would restore the RLIMIT_DATA that another has set, and the process would keep it.
-_lock = threading.RLock()
+# A client's dry runs execute in threads.
+_lock = threading.Lock()
 # The entry count and the byte count of each statistic's static cache, when last measured.
 _cache_sizes: weakref.WeakKeyDictionary[object, tuple[int, int]] = weakref.WeakKeyDictionary()
-
-
-@functools.cache
-def _open_memory_status(_process_id: int) -> int:
-    """Return a descriptor that stays open. It describes its opener, so a fork needs its own."""
-    return os.open("/proc/self/statm", os.O_RDONLY)
-
-
-@contextlib.contextmanager
-def limit_allocations() -> Iterator[None]:
-    """Make allocations past MAX_EXECUTION_BYTES raise MemoryError, on Linux.
-
-    RLIMIT_DATA covers the kernels, NumPy, Python and DuckDB alike, but not the mapped snapshots.
-    """
-    if sys.platform != "linux":
-        yield
-        return
-    with _lock:
-        fields = os.pread(_open_memory_status(os.getpid()), 256, 0).split()
-        used_bytes = int(fields[_STATM_DATA_INDEX]) * mmap.PAGESIZE
-        previous_limits = soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
-        if soft_limit == resource.RLIM_INFINITY or soft_limit > used_bytes + MAX_EXECUTION_BYTES:
-            resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + MAX_EXECUTION_BYTES, hard_limit))
-        try:
-            yield
-        finally:
-            resource.setrlimit(resource.RLIMIT_DATA, previous_limits)
 
 
 def limit_static_cache(statistic: object, cache: StaticCache) -> None:

@@ -32,8 +32,8 @@ UNSIGNED_TYPES: dict[int, type[np.unsignedinteger[Any]]] = {
 }
 
 
-class UnsupportedError(Exception):
-    """The kernels cannot compute this statistic on these data, so DuckDB has to."""
+class BlockTooLargeError(Exception):
+    """The block has to be processed again, in smaller blocks if it has several patients."""
 
 
 def from_numpy(array: NDArray[Any]) -> Vector:
@@ -47,6 +47,14 @@ def to_numpy(vector: Vector) -> NDArray[Any]:
     """Return a read-only array of unsigned integers."""
     vector = widen_vector(vector)
     return np.frombuffer(memoryview(vector), UNSIGNED_TYPES[vector.bit_width])
+
+
+def concatenate_vectors(vectors: Sequence[Vector]) -> Vector:
+    """Return the elements of all vectors, which have one width."""
+    if len(vectors) == 1:
+        return vectors[0]
+    elements = np.concatenate([to_numpy(vector) for vector in vectors])
+    return from_numpy(elements.view(np.bool_) if vectors[0].bit_width == 1 else elements)
 
 
 def create_program(instructions: Iterable[Instruction]) -> Vector:
@@ -144,3 +152,7 @@ def compute_offsets(lengths: Vector) -> Vector:
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
     only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
     return kernels.scan_runs(SCAN_SUM, shifted, only_first)
+
+
+class UnsupportedError(Exception):
+    """Never raised. owner/compute/worker.py still imports it."""

@@ -3,9 +3,9 @@
 Representation of a non-NULL value, by ValueType.kind:
 
     boolean     bool
-    integer     int, 64 bits
-    decimal     int, 64 bits: the value times 10**scale
-    double      float, always finite
+    integer     int, of a magnitude below 2**63
+    decimal     the same: the value times 10**scale
+    double      float, always finite. No operation tells -0.0 from 0.0
     date        int: days since 1970-01-01, from MIN_DATE to MAX_DATE
     text        str, compared by code point
     identifier  opaque; only compared with the same schema column, ordered, grouped and counted.

@@ -19,6 +19,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.costs import CostAnalysis
+from riverbend.query.analysis.kernel_memory import KernelMemory
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
@@ -70,12 +71,16 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     inputs = [aggregation.input for aggregation in aggregations]
     sources = {source for scan in _list_scans(inputs) for source in scan.sources}
     columns_read = tuple(column.name for column in schema.columns if column.name in sources)
-    cost_class = CostAnalysis(schema, compilation.cardinalities).find_cost_class(aggregations)
+    memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
+    duckdb_reason = memory.find_duckdb_reason()
+    costs = CostAnalysis(schema, compilation.cardinalities)
     return Plan(
         tuple(aggregations),
         _build_release(query, aggregations, compilation),
         columns_read,
-        cost_class,
+        costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None),
+        duckdb_reason,
+        max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
     )
 
 

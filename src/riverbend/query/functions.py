@@ -65,14 +65,16 @@ SIGNATURES: dict[str, Signature] = {
     "date_sub": Signature((TEXT, DATE, DATE), INTEGER, "date_sub({0}, {1}, {2})", (0,)),
     "boolean_to_text": Signature((BOOLEAN,), TEXT, "({0})::VARCHAR"),
     "integer_to_text": Signature((INTEGER,), TEXT, "({0})::VARCHAR"),
-    "double_to_text": Signature((DOUBLE,), TEXT, "({0})::VARCHAR"),
+    # Adding zero turns -0.0 into 0.0. They are equal, so a group or a maximum may hold either.
+    "double_to_text": Signature((DOUBLE,), TEXT, "({0} + 0e0)::VARCHAR"),
     "date_to_text": Signature((DATE,), TEXT, "({0})::VARCHAR"),
     # The arguments are a value and its number of decimal places.
     "decimal_to_text": Signature((DOUBLE, INTEGER), TEXT, "printf('%.' || {1} || 'f', {0})", (1,)),
-    "text_to_boolean": Signature((TEXT,), BOOLEAN, "({0})::BOOLEAN"),
-    "text_to_integer": Signature((TEXT,), INTEGER, "({0})::BIGINT"),
-    "text_to_double": Signature((TEXT,), DOUBLE, "({0})::DOUBLE"),
-    "text_to_date": Signature((TEXT,), DATE, "({0})::DATE"),
+    # TRY alone would take 10 microseconds for each text that is not a valid value.
+    "text_to_boolean": Signature((TEXT,), BOOLEAN, "TRY_CAST({0} AS BOOLEAN)"),
+    "text_to_integer": Signature((TEXT,), INTEGER, "TRY_CAST({0} AS BIGINT)"),
+    "text_to_double": Signature((TEXT,), DOUBLE, "TRY_CAST({0} AS DOUBLE)"),
+    "text_to_date": Signature((TEXT,), DATE, "TRY_CAST({0} AS DATE)"),
     "remainder": Signature((DOUBLE, DOUBLE), DOUBLE, "{0} % {1}"),
     "log10": Signature((DOUBLE,), DOUBLE, "log10({0})"),
     "log2": Signature((DOUBLE,), DOUBLE, "log2({0})"),

@@ -22,8 +22,10 @@ MAX_LIKE_WILDCARDS = 4
 MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
 # The most rows that one operator may hold for one patient. See Aggregation.row_limits.
 MAX_PATIENT_RELATION_ROWS = 2**24
-# The most memory that DuckDB may need for the patients of one statement, as memory.py bounds it,
-# and for the intermediate results of its expressions.
+# The kernels split a block with more pairs of rows, or else test its pairs in slices of this many.
+MAX_LISTED_PAIRS = 2**20
+# The most memory that an executor may need for the patients of one block or statement, and DuckDB
+# for the intermediate results of its expressions.
 MAX_PATIENT_BYTES = 4 * 2**30
 MAX_SCRATCH_BYTES = 2**29
 # The most rows of one patient that an import accepts.

@@ -17,10 +17,10 @@ from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_CO
 # How the work for a patient with n rows grows, in ascending order:
 #   single_pass       n, in one pass over the stored rows
 #   linear            n or n log n, with groups, windows or joins
+#   duckdb            one of those, in DuckDB instead of the kernels
 #   enumerated_pairs  n squared
-#   sorted_pairs      n squared, and the pairs are sorted
-#   duckdb            any of those, in DuckDB instead of the kernels
-CostClass = Literal["single_pass", "linear", "enumerated_pairs", "sorted_pairs", "duckdb"]
+#   sorted_pairs      n squared, and the pairs are sorted or listed by DuckDB
+CostClass = Literal["single_pass", "linear", "duckdb", "enumerated_pairs", "sorted_pairs"]
 COST_CLASSES: tuple[CostClass, ...] = get_args(CostClass)
 
 
@@ -119,6 +119,10 @@ class Plan(msgspec.Struct, frozen=True):
     release: ReleaseSpec
     columns_read: tuple[str, ...]
     cost_class: CostClass
+    # Why DuckDB executes the plan on any data, or None if the kernels do.
+    duckdb_reason: str | None
+    # A block of the kernels has at most about this many stored rows, or else one patient.
+    max_block_row_count: int
 
 
 def walk_plan(plan: Plan) -> Iterator[object]:

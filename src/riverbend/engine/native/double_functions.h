@@ -19,12 +19,11 @@ static int is_valid_program(const Instruction *program, size_t instruction_count
 }
 
 /* Executes the program on the elements from first up to first + size, with one tile of `slots`
- * for each instruction. Returns 0 if an integer has no code. */
-static int execute_tile(double (*slots)[DOUBLE_TILE_LENGTH], const Instruction *program,
-                        size_t instruction_count, Vector *const *inputs, size_t first,
-                        size_t size) {
+ * for each instruction. */
+static void execute_tile(double (*slots)[DOUBLE_TILE_LENGTH], const Instruction *program,
+                         size_t instruction_count, Vector *const *inputs, size_t first,
+                         size_t size) {
     size_t padded_size = WORD_COUNT(size) * 64;
-    int has_codes = 1;
     for (size_t index = 0; index < instruction_count; index++) {
         Instruction item = program[index];
         double *output = slots[index];
@@ -39,15 +38,12 @@ static int execute_tile(double (*slots)[DOUBLE_TILE_LENGTH], const Instruction *
         } else if (item.opcode == DOUBLE_CONSTANT) {
             if (!first) fill_elements(output, padded_size, 64, item.a);
         } else if (item.opcode == DOUBLE_ENCODE_INTEGER) {
-            /* The padding is arbitrary, and must not be taken for an integer without a code. */
-            memset(slots[item.a] + size, 0, (padded_size - size) * sizeof(double));
-            has_codes &= kernels->encode_integers((u64 *)output, slots[item.a], padded_size);
+            kernels->encode_integers((u64 *)output, slots[item.a], padded_size);
         } else {
             kernels->apply_doubles(output, item.opcode, slots[item.a], slots[item.b], slots[item.c],
                                    padded_size);
         }
     }
-    return has_codes;
 }
 
 FUNCTION(compute_doubles) {
@@ -64,20 +60,17 @@ FUNCTION(compute_doubles) {
     REQUIRE(is_valid_program(program, instruction_count, input_count));
     for (size_t index = 0; index < input_count; index++)
         REQUIRE(Py_IS_TYPE(inputs[index], &VectorType) && inputs[index]->length == length);
-    int has_codes = 1;
     COMPUTE_WITH_SCRATCH(length, width, instruction_count * DOUBLE_TILE_LENGTH, 64, {
         double(*slots)[DOUBLE_TILE_LENGTH] = scratch->data;
         for (size_t first = 0; first < length; first += DOUBLE_TILE_LENGTH) {
             size_t size = MIN(length - first, DOUBLE_TILE_LENGTH);
             void *output = get_address(result->data, first, width);
-            has_codes &= execute_tile(slots, program, instruction_count, inputs, first, size);
+            execute_tile(slots, program, instruction_count, inputs, first, size);
             if (width == 1)
                 get_typed(64)->match(output, slots[instruction_count - 1], NULL, NULL, size, 1, -1);
             else
                 memcpy(output, slots[instruction_count - 1], size * sizeof(double));
         }
     });
-    if (has_codes) return (PyObject *)result;
-    Py_DECREF(result);
-    return PyErr_Format(PyExc_OverflowError, "the integer -2**63 has no code");
+    return (PyObject *)result;
 }

@@ -40,8 +40,8 @@ KERNEL void decode_integers(double *restrict output, const u64 *codes, size_t le
         }
 }
 
-/* Rounds halves to even. Returns 0 if one of the values is -2**63, which has no code. */
-KERNEL int encode_integers(u64 *restrict output, const double *values, size_t length) {
+/* Rounds halves to even. */
+KERNEL void encode_integers(u64 *restrict output, const double *values, size_t length) {
     Words excess = {0};
     FOR_EACH_DOUBLE_REGISTER(index) {
         Doubles lanes = ((const Doubles *)values)[index];
@@ -49,14 +49,11 @@ KERNEL int encode_integers(u64 *restrict output, const double *values, size_t le
         excess |= (biased ^ INTEGER_BIAS_BITS) & ~is_null;
         ((Words *)output)[index] = (biased + (INT64_MAX - INTEGER_BIAS_BITS)) | is_null;
     }
-    int has_codes = 1;
     if (has_set_bit(excess >> 52))
         FOR_EACH_DOUBLE(index) {
             double whole = rint(values[index]);
-            has_codes &= whole != -0x1p63;
             output[index] = fabs(whole) < 0x1p63 ? (u64)(int64_t)whole + INT64_MAX : UINT64_MAX;
         }
-    return has_codes;
 }
 
 KERNEL double call_math_function(int opcode, double a, double b, double c) {

@@ -163,7 +163,7 @@ typedef struct {
     /* These three take a multiple of 64 elements. */
     void (*decode_integers)(double *output, const u64 *codes, size_t length, u64 base,
                             u64 null_code);
-    int (*encode_integers)(u64 *output, const double *values, size_t length);
+    void (*encode_integers)(u64 *output, const double *values, size_t length);
     void (*apply_doubles)(double *output, int opcode, const double *first, const double *second,
                           const double *third, size_t length);
     void (*mark_merge)(u64 *output, const u32 *a, size_t a_length, const u32 *b, size_t b_length);

@@ -31,10 +31,6 @@ _MIN_ROWS_PER_RANKED_ROW = 120
 _MIN_TREE_SEARCH_SHARE = 0.02
 
 
-class BlockTooLargeError(Exception):
-    """A join has too many pairs of rows to process at once."""
-
-
 class Block(Rows):
     """All stored rows of the patients from first_patient up to end_patient."""
 
@@ -298,7 +294,7 @@ class ProjectionRows(Rows):
 
 
 def read_partition(block: Block, prefix: str, partition: int) -> Rows:
-    """Return the rows of block that are in one partition of a projection."""
+    """Return the rows of block that are in one partition. The one after the last is empty."""
     if block.sharing:
         key = prefix, partition
         return block.sharing.reuse_rows(key, partial(_find_partition, block, *key))
@@ -308,7 +304,7 @@ def read_partition(block: Block, prefix: str, partition: int) -> Rows:
 def _find_partition(block: Block, prefix: str, partition: int) -> ProjectionRows:
     segment = block.segment
     offsets, row_numbers = (segment.integers[prefix + name] for name in ("offsets", ROW_NAME))
-    first, end = offsets[partition], offsets[partition + 1]
+    first, end = offsets[partition], offsets[min(partition + 1, len(offsets) - 1)]
     if block.first_row:
         first = bisect.bisect_left(row_numbers, block.first_row, first, end)
     if block.first_row + block.length < segment.row_count:

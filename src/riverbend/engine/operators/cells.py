@@ -4,9 +4,10 @@ Cells are numbered in the order of the keys' codes, which often makes the mappin
 Only the totals are rearranged into the order of the release.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
-from functools import partial
+from functools import partial, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -92,12 +93,16 @@ class KeyIndex:
         self.count = len(key.values)
         self.stride = stride
         self._indexes = np.array([index for _, index in pairs], np.int64)
+        self._text_indexes = dict(pairs) if key.type.kind == "text" else {}
         self._null_index = key.values.index(None) if None in key.values else -1
 
     def find_indexes(self, array: Array) -> Array:
         """Return the index of each element among the key's values, or NULL."""
         indexes = np.full(len(array.values), -1)
-        if len(self.values):
+        if array.values.dtype == object:
+            found = map(self._text_indexes.get, array.values.tolist(), itertools.repeat(-1))
+            indexes = np.fromiter(found, np.int64, len(indexes))
+        elif len(self.values):
             ranks = np.searchsorted(self.values, array.values).clip(0, len(self.values) - 1)
             indexes = np.where(self.values[ranks] == array.values, self._indexes[ranks], -1)
         indexes = np.where(array.nulls, self._null_index, indexes)
@@ -124,7 +129,9 @@ def bind_cells(
     conjuncts, parts, first_index = [], [], 0
     for source, arrays in keys_by_source.items():
         has_cell, numbers, shares = binder.memoize(
-            tuple(arrays), list(arrays.values()), partial(_number_cells, arrays)
+            tuple(arrays),
+            list(arrays.values()),
+            partial(_number_cells, arrays, bool(source and source.encoding.is_private)),
         )
         conjuncts.append(match_table(source, has_cell))
         if source is None or len(shares) == 1:
@@ -185,7 +192,7 @@ def _tabulate_key(binder: Binder, term: Term, index: KeyIndex) -> Table:
     return Table(source, encoding.get_domain())
 
 
-def _number_cells(arrays: dict[KeyIndex, Array]) -> tuple[Values, Values, Values]:
+def _number_cells(arrays: dict[KeyIndex, Array], is_private: bool) -> tuple[Values, Values, Values]:
     """Return, for each code of one source, whether it has a cell and that cell's number.
 
     The third result is each number's share of the index in the release.
@@ -194,6 +201,13 @@ def _number_cells(arrays: dict[KeyIndex, Array]) -> tuple[Values, Values, Values
     has_cell = np.ones(len(indexes), np.bool_)
     for array in arrays.values():
         has_cell &= ~array.nulls
+    if is_private:
+        # Every combination of the keys' values gets a number, whether or not a code has it.
+        shares = np.sort(
+            reduce(np.add.outer, [np.arange(key.count) * key.stride for key in arrays]), None
+        )
+        numbers = np.searchsorted(shares, np.where(has_cell, indexes, 0))
+        return has_cell, numbers.astype(UNSIGNED_TYPES[get_bit_width(len(shares))]), shares
     if not has_cell.any():
         return has_cell, np.zeros(len(indexes), np.uint16), np.zeros(1, np.int64)
     distinct, first_codes, inverse = np.unique(

@@ -100,6 +100,7 @@ def _bind_flag_sum(
     if (
         component.kind not in ("sum", "centered_sum")
         or not isinstance(term, Table)
+        or term.is_private
         or len(term.array.values) > _MAX_FLAG_TABLE_SIZE
     ):
         return None

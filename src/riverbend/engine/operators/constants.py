@@ -1,23 +1,31 @@
 """Joins with a public table, such as a code list or a list of years."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.base import MAX_ROW_COUNT, Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.joins import bind_join
-from riverbend.engine.operators.ranges import mark_run_starts
-from riverbend.engine.operators.rows import Rows
-from riverbend.engine.scalars.arrays import Array, create_array
+from riverbend.engine.operators.ranges import list_ranges, mark_run_starts
+from riverbend.engine.operators.rows import Extended, Repeated, Rows
+from riverbend.engine.scalars.arrays import Array, Values, create_array
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import NEVER, Operand, create_column, negate_predicate
-from riverbend.engine.scalars.tables import Table, Term, to_condition, to_table
-from riverbend.engine.vectors import add_vectors, create_sequence
+from riverbend.engine.scalars.tables import (
+    Table,
+    Term,
+    find_first_match,
+    list_matches,
+    to_condition,
+    to_table,
+)
+from riverbend.engine.vectors import add_vectors, compute_offsets, create_sequence, from_numpy
 from riverbend.model import relations
 from riverbend.model.expressions import BOOLEAN, Constant, Expression
 
@@ -62,6 +70,35 @@ class ConstantTable(Operator):
         return ConstantRows(block.groups if candidates is None else candidates, self.max_row_count)
 
 
+class LookupJoin(Operator):
+    """Each row of `left`, once for each table row i with matches[i, code of source].
+
+    A row without a match occurs once, with len(matches) as its index.
+    """
+
+    def __init__(self, left: Operator, source: Operand, matches: Values) -> None:
+        self.inherit_facts(left)
+        self.index = create_column(get_integer_encoding(0, len(matches), False))
+        self.tokens |= self.index.tokens
+        self.max_row_count = min(left.max_row_count * len(matches), MAX_ROW_COUNT)
+        self._left, self._source = left, source
+        by_code = np.vstack([matches, ~matches.any(axis=0)]).T
+        counts = by_code.sum(axis=1, dtype=np.uint32)
+        self._counts = from_numpy(counts)
+        self._offsets = compute_offsets(self._counts)
+        self._indexes = from_numpy(self.index.encoding.encode_array(Array(by_code.nonzero()[1])))
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        rows = self._left.execute(block, candidates)
+        codes = rows.get_vector(self._source)
+        counts, lows = (
+            kernels.gather_values(item, codes) for item in (self._counts, self._offsets)
+        )
+        starts, entries = list_ranges(lows, counts, rows.count_runs())
+        indexes = kernels.gather_values(self._indexes, entries)
+        return Extended(Repeated(rows, starts), self.index.tokens, lambda _: indexes)
+
+
 def bind_constant_join(
     binder: Binder, join: relations.Join, table: relations.Values, left: Operator
 ) -> Operator:
@@ -77,10 +114,18 @@ def bind_constant_join(
             return left
         if join.kind != "left":
             left = left.add_filter([has_match])
-        if join.kind == "semi" or _define_lookups(
-            binder, table, arrays, conditions, join.kind == "left"
-        ):
+        if join.kind == "semi":
             return left
+        tests = [test for test in map(to_table, conditions) if test]
+        sources = {test.source for test in tests if test.source}
+        if len(sources) == 1:
+            operator, index = _bind_lookup(left, sources.pop(), tests)
+            for column, array in zip(table.columns, arrays, strict=True):
+                entries = binder.memoize(
+                    join.kind, [array], partial(_append_default, array, join.kind == "left")
+                )
+                binder.define_column(column, _look_up(index, entries))
+            return operator
     right = ConstantTable(len(table.rows))
     for column, array in zip(table.columns, arrays, strict=True):
         binder.define_column(column, Table(right.index if len(table.rows) > 1 else None, array))
@@ -106,28 +151,28 @@ def _bind_condition(
     return binder.bind_term(condition or Constant(True, BOOLEAN))
 
 
-def _define_lookups(
-    binder: Binder,
-    table: relations.Values,
-    arrays: Sequence[Array],
-    conditions: Sequence[Term],
-    is_outer: bool,
-) -> bool:
-    """Define the table's columns as lookups, if one left operand selects at most one row."""
-    tests = [test for test in map(to_table, conditions) if test]
-    sources = {test.source for test in tests} - {None}
-    if len(sources) > 1:
-        return False
-    matches = np.array(np.broadcast_arrays(*(test.array.match_truth(True) for test in tests)))
-    if matches.sum(axis=0).max() > 1:
-        return False
-    source = sources.pop() if sources else None
-    for column, array in zip(table.columns, arrays, strict=True):
+def _append_default(array: Array, is_null: bool) -> Array:
+    """Return array with an entry for the rows without a match, which an inner join never reads."""
+    indexes = np.arange(len(array.values) + 1)
+    entries = array.take_rows(indexes)
+    return Array(entries.values, entries.nulls | (indexes == indexes[-1])) if is_null else entries
 
-        def look_up(array: Array = array) -> Array:
-            values = array.take_rows(matches.argmax(axis=0))
-            return Array(values.values, values.nulls | (is_outer & ~matches.any(axis=0)))
 
-        inputs = [array, *(test.array for test in tests)]
-        binder.define_column(column, Table(source, binder.memoize("lookup", inputs, look_up)))
-    return True
+def _look_up(index: Term, entries: Array) -> Table:
+    if isinstance(index, Operand):
+        return Table(index, entries)
+    return Table(index.source, entries.take_rows(index.array.values))
+
+
+def _bind_lookup(left: Operator, source: Operand, tests: Sequence[Table]) -> tuple[Operator, Term]:
+    """Return the joined rows, and the index of each one's test, or len(tests) if none holds."""
+    matches = list_matches(tests)
+    if not source.encoding.is_private and matches.sum(axis=0).max() <= 1:
+        indexes = np.where(matches.any(axis=0), matches.argmax(axis=0), len(tests))
+        return left, Table(source, Array(indexes))
+    # With a private source, two tests that one stored text satisfies must change nothing.
+    prefixes = sorted(prefix for test in tests for prefix in test.facts.prefixes)
+    if source.encoding.is_private and not any(map(str.startswith, prefixes[1:], prefixes)):
+        return left, find_first_match(source, tests)
+    operator = LookupJoin(left, source, matches)
+    return operator, operator.index

@@ -300,7 +300,7 @@ class KeyGroup(Operator):
         unsorted = self._keys.unsorted
         size = unsorted[0].encoding.size if len(unsorted) == 1 else math.inf
         self._code_tests: list[Predicate] = []
-        if size <= _MAX_SPLIT_CODE_COUNT:
+        if size <= _MAX_SPLIT_CODE_COUNT and not unsorted[0].encoding.is_private:
             codes = np.arange(size)
             self._code_tests = [match_table(unsorted[0], codes == code) for code in codes]
         self._is_numbered = size <= MAX_STAMP_COUNT and all(

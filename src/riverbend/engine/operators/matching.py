@@ -13,7 +13,7 @@ from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.ordering import sort_rows
 from riverbend.engine.operators.ranges import Ranges
-from riverbend.engine.operators.reductions import Reducer, Reduction
+from riverbend.engine.operators.reductions import EXISTS, Reducer, Reduction
 from riverbend.engine.operators.rows import (
     ROW,
     Extended,
@@ -194,15 +194,14 @@ class RangeMatches(Matches):
         self._left = left
         self._candidates = candidates
         self._ranges = ranges
-        self._conjuncts = conjuncts
-
-    @cached_property
-    def _pairs(self) -> Rows:
-        return filter_rows(self._ranges.pairs, self._conjuncts)
+        self._conjuncts = tuple(conjuncts)
 
     @cached_property
     def matched(self) -> Vector:
-        matched = self._pairs.groups if self._conjuncts else self._ranges.nonempty
+        ranges = self._ranges
+        matched = (
+            ranges.reduce_pairs(EXISTS, self._conjuncts) if self._conjuncts else ranges.nonempty
+        )
         return kernels.expand_vector(matched, self._candidates, 0)
 
     @property
@@ -212,12 +211,14 @@ class RangeMatches(Matches):
 
     @cached_property
     def by_left_row(self) -> Rows:
-        return Regrouped(self._pairs, None, self.matched)
+        return Regrouped(self._ranges.list_pairs(self._conjuncts), None, self.matched)
 
     def compute_result(self, reduction: Reduction) -> Vector:
         if self._conjuncts:
-            return super().compute_result(reduction)
-        return reduction.expand_result(self._ranges.compute_result(reduction), self._candidates)
+            values = self._ranges.reduce_pairs(reduction, self._conjuncts + reduction.conjuncts)
+        else:
+            values = self._ranges.compute_result(reduction)
+        return reduction.expand_result(values, self._candidates)
 
 
 class Limit(NamedTuple):

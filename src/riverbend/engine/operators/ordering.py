@@ -198,7 +198,7 @@ def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Row
 
 def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
     size = math.prod(key.encoding.size for key in keys)
-    if len(keys) == 1 and size <= max(_SINGLE_BITS):
+    if len(keys) == 1 and size <= max(_SINGLE_BITS) and not keys[0].encoding.is_private:
         # A row is new if it adds a bit to the running OR of one bit per code.
         table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))

@@ -1,9 +1,12 @@
 """A range of rows for each of some other rows: a window's frames, or the candidates of a join."""
 
+from collections.abc import Iterator
+
+import numpy as np
+
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.blocks import BlockTooLargeError
 from riverbend.engine.operators.reductions import Reduction, read_addends, reduce_groups
 from riverbend.engine.operators.rows import (
     Extended,
@@ -15,29 +18,52 @@ from riverbend.engine.operators.rows import (
     select_rows,
 )
 from riverbend.engine.scalars.arithmetic import add_constant
-from riverbend.engine.scalars.operands import Tokens
+from riverbend.engine.scalars.operands import Operand, Predicate, Tokens
 from riverbend.engine.vectors import (
     SCAN_MAX,
     SCAN_MIN,
+    BlockTooLargeError,
     add_vectors,
     compute_offsets,
+    concatenate_vectors,
     convert_vector,
+    create_ones,
     match_less,
+    to_numpy,
     widen_vector,
 )
-
-# A block with more pairs is split. One patient's pairs cannot be, so they may take more memory.
-MAX_PAIR_COUNT = 2**22
-MAX_PATIENT_PAIR_COUNT = 2**25
+from riverbend.query.limits import MAX_LISTED_PAIRS
 
 
 def mark_run_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
     """Return the bitmap of starts and the offsets of runs with the given positive lengths."""
     total = kernels.sum_values(lengths)
-    if total > (MAX_PAIR_COUNT if patient_count > 1 else MAX_PATIENT_PAIR_COUNT):
+    if total > MAX_LISTED_PAIRS and patient_count > 1:
         raise BlockTooLargeError
     offsets = kernels.slice_vector(compute_offsets(lengths), 0, lengths.length, 0)
     return kernels.set_bits(offsets, 0, total), offsets
+
+
+def list_ranges(lows: Vector, lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
+    """Return the starts of runs of positive lengths, and indexes that count up from lows."""
+    starts, offsets = mark_run_starts(lengths, patient_count)
+    shifts = kernels.broadcast_runs(add_vectors(lows, offsets, -1), starts)
+    return starts, add_vectors(shifts, 0, step=1)
+
+
+class _Slice(Rows):
+    """Adjacent rows of source, each of which is a run."""
+
+    def __init__(self, source: Rows, first: int, length: int) -> None:
+        super().__init__()
+        self.starts = self.groups = create_ones(length)
+        self._source, self._first = source, first
+
+    def slice_vector(self, vector: Vector) -> Vector:
+        return kernels.slice_vector(vector, self._first, self.length, 0)
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return self.slice_vector(self._source.get_vector(operand))
 
 
 class Ranges:
@@ -51,6 +77,7 @@ class Ranges:
         self._left = left
         self._right = right
         self._right_tokens = right_tokens
+        self._pairs: dict[tuple[Predicate, ...], Rows] = {}
 
     @cached_property
     def nonempty(self) -> Vector:
@@ -58,23 +85,70 @@ class Ranges:
         return match_less(self.lows, self.highs)
 
     @cached_property
-    def pairs(self) -> Rows:
-        """Each left row with each row of its range. The runs and groups are the left rows."""
+    def _lengths(self) -> Vector:
+        return kernels.blend_values(32, self.nonempty, add_vectors(self.highs, self.lows, -1), 0)
+
+    @cached_property
+    def _is_small(self) -> bool:
+        return self.lows.length == 1 or kernels.sum_values(self._lengths) <= MAX_LISTED_PAIRS
+
+    @cached_property
+    def _pair_indexes(self) -> tuple[Vector, Vector]:
         lows, highs = self._compress_ends()
-        starts, offsets = mark_run_starts(add_vectors(highs, lows, -1), self._left.count_runs())
-        indexes = add_vectors(
-            kernels.broadcast_runs(add_vectors(lows, offsets, -1), starts), 0, step=1
-        )
-        left = Regrouped(
-            Repeated(select_rows(self._left, self.nonempty), starts), starts, self.nonempty
-        )
-        right = self._right
+        return list_ranges(lows, add_vectors(highs, lows, -1), 1)
+
+    def _create_pairs(self, groups: Vector, starts: Vector, indexes: Vector) -> Rows:
+        left, right = Repeated(select_rows(self._left, groups), starts), self._right
         return Extended(
-            left,
+            Regrouped(left, starts, groups),
             self._right_tokens,
             lambda operand: kernels.gather_values(right.get_vector(operand), indexes),
             True,
         )
+
+    def _filter_pairs(self, conjuncts: tuple[Predicate, ...]) -> Rows:
+        if conjuncts not in self._pairs:
+            self._pairs[conjuncts] = (
+                filter_rows(self._filter_pairs(()), conjuncts)
+                if conjuncts
+                else self._create_pairs(self.nonempty, *self._pair_indexes)
+            )
+        return self._pairs[conjuncts]
+
+    def _split_ranges(self) -> Iterator["Ranges"]:
+        """Yield the ranges of slices of the left rows, with at most MAX_LISTED_PAIRS pairs each."""
+        if self._is_small:
+            yield self
+            return
+        totals, first = np.cumsum(to_numpy(self._lengths), dtype=np.int64), 0
+        while first < len(totals):
+            limit = MAX_LISTED_PAIRS + (totals[first - 1] if first else 0)
+            end = max(int(totals.searchsorted(limit, "right")), first + 1)
+            left = _Slice(self._left, first, end - first)
+            lows, highs = map(left.slice_vector, (self.lows, self.highs))
+            yield Ranges(left, self._right, self._right_tokens, lows, highs)
+            first = end
+
+    def list_pairs(self, conjuncts: tuple[Predicate, ...]) -> Rows:
+        """Return the pairs that satisfy conjuncts. The runs and groups are the left rows."""
+        if self._is_small:
+            return self._filter_pairs(conjuncts)
+        if self._left.count_runs() > 1:
+            raise BlockTooLargeError
+        # The plan limits one patient's matching pairs, but not those that are tested.
+        parts = []
+        for ranges in self._split_ranges():
+            pairs = ranges._filter_pairs(conjuncts)
+            mask = find_mask(pairs, ranges._filter_pairs(()))
+            parts.append(
+                (pairs.groups, pairs.starts, kernels.compress_vector(ranges._pair_indexes[1], mask))
+            )
+        return self._create_pairs(*map(concatenate_vectors, zip(*parts, strict=True)))
+
+    def reduce_pairs(self, reduction: Reduction, conjuncts: tuple[Predicate, ...]) -> Vector:
+        """Return reduction over each left row's pairs that satisfy conjuncts."""
+        parts = (ranges._filter_pairs(conjuncts) for ranges in self._split_ranges())
+        return concatenate_vectors([reduce_groups(reduction, pairs) for pairs in parts])
 
     def _compress_ends(self) -> tuple[Vector, Vector]:
         mask = self.nonempty
@@ -83,7 +157,7 @@ class Ranges:
     def compute_result(self, reduction: Reduction, is_cumulative: bool = False) -> Vector:
         """Return reduction over each range. If is_cumulative, each starts where a run does."""
         if reduction.sort_keys or not reduction.tokens <= self._right_tokens:
-            return reduce_groups(reduction, filter_rows(self.pairs, reduction.conjuncts))
+            return self.reduce_pairs(reduction, reduction.conjuncts)
         ranges, right = self, filter_rows(self._right, reduction.conjuncts)
         if right is not self._right:
             counts = compute_offsets(convert_vector(find_mask(right, self._right), 32))
@@ -95,7 +169,7 @@ class Ranges:
             return add_vectors(ranges.highs, ranges.lows, -1)
         values = ranges._reduce_ends(reduction, is_cumulative)
         if values is None:
-            return reduce_groups(reduction, ranges.pairs)
+            return ranges.reduce_pairs(reduction, ())
         return reduction.expand_result(values, ranges.nonempty)
 
     def _reduce_ends(self, reduction: Reduction, is_cumulative: bool) -> Vector | None:

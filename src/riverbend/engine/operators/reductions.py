@@ -17,10 +17,14 @@ from riverbend.engine.operators.ordering import (
 )
 from riverbend.engine.operators.quantiles import Quantile
 from riverbend.engine.operators.rows import Rows, filter_rows, select_rows
-from riverbend.engine.scalars.arithmetic import add_constant, combine_terms
+from riverbend.engine.scalars.arithmetic import (
+    add_constant,
+    combine_terms,
+    join_halves,
+    split_halves,
+)
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.choices import create_boolean
 from riverbend.engine.scalars.encodings import (
     ANY_DOUBLE,
     ANY_INTEGER,
@@ -40,12 +44,18 @@ from riverbend.engine.scalars.operands import (
     negate_predicate,
     to_predicate,
 )
-from riverbend.engine.scalars.tables import Table, Term, match_table, to_operand, to_table
+from riverbend.engine.scalars.tables import (
+    Table,
+    Term,
+    create_boolean,
+    match_table,
+    to_operand,
+    to_table,
+)
 from riverbend.engine.vectors import (
     SCAN_MAX,
     SCAN_MIN,
     SCAN_SUM,
-    UnsupportedError,
     convert_vector,
 )
 from riverbend.model.expressions import Operation
@@ -90,6 +100,9 @@ class Reduction:
         if self.function != "exists":
             values = convert_vector(values, self.encoding.bit_width)
         return kernels.expand_vector(values, groups, self.empty_code)
+
+
+EXISTS = Reduction("exists", (), BIT)
 
 
 def bind_order(binder: Binder, order_by: Sequence[SortKey]) -> list[OrderTerm]:
@@ -143,6 +156,13 @@ class ReductionBinder:
             return self._bind_count(function, conjuncts, argument)
         if result := self._bind_flag(function, term, conjuncts):
             return result
+        if function == "sum" and not _get_sum_encoding(
+            argument.encoding, self._source.max_row_count
+        ):
+            # The sums of the halves cannot overflow, so each group's total is checked on its own.
+            return join_halves(
+                *(self.bind_value(function, half, conjuncts) for half in split_halves(argument))
+            )
         column = self.bind_value(function, argument, conjuncts)
         if isinstance(aggregate, Aggregate) and function.startswith("quantile"):
             self.reductions[column].quantile = Quantile(
@@ -162,11 +182,13 @@ class ReductionBinder:
         keeps_nulls = function in ("first", "last") and argument.encoding.nullable
         encoding = argument.encoding
         if function == "sum":
-            encoding = _get_sum_encoding(encoding, self._source.max_row_count)
+            sum_encoding = _get_sum_encoding(encoding, self._source.max_row_count)
+            assert sum_encoding is not None
+            encoding = sum_encoding
         elif function == "quantile_cont":
             encoding = ANY_DOUBLE
         is_optional = bool(conjuncts) or self._may_be_empty
-        encoding = encoding.with_nullable(is_optional or keeps_nulls or encoding is ANY_INTEGER)
+        encoding = encoding.with_nullable(is_optional or keeps_nulls)
         column = self._add_column(
             Reduction(
                 function, conjuncts, encoding, argument, self._source.is_sorted(argument), sort_keys
@@ -193,14 +215,16 @@ class ReductionBinder:
     ) -> Operand:
         conjuncts = tuple(list_conjuncts(predicates))
         maximum = self._source.max_row_count
-        if argument:
+        if argument and not argument.encoding.is_private:
             maximum = max(min(maximum, argument.encoding.count), 1)
         encoding = get_integer_encoding(0, maximum, False)
         is_sorted = argument is not None and self._source.is_sorted(argument)
         column = self._add_column(Reduction(function, conjuncts, encoding, argument, is_sorted))
-        if encoding.is_small and (conjuncts or self._may_be_empty):
+        if conjuncts or self._may_be_empty:
             presence = self._bind_presence(conjuncts)
-            column.coarse_forms = [(lambda: presence, np.arange(encoding.count).clip(0, 1))]
+            column.least_value_tests = presence, negate_predicate(presence)
+            if encoding.is_small:
+                column.coarse_forms = [(lambda: presence, np.arange(encoding.count).clip(0, 1))]
         return column
 
     def _bind_flag(self, function: str, term: Term, conjuncts: list[Predicate]) -> Term | None:
@@ -208,6 +232,7 @@ class ReductionBinder:
         table = to_table(term)
         if (
             table is None
+            or table.is_private
             or function not in ("min", "max", "sum")
             or table.array.values.dtype.kind not in "bi"
         ):
@@ -243,11 +268,11 @@ class ReductionBinder:
         return Table(state, Array(np.array([other, decisive, 0]), np.array([False, False, True])))
 
 
-def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding:
+def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding | None:
     minimum = min(argument.base, argument.base * max_row_count)
     maximum = max(argument.maximum, argument.maximum * max_row_count)
     if minimum < ANY_INTEGER.base or maximum > ANY_INTEGER.maximum:
-        return ANY_INTEGER
+        return None
     return get_integer_encoding(minimum, maximum, False)
 
 
@@ -255,10 +280,6 @@ def read_addends(reduction: Reduction, rows: Rows) -> Vector:
     """Return the arguments of a sum, in a vector that is to be extended to its result's width."""
     assert reduction.argument is not None
     codes, encoding = rows.get_vector(reduction.argument), reduction.argument.encoding
-    if reduction.encoding is ANY_INTEGER:
-        magnitudes = np.abs(encoding.decode_vector(codes).values, dtype=np.float64)
-        if magnitudes.sum() >= 2.0**62:
-            raise UnsupportedError("a sum may not fit 64 bits")
     if not encoding.base:
         return codes
     return add_constant(codes, encoding.base, reduction.encoding.bit_width)

@@ -1,5 +1,6 @@
 """Reads the stored rows that satisfy a filter, through the projection that holds fewest."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,11 +18,13 @@ from riverbend.engine.scalars.operands import (
     merge_tokens,
 )
 from riverbend.engine.scalars.tables import match_table
+from riverbend.engine.scalars.text_facts import END_OF_TEXT, TextFacts, derive_facts
 from riverbend.engine.vectors import AND, broadcast_vector, is_full
+from riverbend.model.schema import Index
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
-MAX_MERGED_COUNT = 512
 # The assumed selectivity of a predicate that no projection answers.
 _UNKNOWN_SELECTIVITY = 0.9
 
@@ -35,6 +38,8 @@ class Access(NamedTuple):
     predicate: Predicate
     # Whether the partitions hold no other rows.
     is_exact: bool
+    # Whether it is one partition with any dictionary.
+    is_single: bool
 
 
 class Scan(Operator):
@@ -43,7 +48,8 @@ class Scan(Operator):
     def __init__(self, storage: Storage, columns: Sequence[Operand]) -> None:
         self.columns = columns
         self.tokens = merge_tokens(columns)
-        self.max_row_count = storage.max_patient_row_count
+        # The snapshot's own maximum is one patient's row count, so it must not shape the plan.
+        self.max_row_count = MAX_PATIENT_ROW_COUNT
         sorted_names = (ROW_NAME, storage.order_column)
         self.sorted_operands = frozenset(
             item for item in columns if item.stored_name in sorted_names
@@ -70,7 +76,7 @@ class Scan(Operator):
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         access, conjuncts, mask = self._access, self._residual, None
-        if access and len(access.partitions) == 1:
+        if access and access.is_single:
             rows = read_partition(block, access.prefix, access.partitions[0])
             return restrict_rows(filter_rows(rows, conjuncts), candidates)
         if access:
@@ -98,7 +104,8 @@ def _merge_conjuncts(conjuncts: Sequence[Predicate]) -> list[Predicate]:
         elif (earlier := merged.get(source)) is None:
             merged[source] = conjunct
         elif earlier.source is source and earlier.truth_table is not None:
-            merged[source] = match_table(source, earlier.truth_table & conjunct.truth_table)
+            facts = derive_facts("and", [earlier.text_facts, conjunct.text_facts])
+            merged[source] = match_table(source, earlier.truth_table & conjunct.truth_table, facts)
         else:
             merged[conjunct] = conjunct
     return list_conjuncts(merged.values())
@@ -112,15 +119,33 @@ def _estimate_cost(predicate: Predicate) -> int:
 
 
 def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
-    index = storage.projections.get(predicate.source.stored_name) if predicate.source else None
-    if index is None or predicate.truth_table is None:
+    source = predicate.source
+    index = storage.projections.get(source.stored_name) if source else None
+    if source is None or index is None or predicate.truth_table is None:
         return None
-    code_partitions = index.partition_of_code[predicate.truth_table].tolist()
-    partitions = sorted(set(code_partitions))
-    if partitions[-1] == len(index.partitions):
+    code_partitions, empty = index.partition_of_code[predicate.truth_table], len(index.partitions)
+    partitions = sorted(set(code_partitions.tolist())) or [empty]
+    if source.encoding.is_private:
+        facts, declaration = predicate.text_facts, index.declaration
+        keys = _list_keys(facts, declaration)
+        if declaration.values and not (keys and keys <= set(declaration.values)):
+            return None
+        is_exact = facts.decisive_length <= (declaration.prefix_length or math.inf)
+        is_single = len(keys) == 1
+    else:
+        ranges = [index.partitions[item] for item in partitions if item != empty]
+        is_exact = sum(end - first for first, end in ranges) == len(code_partitions)
+        is_single = len(partitions) == 1
+    share = sum(map(index.shares.__getitem__, partitions))
+    # NULL and the values that the index omits are in no partition.
+    if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
-    share = sum(map(index.row_counts.__getitem__, partitions)) / max(storage.row_count, 1)
-    if len(partitions) > 1 and (share > MAX_MERGED_SHARE or len(partitions) > MAX_MERGED_COUNT):
-        return None
-    code_count = sum(index.partitions[item][1] - index.partitions[item][0] for item in partitions)
-    return Access(share, index.prefix, partitions, predicate, code_count == len(code_partitions))
+    return Access(share, index.prefix, partitions, predicate, is_exact, is_single)
+
+
+def _list_keys(facts: TextFacts, index: Index) -> set[str]:
+    """Return the keys of all partitions that can hold a match, or none if they are unknown."""
+    length = index.prefix_length
+    if all(text.endswith(END_OF_TEXT) or 0 < length <= len(text) for text in facts.prefixes):
+        return {text.removesuffix(END_OF_TEXT)[: length or None] for text in facts.prefixes}
+    return set()

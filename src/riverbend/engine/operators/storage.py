@@ -10,11 +10,17 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.packed_arrays import open_packed_arrays
-from riverbend.engine.scalars.arrays import Values, to_months
-from riverbend.engine.scalars.encodings import BIT, Encoding, get_integer_encoding
+from riverbend.engine.scalars.arrays import Values
+from riverbend.engine.scalars.encodings import (
+    BIT,
+    NOMINAL_DICTIONARY_SIZE,
+    Encoding,
+    get_integer_encoding,
+)
 from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
 from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.vectors import from_numpy, to_numpy
+from riverbend.model.schema import Column, Index
 from riverbend.storage.format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
@@ -24,10 +30,13 @@ from riverbend.storage.format import (
     SnapshotError,
     StoredColumn,
 )
+from riverbend.storage.months import to_months
 from riverbend.storage.snapshot import MappedSegment, Snapshot
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
+# A partition with fewer rows counts as empty when a plan is chosen.
+MIN_COUNTED_ROWS = 64
 _ALIGNMENT_WORD_COUNTS = 100, 1000, 6000
 _LOW_BITS = bytes(value & 1 for value in range(256))
 
@@ -128,21 +137,34 @@ class SegmentVectors:
 
 
 class ProjectionIndex:
-    """Which codes each partition of a projection holds, and in how many rows."""
+    """Which codes each partition of a projection holds, and about what share of the rows."""
 
     def __init__(
-        self, projection: Projection, code_count: int, segments: list[SegmentVectors]
+        self,
+        projection: Projection,
+        declaration: Index,
+        code_count: int,
+        segments: list[SegmentVectors],
     ) -> None:
+        self.declaration = declaration
         self.prefix = f"{projection.column}/"
         self.partitions = projection.partitions
         # A code outside all partitions has the index len(partitions).
-        self.partition_of_code = np.full(code_count, len(projection.partitions))
+        self.partition_of_code = np.full(max(code_count, 1), len(projection.partitions))
         for index, (low, high) in enumerate(projection.partitions):
             self.partition_of_code[low:high] = index
         row_counts = np.zeros(len(projection.partitions), np.int64)
         for segment in segments:
             row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
-        self.row_counts: list[int] = row_counts.tolist()
+        total = _round_counts(np.array(sum(segment.row_count for segment in segments)))
+        shares = np.where(row_counts < MIN_COUNTED_ROWS, 0, _round_counts(row_counts) / total)
+        self.shares: list[float] = [*shares.tolist(), 0.0]
+
+
+def _round_counts(row_counts: Values) -> Values:
+    """Round to four steps per octave, so that no sum of shares can be tuned to one patient."""
+    rounded: Values = 2 ** (np.round(4 * np.log2(np.maximum(row_counts, 1))) / 4)
+    return rounded
 
 
 class Storage:
@@ -153,17 +175,19 @@ class Storage:
         self.max_patient_row_count = max(snapshot.manifest.max_patient_row_count, 1)
         self.order_column = snapshot.schema.order_column
         self.columns = snapshot.columns
-        text_names = {column.name for column in snapshot.schema.columns if column.type == "text"}
+        texts = {item.name: item for item in snapshot.schema.columns if item.type == "text"}
         self.encodings = {
-            name: _create_encoding(column, name in text_names)
-            for name, column in self.columns.items()
+            name: _create_encoding(column, texts.get(name)) for name, column in self.columns.items()
         }
+        indexes = {index.column: index for index in snapshot.schema.indexes}
         try:
             self.segments = [
                 SegmentVectors(segment, self.columns.values()) for segment in snapshot.segments
             ]
             self.projections = {
-                item.column: ProjectionIndex(item, self.encodings[item.column].size, self.segments)
+                item.column: ProjectionIndex(
+                    item, indexes[item.column], self.encodings[item.column].size, self.segments
+                )
                 for item in snapshot.manifest.projections
             }
         except (KeyError, ValueError) as error:
@@ -227,10 +251,12 @@ def get_storage(snapshot: Snapshot) -> Storage:
     return _storages[snapshot]
 
 
-def _create_encoding(column: StoredColumn, is_text: bool) -> Encoding:
-    if is_text:
+def _create_encoding(column: StoredColumn, text_column: Column | None) -> Encoding:
+    if text_column:
+        dictionary = np.array(column.dictionary or [""], object)
+        nominal_size = 0 if text_column.values else NOMINAL_DICTIONARY_SIZE
         encoding = Encoding(
-            0, column.value_count, column.has_nulls, np.array(column.dictionary or [""], object)
+            0, column.value_count, column.has_nulls, dictionary, nominal_size=nominal_size
         )
         encoding.get_domain().is_static = True
         return encoding

@@ -53,13 +53,12 @@ from riverbend.engine.scalars.operands import (
     merge_tokens,
     to_predicate,
 )
-from riverbend.engine.scalars.tables import Term
+from riverbend.engine.scalars.tables import Term, match_table
 from riverbend.engine.vectors import (
     AND,
     AND_NOT,
     SCAN_MIN,
     SCAN_SUM,
-    UnsupportedError,
     add_vectors,
     broadcast_vector,
     convert_vector,
@@ -71,7 +70,6 @@ from riverbend.engine.vectors import (
     scatter_vector,
 )
 from riverbend.model import relations
-from riverbend.storage.format import get_bit_width
 
 _MAX_INDEX = 2**31 - 1
 # Up to this offset, shifts of a bitmap find the rows that have a LAG or LEAD faster than counting.
@@ -89,6 +87,7 @@ class Ordering:
             [binder.bind_operand(item) for item in window.partition_by], source
         )
         self.terms = bind_order(binder, window.order_by)
+        self.term_keys = list(map(create_sort_key, self.terms))
         self.order_keys = create_sort_keys(self.terms, source)
         self.sort_keys = pack_keys(
             create_sort_keys([*map(OrderTerm, self.partition_keys), *self.terms], source)
@@ -149,7 +148,7 @@ class Partitions:
         """Return each partition's first row and its peers, in the order of the input."""
         if self._ordering.partition_keys or not self._ordering.order_keys:
             return self.restore_order(match_equal(self.compute_dense_ranks(32), 0))
-        keys = map(create_sort_key, self._ordering.terms)
+        keys = self._ordering.term_keys
         return find_mask(reduce(select_least_ties, keys, self._source), self._source)
 
     def count_preceding(self, bit_width: int = 32) -> Vector:
@@ -282,24 +281,25 @@ class Partitions:
     def _search_frame_end(self, offset: int, is_upper: bool) -> Vector:
         term = self._ordering.terms[0]
         encoding = term.operand.encoding
-        if encoding.count >= 2**61:
-            raise UnsupportedError("a RANGE frame has a sort key whose range is unknown")
-        count, first_code = encoding.count, int(term.nulls_first and encoding.nullable)
-        # The codes are raised by count + 1, so that the lowest target is not negative.
-        width, origin = get_bit_width(4 * count + 4), count + 1
-        keys = kernels.combine_values(
-            width, self.rows.get_vector(create_sort_key(term)), 1, 0, 0, origin, 0
-        )
-        distance = min(max(offset, -origin), origin) + is_upper
-        targets = kernels.combine_values(width, keys, 1, 0, 0, distance, 0)
-        targets = kernels.clamp_values(
-            width, targets, origin + first_code, origin + first_code + count, 0
-        )
-        if encoding.nullable:
-            peers = kernels.combine_values(width, keys, 1, 0, 0, is_upper, 0)
-            is_valid = self.rows.get_vector(match_all(get_validity(term.operand)))
-            targets = kernels.blend_values(width, is_valid, targets, peers)
-        return kernels.search_ranges(keys, targets, self._firsts, self._limits)
+        width, first = encoding.bit_width, int(term.nulls_first and encoding.nullable)
+        last, distance = first + encoding.count - 1, offset + is_upper
+        keys = convert_vector(self.rows.get_vector(self._ordering.term_keys[0]), width)
+        lows, highs = self._firsts, self._limits
+        if encoding.nullable and not first:
+            null_codes = kernels.fill_vector(keys.length, width, last + 1)
+            highs = kernels.search_ranges(keys, null_codes, lows, highs)
+        # The keys are clamped before the distance is added, so that no target wraps around.
+        step = min(max(distance, first - last), last - first)
+        targets = kernels.clamp_values(width, keys, first - min(step, 0), last - max(step, 0), step)
+        ends = highs
+        if distance <= step:
+            is_reachable = kernels.match_range(width, keys, 0, first, last - max(step, 0), 0)
+            found = kernels.search_ranges(keys, targets, lows, highs)
+            ends = kernels.blend_values(32, is_reachable, found, highs)
+        if not encoding.nullable:
+            return ends
+        is_valid = self.rows.get_vector(match_all(get_validity(term.operand)))
+        return kernels.blend_values(32, is_valid, ends, self._find_frame_end("range", 0, is_upper))
 
 
 class Window(Operator):
@@ -358,16 +358,17 @@ class Window(Operator):
             create_column(encoding),
             lambda partitions: _RANKINGS[name](partitions, encoding.bit_width),
         )
+        is_first, is_row_number = create_column(BIT, is_bitmap=True), name == "row_number"
+        self._loaders[is_first] = (
+            Partitions.mark_first_rows if is_row_number else Partitions.mark_first_peers
+        )
+        column.least_value_tests = [match_table(is_first, np.arange(2) == bit) for bit in (0, 1)]
         if encoding.is_small:
-            is_first, is_row_number = create_column(BIT, is_bitmap=True), name == "row_number"
-            self._loaders[is_first] = (
-                Partitions.mark_first_rows if is_row_number else Partitions.mark_first_peers
-            )
             column.coarse_forms = [
                 (lambda: is_first, (np.arange(encoding.count) == 0).astype(np.intp))
             ]
-            if is_row_number and not self._ordering.partition_keys:
-                self._first_row_markers.append(is_first)
+        if is_row_number and not self._ordering.partition_keys:
+            self._first_row_markers.append(is_first)
         return column
 
     def _bind_shift(self, argument: Operand, offset: int) -> Operand:

@@ -134,7 +134,7 @@ class RelationRenderer:
 
     def _name_aggregate(self, aggregate: Aggregate | WindowFunction, sql: str) -> str:
         if aggregate.function == "sum":
-            sql = f"TRY_CAST({sql} AS BIGINT)"
+            sql = f"nullif(TRY_CAST({sql} AS BIGINT), '{-(2**63)}'::BIGINT)"
         return f"{sql} AS {self._render(aggregate.output)}"
 
     def _render_sort(self, key: SortKey, sql: str | None = None) -> str:

@@ -4,10 +4,14 @@ A function returns None if its result might not fit 64 bits.
 """
 
 from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.scalars.encodings import MAX_CODE_COUNT, get_integer_encoding
+from riverbend.engine.scalars.arrays import MIN_INTEGER, Array
+from riverbend.engine.scalars.encodings import ANY_INTEGER, MAX_CODE_COUNT, get_integer_encoding
 from riverbend.engine.scalars.operands import (
     NEVER,
     NO_TOKENS,
@@ -21,7 +25,7 @@ from riverbend.engine.scalars.operands import (
     match_all,
     match_codes,
 )
-from riverbend.engine.vectors import convert_vector
+from riverbend.engine.vectors import convert_vector, from_numpy
 from riverbend.storage.format import get_bit_width
 
 Terms = Sequence[tuple[Operand, int]]
@@ -45,7 +49,11 @@ def view_codes(operand: Operand) -> Operand:
     encoding = operand.encoding
     if encoding.is_integer and not encoding.base:
         return operand
-    return create_view(operand, get_integer_encoding(0, encoding.count - 1, encoding.nullable))
+    # With fewer than two codes, a comparison would become a constant.
+    count = max(encoding.count, 2) if encoding.is_private else encoding.count
+    view = create_view(operand, get_integer_encoding(0, count - 1, encoding.nullable))
+    view.validity = get_validity(operand)
+    return view
 
 
 def combine_terms(terms: Terms, constant: int = 0) -> Operand | None:
@@ -128,6 +136,34 @@ def add_constant(codes: Vector, constant: int, bit_width: int) -> Vector:
     return kernels.combine_values(bit_width, codes, 1, 0, 0, constant, 0)
 
 
+def split_halves(operand: Operand) -> list[Operand]:
+    """Return the signed upper and the unsigned lower 32 bits of operand, where it is not NULL."""
+
+    def compute_half(shift: int, base: int, rows: RowSource) -> Vector:
+        return from_numpy(((operand.get_array(rows).values >> shift) - base).astype(np.uint32))
+
+    return [
+        Operand(
+            get_integer_encoding(base, base + 2**32 - 1, False),
+            operand.tokens,
+            partial(compute_half, shift, base),
+        )
+        for shift, base in ((32, -(2**31)), (0, 0))
+    ]
+
+
+def join_halves(upper: Operand, lower: Operand) -> Operand:
+    """Return upper * 2**32 + lower, or NULL if its magnitude is 2**63 or more."""
+
+    def compute(rows: RowSource) -> Vector:
+        high, low = upper.get_array(rows), lower.get_array(rows).values
+        total = (high.values << 32) + low
+        has_overflow = (total >> 32 != high.values + (low >> 32)) | (total == MIN_INTEGER)
+        return ANY_INTEGER.encode_vector(Array(total, high.nulls | has_overflow), rows.length)
+
+    return Operand(ANY_INTEGER, upper.tokens | lower.tokens, compute)
+
+
 def divide_operand(operand: Operand, divisor: int, addend: int = 0) -> Operand | None:
     """Return (operand + addend) // divisor, if neither operand nor divisor can be negative."""
     source = operand.encoding
@@ -170,9 +206,13 @@ def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool =
     low, high = max(minimum - encoding.base, 0), min(maximum - encoding.base, encoding.count - 1)
     if low > high or high - low + 1 == encoding.count:
         return match_all(get_validity(operand)) if (low <= high) == is_inside else NEVER
+    factors, constant = get_linear_form(operand)
+    term, factor = next(iter(factors.items()))
+    is_least, is_above_least = high == 0, (low, high) == (1, encoding.count - 1)
+    if term.least_value_tests and (len(factors), factor) == (1, 1) and (is_least or is_above_least):
+        return term.least_value_tests[is_least == is_inside]
     if not is_inside:
         low, high = high + 1, low - 1
-    factors, constant = get_linear_form(operand)
     predicate = _match_difference(factors, encoding.base - constant, low, high, encoding.bit_width)
     # Codes of a sum are arbitrary where a term is NULL, and a cyclic range includes NULL's code.
     needs_validity = predicate is not None or low > high or bool(operand.linear_form)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from riverbend.engine.vectors import call_math_function
 from riverbend.model.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
+from riverbend.storage.months import to_days, to_months
 
 Values = NDArray[Any]
 MIN_INTEGER = -(2**63)
@@ -26,6 +27,7 @@ class Array:
     """Values and their NULL flags. Either may have length 1, which stands for any length.
 
     An array is static if it depends on no parameter; what derives from it can then be kept.
+    Whether a result's flags are NO_NULLS never depends on the values of a column.
     """
 
     __slots__ = ("derived", "is_sorted", "is_static", "nulls", "values")
@@ -105,6 +107,8 @@ def finish_result(result: Array | Values, arguments: Sequence[Array], type_: Val
         nulls = _merge_nulls(nulls, ~np.isfinite(values))
     elif type_.kind == "date":
         nulls = _merge_nulls(nulls, (values < MIN_DATE) | (values > MAX_DATE))
+    elif values.dtype == np.int64 and nulls is not NO_NULLS:
+        nulls = _merge_nulls(nulls, values == MIN_INTEGER)
     return Array(values, nulls)
 
 
@@ -117,6 +121,8 @@ def _combine_logic(deciding_value: bool, arguments: Sequence[Array]) -> Array:
 
 def _choose(condition: Values, chosen: Array, other: Array) -> Array:
     values = np.where(condition, chosen.values, other.values)
+    if chosen.nulls is NO_NULLS and other.nulls is NO_NULLS:
+        return Array(values)
     return Array(values, np.where(condition, chosen.nulls, other.nulls))
 
 
@@ -190,8 +196,7 @@ def _find_remainder(a: Values, b: Values) -> Array:
 
 
 def _divide_integers(a: Values, b: Values) -> Array:
-    invalid = (b == 0) | ((b == -1) & (a == MIN_INTEGER))
-    return Array((a - _find_remainder(a, b).values) // np.where(invalid, 1, b), invalid)
+    return Array((a - _find_remainder(a, b).values) // np.where(b == 0, 1, b), b == 0)
 
 
 def _round_half_away(values: Values) -> Values:
@@ -217,25 +222,6 @@ def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Value
     remainder = np.fmod(values, factor)
     carry = np.sign(remainder) * (2 * np.abs(remainder) >= factor)
     return Array((values - remainder) // factor + carry)
-
-
-def _convert_dates(numbers: Values, source_type: str, target_type: str) -> Values:
-    """Convert between datetime units. That is slow, so each number is converted only once."""
-    lowest, highest = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
-    if highest - lowest >= len(numbers) // 2:
-        return numbers.astype(source_type).astype(target_type).astype(np.int64)
-    table = np.arange(lowest, highest + 1).astype(source_type).astype(target_type)
-    return table.astype(np.int64).take(numbers - lowest)
-
-
-def to_months(days: Values) -> Values:
-    """Return the months since January 1970 of dates."""
-    return _convert_dates(days.clip(MIN_DATE, MAX_DATE), "M8[D]", "M8[M]")
-
-
-def to_days(months: Values) -> Values:
-    """Return the first day of months since January 1970."""
-    return _convert_dates(months, "M8[M]", "M8[D]")
 
 
 def _add_months(days: Values, month_counts: Values) -> Values:
@@ -271,7 +257,7 @@ _EXACT_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
     "multiply": _multiply,
     "integer_divide": _divide_integers,
     "modulo": _find_remainder,
-    "abs": lambda values: Array(np.abs(values), values == MIN_INTEGER),
+    "abs": np.abs,
     "year": lambda days: to_months(days) // 12 + 1970,
     "month": lambda days: to_months(days) % 12 + 1,
     "day": lambda days: days - to_days(to_months(days)) + 1,

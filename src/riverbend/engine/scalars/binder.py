@@ -1,4 +1,7 @@
-"""Binds expressions for one run: as a lookup table if possible, else to kernels, else to NumPy."""
+"""Binds expressions for one run: as a lookup table if possible, else to kernels, else row by row.
+
+The choice follows from the plan, the schema and the parameters, and every expression has a form.
+"""
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -7,47 +10,39 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from riverbend.engine import _kernels as kernels
-from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars import arithmetic
-from riverbend.engine.scalars.arrays import NO_NULLS, Array, create_array, evaluate_operation
-from riverbend.engine.scalars.calls import evaluate_call
+from riverbend.engine.scalars.arrays import Array, create_array
 from riverbend.engine.scalars.choices import (
     choose_term,
     coalesce_terms,
-    create_boolean,
     unify_terms,
 )
 from riverbend.engine.scalars.doubles import bind_doubles
 from riverbend.engine.scalars.encodings import (
-    ANY_DOUBLE,
     ANY_INTEGER,
-    Encoding,
-    get_integer_encoding,
+    ANY_TEXT,
 )
 from riverbend.engine.scalars.operands import (
-    NEVER,
-    NO_TOKENS,
     Operand,
     Predicate,
-    RowSource,
-    create_predicate,
     get_validity,
     match_all,
     match_any,
     negate_predicate,
 )
+from riverbend.engine.scalars.row_functions import bind_to_duckdb, bind_to_numpy, create_evaluator
 from riverbend.engine.scalars.tables import (
+    MAX_JOINT_SIZE,
     Table,
     Term,
     combine_codes,
-    get_tokens,
-    match_table,
+    create_boolean,
+    find_first_match,
     to_condition,
     to_operand,
     to_table,
 )
-from riverbend.engine.vectors import UnsupportedError, from_numpy, to_numpy
+from riverbend.engine.scalars.text_facts import derive_facts
 from riverbend.model.expressions import (
     BOOLEAN,
     MAX_DATE,
@@ -69,7 +64,6 @@ StaticCache = dict[object, Any]
 
 Result = TypeVar("Result")
 
-MAX_JOINT_SIZE = 2**20
 _MAX_CACHE_SIZE = 6144
 _INFINITY = 2**65
 # The range of a - b for which each comparison holds, and whether to take its inside.
@@ -178,6 +172,14 @@ class Binder:
         operator = function.operator if isinstance(function, Operation) else ""
         if operator in _LOGIC:
             return self.combine_logic(operator, arguments)
+        if any(isinstance(item, Operand) and item.encoding is ANY_TEXT for item in arguments):
+            return bind_to_duckdb(function, arguments)
+        if (
+            operator == "is_null"
+            and isinstance(arguments[0], Operand)
+            and arguments[0].encoding.is_private
+        ):
+            return _tabulate_nulls(arguments[0])
         # Sums stay linear, so that a join can recognize a range condition.
         is_linear = operator in ("add", "subtract") and all(
             isinstance(item, Operand) or item.source is None for item in arguments
@@ -192,10 +194,8 @@ class Binder:
         if result is None and ("text" in types or isinstance(function, Call)):
             result = self._tabulate_jointly(function, arguments)
         if result is None and function.type.kind == "text":
-            raise UnsupportedError(
-                f"a text function has more than {MAX_JOINT_SIZE} possible inputs"
-            )
-        return result or _bind_to_numpy(function, arguments)
+            return bind_to_duckdb(function, arguments)
+        return result or bind_to_numpy(function, arguments)
 
     def combine_logic(self, operator: str, arguments: Sequence[Term]) -> Term:
         """Return the `and` or the `or` of Boolean terms, with one table for each source."""
@@ -203,9 +203,7 @@ class Binder:
         for table in filter(None, map(to_table, arguments)):
             tables_by_source.setdefault(table.source, []).append(table)
         parts = [
-            tables[0]
-            if len(tables) == 1
-            else Table(source, self._evaluate(_LOGIC[operator], [item.array for item in tables]))
+            tables[0] if len(tables) == 1 else self._evaluate(_LOGIC[operator], source, tables)
             for source, tables in tables_by_source.items()
         ]
         if len(parts) == 1:
@@ -215,7 +213,7 @@ class Binder:
             combine = match_all if value == (operator == "and") else match_any
             return combine([to_condition(part, value) for part in parts])
 
-        return create_boolean(match_value, any(part.array.has_nulls() for part in parts))
+        return create_boolean(match_value, any(part.nullable for part in parts))
 
     def memoize(
         self, name: object, arrays: Sequence[Array], compute: Callable[[], Result]
@@ -231,24 +229,51 @@ class Binder:
                 result.is_static = True
         return result
 
-    def _evaluate(self, function: Function, arrays: Sequence[Array]) -> Array:
-        return self.memoize(function, arrays, partial(_evaluate_function, function, arrays))
+    def _evaluate(
+        self, function: Function, source: Operand | None, tables: Sequence[Table]
+    ) -> Table:
+        arrays = [item.array for item in tables]
+        array = self.memoize(function, arrays, partial(create_evaluator(function, tables), arrays))
+        table = _create_table(source, array)
+        if table.is_private:
+            name = function.function if isinstance(function, Call) else function.operator
+            table.facts = derive_facts(
+                name, [item.facts if item.source else item.array for item in tables]
+            )
+        return table
 
-    def _tabulate(self, function: Function, arguments: Sequence[Term]) -> Table | None:
-        source, arrays = None, []
+    def _tabulate(self, function: Function, arguments: Sequence[Term]) -> Term | None:
+        source, tables = None, []
         for table in map(to_table, arguments):
             if table is None or (source and table.source and table.source is not source):
                 return None
             source = source or table.source
-            arrays.append(table.array)
-        return _create_table(source, self._evaluate(function, arrays))
+            tables.append(table)
+        if source and source.encoding.is_private and function.type != BOOLEAN:
+            pairs = zip(function.arguments, tables, strict=True)
+            if all(argument.type == BOOLEAN for argument, item in pairs if item.source):
+                return self._bind_private_tests(function, source, tables)
+        return self._evaluate(function, source, tables)
+
+    def _bind_private_tests(
+        self, function: Function, source: Operand, tables: Sequence[Table]
+    ) -> Term:
+        """Bind a function of constants and tests of source, so that its values are public."""
+        if isinstance(function, Operation) and function.operator == "case" and len(tables) > 3:
+            tests, results = tables[:-1:2], [*tables[1::2], tables[-1]]
+            values = create_array([item.array.to_list()[0] for item in results], function.type)
+            return Table(find_first_match(source, tests), values)
+        return self.apply_function(
+            function, [to_operand(item) if item.source else item for item in tables]
+        )
 
     def _tabulate_jointly(self, function: Function, arguments: Sequence[Term]) -> Table | None:
         """Tabulate a function of text over all combinations of its sources' codes."""
         tables = [table for table in map(to_table, arguments) if table]
         sources = list(dict.fromkeys(item.source for item in tables if item.source))
         sizes = [source.encoding.size for source in sources]
-        if len(tables) < len(arguments) or math.prod(sizes) > MAX_JOINT_SIZE:
+        public_size = math.prod(source.encoding.public_size for source in sources)
+        if len(tables) < len(arguments) or public_size > MAX_JOINT_SIZE:
             return None
 
         def evaluate() -> Array:
@@ -259,7 +284,7 @@ class Binder:
                 item.array.take_rows(codes[item.source]) if item.source else item.array
                 for item in tables
             ]
-            return _evaluate_function(function, arrays)
+            return create_evaluator(function, tables)(arrays)
 
         name = function, *(item.source and sources.index(item.source) for item in tables)
         return _create_table(
@@ -278,14 +303,20 @@ def _bind_constant(constant: Constant) -> Term:
 
 
 def _create_table(source: Operand | None, array: Array) -> Table:
+    if source and source.encoding.is_private:
+        return Table(source, array)
     is_constant = len(array.values) == len(array.nulls) == 1
     return Table(None if is_constant else source, array)
 
 
-def _evaluate_function(function: Function, arrays: Sequence[Array]) -> Array:
-    if isinstance(function, Call):
-        return evaluate_call(function, arrays)
-    return evaluate_operation(function, arrays)
+def _tabulate_nulls(operand: Operand) -> Table:
+    """Return operand IS NULL, over the stored validity bitmap if there is one."""
+    if not operand.encoding.nullable:
+        return Table(None, Array(np.array([False])))
+    is_valid = match_all(get_validity(operand))
+    if is_valid.source and is_valid.source.is_bitmap and is_valid.truth_table is not None:
+        return Table(is_valid.source, Array(~is_valid.truth_table))
+    return Table(is_valid, Array(np.array([True, False])))
 
 
 def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | None:
@@ -362,72 +393,10 @@ def _choose_extreme(is_least: bool, a: Term, b: Term) -> Term:
     operator = "less_equal" if is_least else "greater_equal"
     operands = unify_terms([a, b])
     is_better = _compare_terms(operator, *operands)
-    is_better = is_better or _bind_to_numpy(Operation(operator, (), BOOLEAN), operands)  # type: ignore[arg-type]
+    is_better = is_better or bind_to_numpy(Operation(operator, (), BOOLEAN), operands)  # type: ignore[arg-type]
     is_other_null = negate_predicate(match_all(get_validity(operands[1])))
     result = choose_term([match_any([to_condition(is_better), is_other_null])], operands)
     result.encoding = result.encoding.with_nullable(
         all(item.encoding.nullable for item in operands)
     )
     return result
-
-
-def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> Encoding:
-    match function.type.kind:
-        case "double":
-            return ANY_DOUBLE
-        case "date":
-            return get_integer_encoding(MIN_DATE, MAX_DATE, True)
-    if isinstance(function, Operation) and function.operator in ("abs", "integer_divide", "modulo"):
-        limit = to_operand(arguments[-1 if function.operator == "modulo" else 0]).encoding
-        magnitude = min(max(-limit.base, limit.maximum), ANY_INTEGER.maximum)
-        return get_integer_encoding(-magnitude, magnitude, True)
-    return ANY_INTEGER
-
-
-def _create_reader(term: Term) -> Callable[[RowSource], Array]:
-    """Return a function that gives the values of term for some rows."""
-    if isinstance(term, Operand):
-        return term.get_array
-    source, array = term.source, term.array
-    if source is None:
-        return lambda _: array
-    if array.values.dtype.kind not in "if":
-        return lambda rows: array.take_rows(to_numpy(rows.get_vector(source)))
-    # The kernels look up numbers several times faster than NumPy.
-    table = from_numpy(array.values.view(f"u{array.values.itemsize}"))
-    is_null = match_table(source, array.nulls)
-
-    def read_numbers(rows: RowSource) -> Array:
-        values = to_numpy(kernels.gather_values(table, rows.get_vector(source)))
-        nulls = NO_NULLS if is_null is NEVER else to_numpy(rows.get_vector(is_null)).view(np.bool_)
-        return Array(values.view(array.values.dtype), nulls)
-
-    return read_numbers
-
-
-def _bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
-    tokens = NO_TOKENS.union(*map(get_tokens, arguments))
-    readers = list(map(_create_reader, arguments))
-
-    def compute_array(rows: RowSource) -> Array:
-        return _evaluate_function(function, [read_array(rows) for read_array in readers])
-
-    def compute_codes(rows: RowSource) -> Vector:
-        array = compute_array(rows)
-        kernels.add_peak_bytes(array.values.nbytes)
-        return encoding.encode_vector(array, rows.length)
-
-    def compute_bitmap(expected: bool, rows: RowSource) -> Vector:
-        matches = compute_array(rows).match_truth(expected)
-        is_whole = len(matches) == rows.length
-        return from_numpy(matches if is_whole else np.broadcast_to(matches, rows.length))
-
-    if function.type.kind == "boolean":
-        operand = create_boolean(
-            lambda value: create_predicate(tokens, partial(compute_bitmap, value)), True
-        )
-    else:
-        encoding = _choose_result_encoding(function, arguments)
-        operand = Operand(encoding, tokens, compute_codes)
-    operand.compute_array = compute_array
-    return operand

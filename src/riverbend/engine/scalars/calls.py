@@ -1,10 +1,11 @@
 """Evaluates the text and date functions of query/functions.py on arrays.
 
-The common ones are defined here, for their plain cases, so that a worker need not load DuckDB.
-DuckDB evaluates the rest, once for each distinct row of arguments.
+DuckDB defines them. The common ones are also written here, since a call of DuckDB takes
+a millisecond. Which of the two evaluates a call depends on its constant arguments only.
 """
 
-from collections.abc import Callable, Sequence
+import os
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,19 +16,22 @@ from riverbend.engine.scalars.arrays import (
     create_array,
     finish_result,
     match_prefix,
-    to_days,
-    to_months,
 )
 from riverbend.engine.vectors import call_math_function
-from riverbend.model.expressions import Call, Column, Constant, Expression
+from riverbend.model.expressions import TEXT, Call, Column, Constant, Expression
+from riverbend.query.render.evaluation import evaluate_constants, get_memory_database
+from riverbend.query.render.expression_sql import (
+    render_expression,
+    render_input,
+    render_representation,
+)
+from riverbend.storage.months import to_days, to_months
 
 # DuckDB gives NULL for a position that does not fit in 32 bits.
 _MAX_POSITION = 2**30
 _MONTH_COUNTS = {"month": 1, "quarter": 3, "year": 12}
-# Each is valid for ASCII text and for integers from 1 to _MAX_POSITION.
+# Each is valid for integers from 1 to _MAX_POSITION.
 _TEXT_FUNCTIONS: dict[str, Callable[..., Any]] = {
-    "upper": str.upper,
-    "lower": str.lower,
     "length": len,
     "left": lambda text, count: text[:count],
     "right": lambda text, count: text[-count:],
@@ -43,32 +47,38 @@ _TEXT_FUNCTIONS: dict[str, Callable[..., Any]] = {
 
 
 def evaluate_call(call: Call, arguments: Sequence[Array]) -> Array:
-    """Return the result of `call` on `arguments`, which replace its own."""
-    values = [argument.values for argument in arguments]
-    result: Array | Values | None = None
-    if call.function == "starts_with" and len(values[1]) == 1:
-        result = match_prefix(arguments[0], values[1][0])
-    elif call.function in ("log2", "log10"):
-        result = call_math_function(call.function, values[0])
-    elif call.function == "remainder":
-        with np.errstate(all="ignore"):
-            result = np.fmod(*values)
-    elif call.function == "integer_to_text":
-        result = values[0].astype(str).astype(object)
-    elif call.function in _TEXT_FUNCTIONS and all(map(_is_plain, values)):
-        columns = (column.tolist() for column in np.broadcast_arrays(*values))
-        result = create_array(list(map(_TEXT_FUNCTIONS[call.function], *columns)), call.type)
-    elif call.function in _DATE_FUNCTIONS:
-        result = _DATE_FUNCTIONS[call.function](values[0][0].lower(), *values[1:])
+    """Return the result of `call`, whose arguments are Constants and Columns of these values."""
+    result = _evaluate_common_call(call, arguments)
     if result is None:
-        result = _evaluate_with_duckdb(call, arguments)
+        pairs = zip(call.arguments, arguments, strict=True)
+        return evaluate_with_duckdb(
+            call, {key: item for key, item in pairs if isinstance(key, Column)}
+        )
     return finish_result(result, arguments, call.type)
 
 
-def _is_plain(values: Values) -> bool:
-    if values.dtype == object:
-        return all(map(str.isascii, values.tolist()))
-    return bool(((values >= 1) & (values <= _MAX_POSITION)).all())
+def _evaluate_common_call(call: Call, arguments: Sequence[Array]) -> Array | Values | None:
+    function, values = call.function, [argument.values for argument in arguments]
+    if function == "starts_with" and isinstance(call.arguments[1], Constant):
+        return match_prefix(arguments[0], values[1][0])
+    if function in ("log2", "log10"):
+        return call_math_function(function, values[0])
+    if function == "remainder":
+        with np.errstate(all="ignore"):
+            return Array(np.fmod(*values))
+    if function == "integer_to_text":
+        return values[0].astype(str).astype(object)
+    if function in _TEXT_FUNCTIONS and all(map(_is_plain, call.arguments)):
+        columns = (column.tolist() for column in np.broadcast_arrays(*values))
+        return create_array(list(map(_TEXT_FUNCTIONS[function], *columns)), call.type)
+    if function in _DATE_FUNCTIONS:
+        return _DATE_FUNCTIONS[function](values[0][0].lower(), *values[1:])
+    return None
+
+
+def _is_plain(argument: Expression) -> bool:
+    position = argument.value if isinstance(argument, Constant) else None
+    return argument.type == TEXT or (isinstance(position, int) and 1 <= position <= _MAX_POSITION)
 
 
 def _truncate_date(unit: str, days: Values) -> Values | None:
@@ -111,26 +121,24 @@ _DATE_FUNCTIONS: dict[str, Callable[..., Values | None]] = {
 }
 
 
-def _evaluate_with_duckdb(call: Call, arguments: Sequence[Array]) -> Array:
-    from riverbend.query.render.evaluation import evaluate_expression
-
-    inputs: list[Expression] = []
-    columns = {}
-    for index, (argument, expression) in enumerate(zip(arguments, call.arguments, strict=True)):
-        values = argument.to_list()
-        if not values:
-            return create_array([], call.type)
-        if len(values) == 1:
-            value = bool(values[0]) if expression.type.kind == "boolean" else values[0]
-            inputs.append(Constant(value, expression.type))
-        else:
-            inputs.append(Column(f"argument_{index}", expression.type))
-            columns[f"argument_{index}"] = values
-    distinct_rows: dict[tuple[Any, ...], int] = {}
-    rows = zip(*columns.values(), strict=True) if columns else [()]
-    indexes = [distinct_rows.setdefault(row, len(distinct_rows)) for row in rows]
-    distinct_columns = dict(zip(columns, zip(*distinct_rows, strict=True), strict=True))
-    results = evaluate_expression(
-        Call(call.function, tuple(inputs), call.type), distinct_columns, {}
+def evaluate_with_duckdb(expression: Expression, columns: Mapping[Column, Array]) -> Array:
+    """Return the value of expression for each row of columns, or once if there are none."""
+    if not columns:
+        return create_array(evaluate_constants([expression], {}), expression.type)
+    arrays = np.broadcast_arrays(
+        *(part for item in columns.values() for part in (item.values, item.nulls))
     )
-    return create_array(results, call.type).take_rows(np.array(indexes))
+    empty = create_array([None], expression.type)
+    if not len(arrays[0]):
+        return Array(empty.values[:0], empty.nulls[:0])
+    inputs = ", ".join(
+        render_input(column, f"CASE WHEN NOT array_{2 * index + 1} THEN array_{2 * index} END")
+        for index, column in enumerate(columns)
+    )
+    sql = render_representation(render_expression(expression, {}), expression.type)
+    with get_memory_database(os.getpid()).cursor() as cursor:
+        table = {f"array_{index}": np.array(item) for index, item in enumerate(arrays)}
+        cursor.register("arrays", table).execute(f"SELECT {sql} FROM (SELECT {inputs} FROM arrays)")
+        (result,) = cursor.fetchnumpy().values()
+    values = np.ma.filled(result, empty.values[0]).astype(empty.values.dtype, copy=False)
+    return Array(values, np.ma.getmaskarray(result))

@@ -1,6 +1,6 @@
-"""Operands that choose among others, as CASE does, and Booleans in three-valued logic."""
+"""Operands that choose among others, as CASE does."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -9,7 +9,7 @@ from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arithmetic import add_constant
 from riverbend.engine.scalars.encodings import (
     ANY_DOUBLE,
-    MAX_CODE_COUNT,
+    ANY_TEXT,
     Encoding,
     create_dictionary_encoding,
     get_integer_encoding,
@@ -24,32 +24,21 @@ from riverbend.engine.scalars.operands import (
     match_all,
     merge_tokens,
 )
-from riverbend.engine.scalars.tables import Table, Term, map_codes, to_operand, to_table
-from riverbend.engine.vectors import UnsupportedError
-
-_NULLABLE_BOOLEAN = get_integer_encoding(0, 1, True)
-_IS_TRUE, _IS_FALSE = np.array([0, 1, 0]), np.array([1, 0, 0])
-
-
-def create_boolean(match_value: Callable[[bool], Predicate], nullable: bool) -> Operand:
-    """Return the Boolean that has a value where match_value(value) holds, and is otherwise NULL."""
-    is_true = match_value(True)
-    if not nullable:
-        return is_true
-    is_false = match_value(False)
-
-    def compute(rows: RowSource) -> Vector:
-        others = kernels.blend_values(8, rows.get_vector(is_false), 0, 2)
-        return kernels.blend_values(8, rows.get_vector(is_true), 1, others)
-
-    operand = Operand(_NULLABLE_BOOLEAN, is_true.tokens | is_false.tokens, compute)
-    operand.coarse_forms = [(lambda: is_true, _IS_TRUE), (lambda: is_false, _IS_FALSE)]
-    return operand
+from riverbend.engine.scalars.tables import (
+    MAX_JOINT_SIZE,
+    Table,
+    Term,
+    create_reader,
+    get_tokens,
+    map_codes,
+    to_operand,
+    to_table,
+)
 
 
 def is_null_constant(term: Term) -> bool:
     """Return whether term is NULL on every row."""
-    return isinstance(term, Table) and bool(term.array.nulls.all())
+    return isinstance(term, Table) and not term.is_private and bool(term.array.nulls.all())
 
 
 def unify_terms(terms: Sequence[Term]) -> list[Operand]:
@@ -62,23 +51,29 @@ def unify_terms(terms: Sequence[Term]) -> list[Operand]:
     ] or [operands[0].encoding]
     if any(encoding.is_double for encoding in encodings):
         common = ANY_DOUBLE
+    elif ANY_TEXT in encodings:
+        common = ANY_TEXT
     elif encodings[0].is_integer:
         minimum = min(encoding.base for encoding in encodings)
         maximum = max(encoding.maximum for encoding in encodings)
-        if maximum - minimum >= MAX_CODE_COUNT:
-            raise UnsupportedError(f"the integers from {minimum} to {maximum} have no codes")
         common = get_integer_encoding(minimum, maximum, False)
     elif all(encoding.dictionary is encodings[0].dictionary for encoding in encodings):
         common = encodings[0]
     else:
-        values = np.concatenate(
-            [item.dictionary for item in encodings if item.dictionary is not None]
-        )
-        common = create_dictionary_encoding(values, False, is_static=False)
+        common = _unite_dictionaries(encodings)
     return [
         _recode_term(term, operand, common.with_nullable(operand.encoding.nullable))
         for term, operand in zip(terms, operands, strict=True)
     ]
+
+
+def _unite_dictionaries(encodings: Sequence[Encoding]) -> Encoding:
+    values = np.concatenate([item.dictionary for item in encodings if item.dictionary is not None])
+    size = sum(item.public_size for item in encodings)
+    if size > MAX_JOINT_SIZE:
+        return ANY_TEXT if values.dtype == object else ANY_DOUBLE
+    is_private = any(item.is_private for item in encodings)
+    return create_dictionary_encoding(values, False, False, size if is_private else 0)
 
 
 def _recode_term(term: Term, operand: Operand, encoding: Encoding) -> Operand:
@@ -86,6 +81,13 @@ def _recode_term(term: Term, operand: Operand, encoding: Encoding) -> Operand:
     is_same = (source.base, source.count) == (encoding.base, encoding.count)
     if is_same and source.dictionary is encoding.dictionary:
         return operand
+    if encoding is ANY_TEXT:
+        read_array = create_reader(term)
+        return Operand(
+            encoding,
+            get_tokens(term),
+            lambda rows: encoding.encode_vector(read_array(rows), rows.length),
+        )
     if isinstance(term, Table) or not source.is_integer:
         table = to_table(term)
         assert table is not None

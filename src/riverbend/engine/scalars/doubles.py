@@ -13,15 +13,13 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.scalars.arrays import MIN_INTEGER, Array
-from riverbend.engine.scalars.choices import create_boolean
+from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.encodings import ANY_DOUBLE, ANY_INTEGER, MAX_CODE_COUNT, Encoding
 from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, create_predicate
-from riverbend.engine.scalars.tables import Term, get_tokens, to_condition, to_table
+from riverbend.engine.scalars.tables import Term, create_boolean, get_tokens, to_condition, to_table
 from riverbend.engine.vectors import (
     DOUBLE_OPCODES,
     Instruction,
-    UnsupportedError,
     create_program,
     from_numpy,
 )
@@ -86,10 +84,7 @@ class Formula:
         """Return the bits of the results or, for a bit_width of 1, where they are not zero."""
         program, sources = self._program
         inputs = [_read_source(source, get_vector) for source in sources]
-        try:
-            return kernels.compute_doubles(length, bit_width, program, *inputs)
-        except OverflowError:
-            raise UnsupportedError(f"the integer {MIN_INTEGER} has no code") from None
+        return kernels.compute_doubles(length, bit_width, program, *inputs)
 
 
 def _read_source(source: Term, get_vector: Callable[[Operand], Vector]) -> Vector:
@@ -131,7 +126,7 @@ def to_formula(term: Term, scale: int = 0) -> Formula:
     assert table is not None
     if table.source is None:
         return create_number(math.nan if table.array.nulls[0] else table.array.values[0])
-    if slope := _tabulate_doubles(table.array)[1]:
+    if not table.is_private and (slope := _tabulate_doubles(table.array)[1]):
         return Formula("load_integer", source=table.source, numbers=slope)
     return Formula("load", source=table)
 

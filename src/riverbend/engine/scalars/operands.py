@@ -9,7 +9,9 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import Array, Values
 from riverbend.engine.scalars.encodings import BIT, Encoding
+from riverbend.engine.scalars.text_facts import NO_FACTS
 from riverbend.engine.vectors import AND, OR, invert_bits
+from riverbend.model.expressions import Column, Expression
 from riverbend.storage.format import get_bit_width
 
 if TYPE_CHECKING:
@@ -54,6 +56,13 @@ class Lookup(NamedTuple):
     divisor: int = 0
 
 
+class Definition(NamedTuple):
+    """An expression, and a function that gives the values of each of its columns."""
+
+    expression: Expression
+    readers: dict[Column, Callable[[RowSource], Array]]
+
+
 class Operand:
     """A value for each row, as codes of `encoding` in a vector of any sufficient width.
 
@@ -84,6 +93,10 @@ class Operand:
     determined_tokens = NO_TOKENS
     # For a double, or a comparison of two: its value as a part of a larger program.
     formula: "Formula | None" = None
+    # For a text that is computed row by row: its value as a part of a larger DuckDB expression.
+    definition: "Definition | None" = None
+    # For a count or a rank: cheaper tests of whether it is above its least value, and equal to it.
+    least_value_tests: "Sequence[Predicate]" = ()
     # Computes the values without encoding them.
     compute_array: Callable[[RowSource], Array] | None = None
     # The predicates on this operand by their truth table, so that each is computed once per block.
@@ -122,6 +135,8 @@ class Predicate(Operand):
     # The only operand that is read and, if its domain is small, the result for each of its codes.
     source: Operand | None = None
     truth_table: Values | None = None
+    # What is public about truth_table, if the source is private.
+    text_facts = NO_FACTS
     # The predicate holds exactly where this operand is in this inclusive range of values.
     value_range: tuple[Operand, int, int] | None = None
 
@@ -262,7 +277,8 @@ def get_validity(operand: Operand) -> Sequence[Predicate]:
     """Return predicates that all hold exactly where operand is not NULL."""
     if operand.validity is None:
         nullable, count = operand.encoding.nullable, operand.encoding.count
-        operand.validity = [match_codes(operand, 0, count - 1)] if nullable else []
+        # With an empty dictionary the range from 0 would wrap around and include NULL.
+        operand.validity = [match_codes(operand, int(not count), count - 1)] if nullable else []
     return operand.validity
 
 

@@ -1,12 +1,13 @@
 """Lookup tables: any expression of one small-domain operand, evaluated once for each of its codes.
 
 A table becomes the cheapest kernel sequence with the same result: a range test, a Boolean function
-of bit planes, a clamp, or a lookup, and on a coarser operand where that suffices.
+of bit planes, a clamp, or a lookup, and on a coarser operand where that suffices. The entries
+of a table over a private encoding choose nothing: it is a lookup, or what its TextFacts allow.
 """
 
 import math
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -14,8 +15,15 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arithmetic import create_constant, match_values
-from riverbend.engine.scalars.arrays import Array, Values
-from riverbend.engine.scalars.encodings import Encoding, choose_encoding, get_integer_encoding
+from riverbend.engine.scalars.arrays import NO_NULLS, Array, Values
+from riverbend.engine.scalars.encodings import (
+    ANY_DOUBLE,
+    ANY_INTEGER,
+    Encoding,
+    choose_encoding,
+    create_dictionary_encoding,
+    get_integer_encoding,
+)
 from riverbend.engine.scalars.operands import (
     ALWAYS,
     NEVER,
@@ -33,24 +41,36 @@ from riverbend.engine.scalars.operands import (
     negate_predicate,
     to_predicate,
 )
-from riverbend.engine.vectors import from_numpy, match_equal
+from riverbend.engine.scalars.text_facts import IDENTITY_FACTS, NO_FACTS, TextFacts
+from riverbend.engine.vectors import from_numpy, match_equal, to_numpy
 from riverbend.storage.format import get_bit_width
 
 # translate looks up a table of this many entries in registers.
 _REGISTER_TABLE_SIZE = 256
+# The greatest public size of a table over several sources, or of a union of dictionaries.
+MAX_JOINT_SIZE = 2**16
+_NULLABLE_BOOLEAN = get_integer_encoding(0, 1, True)
+_IS_TRUE, _IS_FALSE = np.array([0, 1, 0]), np.array([1, 0, 0])
 
 
 class Table:
     """array[code] for each code of source. Without a source it is a constant."""
 
-    __slots__ = ("array", "condition", "operand", "source")
+    __slots__ = ("array", "condition", "facts", "is_private", "operand", "source")
 
-    def __init__(self, source: Operand | None, array: Array) -> None:
+    def __init__(self, source: Operand | None, array: Array, facts: TextFacts = NO_FACTS) -> None:
         self.source = source
         self.array = array
+        self.facts = facts
+        self.is_private = source is not None and source.encoding.is_private
         self.operand: Operand | None = None
         # Where the array is TRUE.
         self.condition: Predicate | None = None
+
+    @property
+    def nullable(self) -> bool:
+        """Whether an entry is NULL or, in a private table, could be with other data."""
+        return self.array.nulls is not NO_NULLS if self.is_private else self.array.has_nulls()
 
 
 Term = Operand | Table
@@ -71,7 +91,7 @@ def to_table(term: Term) -> Table | None:
     source = term
     if term.linear_form and list(term.linear_form[0].values()) == [1]:
         (source,) = term.linear_form[0]
-    table = Table(source, term.encoding.get_domain())
+    table = Table(source, term.encoding.get_domain(), IDENTITY_FACTS)
     table.operand = term
     return table
 
@@ -80,10 +100,12 @@ def to_operand(term: Term) -> Operand:
     """Return term as an operand."""
     if isinstance(term, Operand):
         return term
+    if term.operand is None and term.is_private and term.array.values.dtype == np.bool_:
+        term.operand = create_boolean(partial(to_condition, term), term.nullable)
     if term.operand is None:
         derived = term.array.derived
         if "codes" not in derived:
-            encoding = choose_encoding(term.array)
+            encoding = _choose_table_encoding(term)
             derived["codes"] = encoding, encoding.encode_array(term.array)
         encoding, codes = derived["codes"]
         if term.source is None and encoding.is_integer and not encoding.nullable:
@@ -91,6 +113,53 @@ def to_operand(term: Term) -> Operand:
         else:
             term.operand = map_codes(term.source, codes, encoding)
     return term.operand
+
+
+def _choose_table_encoding(table: Table) -> Encoding:
+    array = table.array
+    if not (table.source and table.is_private):
+        return choose_encoding(array)
+    if array.values.dtype != object:
+        return ANY_DOUBLE if array.values.dtype.kind == "f" else ANY_INTEGER
+    nominal_size = table.source.encoding.nominal_size
+    return create_dictionary_encoding(array.values, table.nullable, array.is_static, nominal_size)
+
+
+def create_boolean(match_value: Callable[[bool], Predicate], nullable: bool) -> Operand:
+    """Return the Boolean that has a value where match_value(value) holds, and is otherwise NULL."""
+    is_true = match_value(True)
+    if not nullable:
+        return is_true
+    is_false = match_value(False)
+
+    def compute(rows: RowSource) -> Vector:
+        others = kernels.blend_values(8, rows.get_vector(is_false), 0, 2)
+        return kernels.blend_values(8, rows.get_vector(is_true), 1, others)
+
+    operand = Operand(_NULLABLE_BOOLEAN, is_true.tokens | is_false.tokens, compute)
+    operand.coarse_forms = [(lambda: is_true, _IS_TRUE), (lambda: is_false, _IS_FALSE)]
+    return operand
+
+
+def create_reader(term: Term) -> Callable[[RowSource], Array]:
+    """Return a function that gives the values of term for some rows."""
+    if isinstance(term, Operand):
+        return term.get_array
+    source, array = term.source, term.array
+    if source is None:
+        return lambda _: array
+    if array.values.dtype.kind not in "if":
+        return lambda rows: array.take_rows(to_numpy(rows.get_vector(source)))
+    # The kernels look up numbers several times faster than NumPy.
+    table = from_numpy(array.values.view(f"u{array.values.itemsize}"))
+    is_null = match_table(source, array.nulls) if term.nullable else NEVER
+
+    def read_numbers(rows: RowSource) -> Array:
+        values = to_numpy(kernels.gather_values(table, rows.get_vector(source)))
+        nulls = NO_NULLS if is_null is NEVER else to_numpy(rows.get_vector(is_null)).view(np.bool_)
+        return Array(values.view(array.values.dtype), nulls)
+
+    return read_numbers
 
 
 def to_condition(term: Term, expected: bool = True) -> Predicate:
@@ -102,7 +171,7 @@ def to_condition(term: Term, expected: bool = True) -> Predicate:
     if not expected:
         return match_table(table.source, table.array.match_truth(False))
     if table.condition is None:
-        table.condition = match_table(table.source, table.array.match_truth(True))
+        table.condition = match_table(table.source, table.array.match_truth(True), table.facts)
     return table.condition
 
 
@@ -129,6 +198,15 @@ def _coarsen_table(
 def map_codes(source: Operand | None, codes: Values, encoding: Encoding) -> Operand:
     """Return the operand of `encoding` whose code is codes[code of source]."""
     width, first_code = encoding.bit_width, int(codes[0])
+    if source and source.encoding.is_private:
+        table = from_numpy(codes)
+        operand = Operand(
+            encoding,
+            source.tokens,
+            lambda rows: kernels.gather_values(table, rows.get_vector(source)),
+        )
+        operand.lookup = compose_lookup(source, 0, len(codes) - 1, table)
+        return operand
     if source is None or (codes == first_code).all():
         return Operand(
             encoding, NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, width, first_code)
@@ -151,6 +229,18 @@ def map_codes(source: Operand | None, codes: Values, encoding: Encoding) -> Oper
     if encoding.nullable:
         operand.validity = [match_table(source, codes != encoding.count)]
     return operand
+
+
+def list_matches(tests: Sequence[Table]) -> Values:
+    """Return a matrix of where each of tests, which have at most one source, is TRUE."""
+    return np.array(np.broadcast_arrays(*(test.array.match_truth(True) for test in tests)))
+
+
+def find_first_match(source: Operand, tests: Sequence[Table]) -> Operand:
+    """Return the index of the first of the tests of source that is TRUE, or else their count."""
+    matches, encoding = list_matches(tests), get_integer_encoding(0, len(tests), False)
+    indexes = np.where(matches.any(axis=0), matches.argmax(axis=0), len(tests))
+    return map_codes(source, encoding.encode_array(Array(indexes)), encoding)
 
 
 def _create_lookup(source: Operand, codes: Values, encoding: Encoding) -> Operand:
@@ -194,8 +284,12 @@ def _create_lookup(source: Operand, codes: Values, encoding: Encoding) -> Operan
     return operand
 
 
-def match_table(source: Operand | None, truth_table: Values) -> Predicate:
+def match_table(
+    source: Operand | None, truth_table: Values, facts: TextFacts = NO_FACTS
+) -> Predicate:
     """Return where truth_table[code of source] is true."""
+    if source and source.encoding.is_private:
+        return _match_private_codes(source, truth_table, facts)
     key = truth_table.tobytes()
     if b"\1" not in key:
         return NEVER
@@ -206,6 +300,24 @@ def match_table(source: Operand | None, truth_table: Values) -> Predicate:
     if predicate is None:
         predicate = _create_match(source, truth_table, _find_edges(key))
         matches[key] = weakref.ref(predicate, partial(matches.pop, key))
+    return predicate
+
+
+def _match_private_codes(source: Operand, truth_table: Values, facts: TextFacts) -> Predicate:
+    encoding = source.encoding
+    if len(truth_table) < max(encoding.size, 1):
+        truth_table = np.resize(truth_table, max(encoding.size, 1))
+    if facts.is_range and not source.planes:
+        count = encoding.count
+        edges = _find_edges(truth_table[: max(count, 1)].tobytes())
+        # Without edges the range is the code of NULL, which no valid row has.
+        first, end = [*edges, count][:2] if edges else (count, count + 1)
+        low, high = (end, first - 1) if truth_table[0] else (first, end - 1)
+        conjunction = match_all([*get_validity(source), match_codes(source, low, high)])
+        predicate = Predicate(source.tokens, conjunction.narrow)
+    else:
+        predicate = (_match_planes if source.planes else _match_members)(source, truth_table)
+    predicate.source, predicate.truth_table, predicate.text_facts = source, truth_table, facts
     return predicate
 
 
@@ -273,7 +385,7 @@ def _match_members(source: Operand, truth_table: Values) -> Predicate:
 
 def _match_planes(source: Operand, truth_table: Values) -> Predicate:
     results, planes = truth_table.tolist(), source.planes
-    for bit, plane in enumerate(planes):
+    for bit, plane in enumerate(() if source.encoding.is_private else planes):
         if all(result == code >> bit & 1 for code, result in enumerate(results)):
             return create_predicate(source.tokens, lambda rows: rows.get_vector(plane))  # noqa: B023
     # The table repeats over the kernel's three planes, so any bitmap can stand for a missing one.
@@ -298,4 +410,8 @@ def combine_codes(operands: Sequence[Operand]) -> Operand:
             result = kernels.combine_values(width, result, radix, codes, 1, 0, 0)
         return result
 
-    return Operand(get_integer_encoding(0, size - 1, False), merge_tokens(operands), compute)
+    encoding = get_integer_encoding(0, size - 1, False)
+    if any(operand.encoding.is_private for operand in operands):
+        nominal_size = math.prod(operand.encoding.public_size for operand in operands)
+        encoding = Encoding(0, size, False, nominal_size=nominal_size)
+    return Operand(encoding, merge_tokens(operands), compute)

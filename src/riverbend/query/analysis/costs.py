@@ -16,6 +16,7 @@ from riverbend.model.relations import (
     WindowFunction,
     get_inputs,
     get_output_names,
+    walk_relation,
 )
 from riverbend.model.schema import Schema
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
@@ -34,8 +35,11 @@ class CostAnalysis:
         self._schema = schema
         self._cardinalities = cardinalities
 
-    def find_cost_class(self, aggregations: Sequence[Aggregation]) -> CostClass:
+    def find_cost_class(self, aggregations: Sequence[Aggregation], uses_duckdb: bool) -> CostClass:
         """Return the highest cost class of any operator of `aggregations`."""
+        if uses_duckdb:
+            nodes = (node for item in aggregations for node in walk_relation(item.input))
+            return "sorted_pairs" if any(map(self._joins_many_rows, nodes)) else "duckdb"
         classes = (name for item in aggregations for name in self._list_classes(item.input))
         return max(classes, key=COST_CLASSES.index, default="single_pass")
 
@@ -57,8 +61,14 @@ class CostAnalysis:
     def _count_rows(self, relation: Relation) -> int:
         return self._cardinalities.get_cardinality(relation).row_count
 
+    def _joins_many_rows(self, relation: Relation) -> bool:
+        return (
+            isinstance(relation, Join)
+            and min(map(self._count_rows, get_inputs(relation))) >= ROW_COUNT
+        )
+
     def _enumerates_pairs(self, join: Join) -> bool:
-        if min(map(self._count_rows, get_inputs(join))) < ROW_COUNT:
+        if not self._joins_many_rows(join):
             return False
         if self._count_rows(join) >= ROW_COUNT**2:
             return True

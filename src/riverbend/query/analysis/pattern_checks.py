@@ -45,6 +45,7 @@ class PatternCheck:
         ]
         if expression.function in ("like_escape", "ilike_escape"):
             _check_like_patterns(options[1])
+            _check_escapes(options[1], options[2], expression.function == "ilike_escape")
         rows = itertools.islice(itertools.product(*options), limits.MAX_PATTERNS + 1)
         calls = dict.fromkeys(_make_sample_call(expression, row) for row in rows)
         new_calls = [call for call in calls if call not in self._checked_calls]
@@ -84,4 +85,18 @@ def _check_like_patterns(patterns: Iterable[Value]) -> None:
             raise RefusalError(
                 f"the pattern {quote_value(pattern)} has more than {limits.MAX_LIKE_WILDCARDS} "
                 "% wildcards; use regexp_matches"
+            )
+
+
+def _check_escapes(patterns: Iterable[Value], escapes: Iterable[Value], is_folded: bool) -> None:
+    """Refuse a final escape character. DuckDB fails on it only if a text matches up to there."""
+    pairs = itertools.product(map(str, patterns), map(str, escapes))
+    for pattern, escape in itertools.islice(pairs, limits.MAX_PATTERNS + 1):
+        # ILIKE ignores case, so another letter may act as the escape.
+        folded = "".join(character.lower()[0] for character in pattern)
+        forms = [(pattern, escape)] + [(folded, escape.lower())] * is_folded
+        if any((len(text) - len(text.rstrip(character))) % 2 for text, character in forms):
+            raise RefusalError(
+                f"the pattern {quote_value(pattern)} ends with its escape character; "
+                "remove that character, or write it twice"
             )

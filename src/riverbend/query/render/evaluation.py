@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING
 
 from riverbend.model.expressions import TEXT, Column, Expression, Value, walk_expression
 from riverbend.query.render.expression_sql import (
-    EPOCH_SQL,
     SQL_TYPES,
     Parameters,
     render_expression,
+    render_input,
     render_representation,
     render_value,
 )
@@ -68,7 +68,7 @@ def evaluate_expression(
     )
     if not read_columns:
         return evaluate_constants([expression], parameters) * row_count
-    inputs = ", ".join(_render_input(column, columns[column.name]) for column in read_columns)
+    inputs = ", ".join(_render_values(column, columns[column.name]) for column in read_columns)
     result = render_representation(render_expression(expression, parameters), expression.type)
     return [row[0] for row in _query_executor.get()(f"SELECT {result} FROM (SELECT {inputs})")]
 
@@ -82,18 +82,15 @@ def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters
     return list(_query_executor.get()(f"SELECT {', '.join(results)}")[0])
 
 
-def _render_input(column: Column, values: Sequence[Value]) -> str:
+def _render_values(column: Column, values: Sequence[Value]) -> str:
     # One JSON literal is far cheaper to parse than a list of literals, and needs no Arrow import.
     kind = column.type.kind
     if kind != "text":
         convert = {"boolean": bool, "double": float}.get(kind, int)
         values = [None if value is None else convert(value) for value in values]
     element_type = "INTEGER" if kind == "date" else SQL_TYPES[kind]
-    sql = (
-        f"unnest(from_json({render_value(json.dumps(list(values)), TEXT)}, '[\"{element_type}\"]'))"
-    )
-    name = render_expression(column, {})
-    return f"{EPOCH_SQL} + {sql} AS {name}" if kind == "date" else f"{sql} AS {name}"
+    literal = render_value(json.dumps(list(values)), TEXT)
+    return render_input(column, f"unnest(from_json({literal}, '[\"{element_type}\"]'))")
 
 
 def execute_query(sql: str) -> Rows:

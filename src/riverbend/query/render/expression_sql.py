@@ -103,6 +103,8 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
             return ", ".join(render_value(item, expression.type) for item in encoded_items)
     arguments = [render_expression(argument, parameters) for argument in expression.arguments]
     if isinstance(expression, Call):
+        if expression.function == "decimal_to_text":
+            return _render_decimal_text(expression, arguments)
         sql = SIGNATURES[expression.function].template.format(*arguments)
         return _make_total(sql, expression.type)
     return _render_operation(expression, arguments)
@@ -111,6 +113,13 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
 def render_representation(sql: str, value_type: ValueType) -> str:
     """Return SQL whose fetched Python value is the representation of the value of `sql`."""
     return f"({sql} - {EPOCH_SQL})" if value_type.kind == "date" else sql
+
+
+def render_input(column: Column, sql: str) -> str:
+    """Return the SELECT item that defines `column`, whose representation is the value of `sql`."""
+    kind, name = column.type.kind, render_expression(column, {})
+    value = f"{EPOCH_SQL} + ({sql})::INTEGER" if kind == "date" else f"({sql})::{SQL_TYPES[kind]}"
+    return f"{value} AS {name}"
 
 
 def _render_operation(operation: Operation, arguments: list[str]) -> str:
@@ -137,15 +146,35 @@ def _render_operation(operation: Operation, arguments: list[str]) -> str:
     return _make_total(_PARTIAL_TEMPLATES[operator].format(*arguments), operation.type)
 
 
+def _render_decimal_text(call: Call, arguments: list[str]) -> str:
+    """Use a cast, which is three times faster than printf, where the double has all digits."""
+    assert isinstance(call.arguments[1], Constant)
+    scale = call.arguments[1].value
+    printed = SIGNATURES[call.function].template.format("{0}", arguments[1])
+    cast = f"TRY_CAST({{0}} AS DECIMAL(18, {scale}))::VARCHAR"
+    template = f"(CASE WHEN abs({{0}}) * 1e{scale} < 1e14 THEN {cast} ELSE {printed} END)"
+    return _repeat_argument(template, arguments[0])
+
+
+def _render_checked_integer(sql: str) -> str:
+    """Return SQL that is NULL where `sql` raises an error or is -2**63, which has no negation."""
+    return f"TRY(-(-({sql})))"
+
+
 def _make_total(sql: str, value_type: ValueType) -> str:
     """Return SQL that is NULL wherever `sql` raises an error or leaves the type's range."""
+    if SQL_TYPES[value_type.kind] == "BIGINT":
+        return _render_checked_integer(sql)
     check = _RANGE_CHECKS.get(value_type.kind)
     if check is None:
         return f"TRY({sql})"
-    template = "(CASE WHEN " + check + " THEN {0} END)"
+    return _repeat_argument("(CASE WHEN " + check + " THEN {0} END)", f"TRY({sql})")
+
+
+def _repeat_argument(template: str, sql: str) -> str:
     if len(sql) <= _MAX_REPEATED_LENGTH:
-        return template.format(f"TRY({sql})")
-    return f"list_transform([TRY({sql})], lambda _value: {template.format('_value')})[1]"
+        return template.format(sql)
+    return f"list_transform([{sql}], lambda _value: {template.format('_value')})[1]"
 
 
 def _render_cast(sql: str, source: ValueType, target: ValueType) -> str:
@@ -153,7 +182,7 @@ def _render_cast(sql: str, source: ValueType, target: ValueType) -> str:
         return f"(({sql})::DOUBLE / 1e{source.scale})" if source.scale else f"({sql})::DOUBLE"
     if source.kind == "double":
         rounded = f"round({sql} * 1e{target.scale})" if target.kind == "decimal" else sql
-        return f"TRY(({rounded})::BIGINT)"
+        return _render_checked_integer(f"TRY_CAST({rounded} AS BIGINT)")
     if target.scale == source.scale:
         return f"({sql})::BIGINT"
     if target.scale > source.scale:

@@ -1,0 +1,130 @@
+"""Functions that have no table and no kernel, and are evaluated on each row's decoded values."""
+
+import itertools
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arrays import Array, evaluate_operation
+from riverbend.engine.scalars.calls import evaluate_call, evaluate_with_duckdb
+from riverbend.engine.scalars.encodings import (
+    ANY_DOUBLE,
+    ANY_INTEGER,
+    ANY_TEXT,
+    Encoding,
+    get_integer_encoding,
+)
+from riverbend.engine.scalars.operands import (
+    NO_TOKENS,
+    Definition,
+    Operand,
+    RowSource,
+    draw_serial_number,
+)
+from riverbend.engine.scalars.tables import Term, create_reader, get_tokens, to_operand
+from riverbend.model.expressions import (
+    BOOLEAN,
+    MAX_DATE,
+    MIN_DATE,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    walk_expression,
+)
+
+Function = Operation | Call
+# A larger definition is not copied into the expressions that read it.
+_MAX_INLINED_NODE_COUNT = 64
+
+
+def _describe_argument(argument: Expression, term: Term) -> list[Expression]:
+    """Return a new column for term, or else its constants, of which a list has several."""
+    if isinstance(term, Operand) or term.source:
+        return [Column(f"input_{draw_serial_number()}", argument.type)]
+    is_boolean = argument.type == BOOLEAN
+    return [
+        Constant(bool(value) if is_boolean and value is not None else value, argument.type)
+        for value in term.array.to_list()
+    ]
+
+
+def create_evaluator(
+    function: Function, arguments: Sequence[Term]
+) -> Callable[[Sequence[Array]], Array]:
+    """Return a function that maps the values of arguments to those of `function`."""
+    if isinstance(function, Operation):
+        return partial(evaluate_operation, function)
+    inputs = itertools.chain(*map(_describe_argument, function.arguments, arguments))
+    return partial(evaluate_call, replace(function, arguments=tuple(inputs)))
+
+
+def bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
+    """Return function of arguments, which replace its own."""
+    readers, evaluate = list(map(create_reader, arguments)), create_evaluator(function, arguments)
+    return _create_operand(
+        function, arguments, lambda rows: evaluate([read_array(rows) for read_array in readers])
+    )
+
+
+def bind_to_duckdb(function: Function, arguments: Sequence[Term]) -> Operand:
+    """Like bind_to_numpy, for texts. Nested functions are one expression, so none is decoded."""
+    inputs: list[Expression] = []
+    readers: dict[Column, Callable[[RowSource], Array]] = {}
+    for argument, term in zip(function.arguments, arguments, strict=True):
+        if isinstance(term, Operand) and term.definition:
+            inputs.append(term.definition.expression)
+            readers |= term.definition.readers
+            continue
+        inputs += _describe_argument(argument, term)
+        if isinstance(inputs[-1], Column):
+            readers[inputs[-1]] = create_reader(term)
+    expression = replace(function, arguments=tuple(inputs))
+
+    def compute_array(rows: RowSource) -> Array:
+        columns = {column: read_array(rows) for column, read_array in readers.items()}
+        return evaluate_with_duckdb(expression, columns)
+
+    operand = _create_operand(function, arguments, compute_array)
+    if (
+        operand.encoding is ANY_TEXT
+        and len([*walk_expression(expression)]) <= _MAX_INLINED_NODE_COUNT
+    ):
+        operand.definition = Definition(expression, readers)
+    return operand
+
+
+def _create_operand(
+    function: Function, arguments: Sequence[Term], compute_array: Callable[[RowSource], Array]
+) -> Operand:
+    encoding = _choose_result_encoding(function, arguments)
+
+    def compute_codes(rows: RowSource) -> Vector:
+        array = compute_array(rows)
+        kernels.add_peak_bytes(array.values.nbytes)
+        return encoding.encode_vector(array, rows.length)
+
+    operand = Operand(encoding, NO_TOKENS.union(*map(get_tokens, arguments)), compute_codes)
+    operand.compute_array = compute_array
+    return operand
+
+
+def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> Encoding:
+    match function.type.kind:
+        case "boolean":
+            return get_integer_encoding(0, 1, True)
+        case "double":
+            return ANY_DOUBLE
+        case "text":
+            return ANY_TEXT
+        case "date":
+            return get_integer_encoding(MIN_DATE, MAX_DATE, True)
+    if isinstance(function, Operation) and function.operator in ("abs", "integer_divide", "modulo"):
+        limit = to_operand(arguments[-1 if function.operator == "modulo" else 0]).encoding
+        magnitude = min(max(-limit.base, limit.maximum), ANY_INTEGER.maximum)
+        return get_integer_encoding(-magnitude, magnitude, True)
+    return ANY_INTEGER

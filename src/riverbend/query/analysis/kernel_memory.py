@@ -1,0 +1,117 @@
+"""Bounds the memory that the kernels need, which decides between them and DuckDB.
+
+The kernels hold a vector for each expression over all rows of a block, and a block is at least one
+patient. DuckDB evaluates expressions on 2,048 rows at a time, so it executes the widest plans. The
+factors are measured by tests/query/test_sql_memory.py.
+"""
+
+from collections.abc import Sequence
+
+from riverbend.model.expressions import (
+    TEXT,
+    Call,
+    Column,
+    Expression,
+    Operation,
+    get_column_names,
+    walk_expression,
+)
+from riverbend.model.relations import (
+    Filter,
+    Join,
+    Project,
+    Relation,
+    Values,
+    get_inputs,
+    walk_relation,
+)
+from riverbend.query import limits
+from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
+from riverbend.query.analysis.text_lengths import TextLengthCheck
+from riverbend.query.plan import Aggregation
+from riverbend.query.rewriting import list_expressions
+
+_VALUE_BYTES = {"boolean": 1, "date": 4}
+# The row indexes, offsets and permutations of a join, a group, a window or the bound.
+_OPERATOR_BYTES = 24
+_TEXT_OBJECT_BYTES = 80
+_CHARACTER_BYTES = 4
+
+
+class KernelMemory:
+    """The bytes that the kernels may need for the largest patient, and for one stored row."""
+
+    def __init__(
+        self,
+        aggregations: Sequence[Aggregation],
+        cardinalities: CardinalityAnalysis,
+        texts: TextLengthCheck,
+    ) -> None:
+        self._cardinalities = cardinalities
+        self._texts = texts
+        steps = list(map(self._list_steps, aggregations))
+        self.patient_bytes = max(sum(count * size for count, size in item) for item in steps)
+        self.row_bytes = max(sum(size for _, size in item) for item in steps)
+
+    def find_duckdb_reason(self) -> str | None:
+        """Return why DuckDB executes the plan, or None if the kernels do."""
+        if self.patient_bytes <= limits.MAX_PATIENT_BYTES:
+            return None
+        return (
+            f"its intermediate values could take {self.patient_bytes / 2**30:.1f} GiB for one "
+            f"patient, and the limit of the kernels is {limits.MAX_PATIENT_BYTES / 2**30:g} GiB"
+        )
+
+    def _list_steps(self, aggregation: Aggregation) -> list[tuple[int, int]]:
+        """Return the row count and the bytes per row of everything that is computed."""
+        parts = [(aggregation, self._count_rows(aggregation.input))]
+        relations = [
+            item for item in walk_relation(aggregation.input) if not isinstance(item, Values)
+        ]
+        steps, text_calls = [], []
+        for part, row_count in (
+            *parts,
+            *((item, self._count_held_rows(item)) for item in relations),
+        ):
+            nodes = {node for item in list_expressions(part) for node in walk_expression(item)}
+            vectors = [node for node in nodes if get_column_names(node)]
+            byte_count = sum(_VALUE_BYTES.get(node.type.kind, 8) for node in vectors)
+            steps.append(
+                (row_count, byte_count + _OPERATOR_BYTES * (not isinstance(part, Filter | Project)))
+            )
+            text_calls += [
+                (row_count, node)
+                for node in vectors
+                if isinstance(node, Call) and node.type == TEXT
+            ]
+        # If every text is a function of one stored text, they are all tables over dictionaries.
+        has_only_tables = all(_reads_one_text(call) for _, call in text_calls)
+        for row_count, call in text_calls:
+            byte_count = _TEXT_OBJECT_BYTES + _CHARACTER_BYTES * self._measure_text(call)
+            steps.append(
+                (limits.MAX_PATIENT_ROW_COUNT if has_only_tables else row_count, byte_count)
+            )
+        return steps
+
+    def _count_rows(self, relation: Relation) -> int:
+        bound = evaluate_bound(
+            self._cardinalities.count_rows(relation), limits.MAX_PATIENT_ROW_COUNT
+        )
+        return min(bound, limits.MAX_PATIENT_RELATION_ROWS)
+
+    def _count_held_rows(self, relation: Relation) -> int:
+        counts = list(map(self._count_rows, get_inputs(relation)))
+        if isinstance(relation, Join):
+            counts.append(min(counts[0] * counts[1], limits.MAX_LISTED_PAIRS))
+        return max([self._count_rows(relation), *counts])
+
+    def _measure_text(self, expression: Expression) -> int:
+        if expression.type != TEXT:
+            return 0
+        arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
+        return int(self._texts.bound_length(expression, list(map(self._measure_text, arguments))))
+
+
+def _reads_one_text(call: Call) -> bool:
+    columns = {node for node in walk_expression(call) if isinstance(node, Column)}
+    return [column.type for column in columns] == [TEXT]

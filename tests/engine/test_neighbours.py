@@ -1,0 +1,156 @@
+"""One patient changes her own contribution, and no error, executor or method of computation."""
+
+import collections
+import functools
+import itertools
+
+import numpy as np
+import pytest
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine import executor
+from riverbend.engine.operators import ranges
+from riverbend.engine.reference import executor as reference
+from riverbend.engine.scalars.encodings import ANY_TEXT
+from riverbend.system.errors import InvalidRequestError
+from tests.engine.neighbours import check_seed
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql
+
+ROWS = generate_rows(0, patient_count=60)
+RARE_PATIENT = ROWS[0] | {"patient_id": 10**6, "diagnosis_code": "A81.0", "procedure_code": "A81.0"}
+CODE_DOMAIN = {"code": {"type": "text", "values": ["A81.0"]}}
+BY_PATIENT = "FROM visits GROUP BY patient_id"
+OTHER_VISITS = "FROM visits b WHERE b.patient_id = a.patient_id"
+
+
+@pytest.fixture(scope="module")
+def snapshots(tmp_path_factory):
+    datasets = (ROWS, [*ROWS, RARE_PATIENT])
+    return [write_rows(rows, tmp_path_factory.mktemp("neighbours")) for rows in datasets]
+
+
+def execute_checked(plan, snapshot, parameters=None):
+    """Return the first component, after comparing all with DuckDB's."""
+    assert plan.duckdb_reason is None
+    values = executor.prepare_statistic(plan, snapshot).execute(parameters or {})
+    np.testing.assert_array_equal(
+        values, reference.prepare_statistic(plan, snapshot).execute(parameters or {})
+    )
+    return values[0]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_generated_neighbours(seed, tmp_path):
+    outcomes = list(check_seed(seed, tmp_path, statistic_count=10))
+    assert [description for _, description in outcomes if description] == []
+    assert ("nonzero", "") in outcomes
+
+
+def test_the_sign_of_zero_does_not_depend_on_the_dictionary(snapshots):
+    plan = compile_sql(
+        f"""SELECT count(*) FROM (SELECT max(round(CASE WHEN diagnosis_code = $code THEN -1
+          WHEN diagnosis_code >= 'B' THEN 1 END / 10)) AS score {BY_PATIENT})
+        WHERE score::VARCHAR = '0.0'""",
+        parameters=CODE_DOMAIN,
+    )
+    expected = len({row["patient_id"] for row in ROWS if row["diagnosis_code"] >= "B"})
+    counts = [execute_checked(plan, snapshot, {"code": "A81.0"}) for snapshot in snapshots]
+    assert counts == [expected, expected + 1]
+
+
+@pytest.mark.parametrize("operator", ["LIKE", "NOT ILIKE"])
+def test_a_pattern_that_ends_with_its_escape_is_refused(operator, snapshots):
+    def compile_pattern(pattern):
+        sql = f"SELECT count(*) FROM visits WHERE diagnosis_code {operator} $pattern ESCAPE '\\'"
+        return compile_sql(sql, parameters={"pattern": {"type": "text", "values": ["E%", pattern]}})
+
+    with pytest.raises(InvalidRequestError, match="ends with its escape character"):
+        compile_pattern("A81.0\\")
+    count = execute_checked(compile_pattern("A81.0\\\\"), snapshots[1], {"pattern": "A81.0\\\\"})
+    assert (count == 0) == (operator == "LIKE")
+
+
+def test_a_column_without_any_text_is_null(tmp_path):
+    rows = [row | {"procedure_code": None} for row in ROWS]
+    plan = compile_sql(
+        f"SELECT count(*) FROM visits a WHERE EXISTS ({OTHER_VISITS} "
+        "AND a.procedure_code >= b.procedure_code)"
+    )
+    assert execute_checked(plan, write_rows(rows, tmp_path)) == 0
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "visits WHERE diagnosis_code = $code",
+        "visits WHERE procedure_code = $code",
+        "visits WHERE diagnosis_code IN ('I10', $code)",
+        "visits WHERE diagnosis_code LIKE 'A81%' AND diagnosis_code <> $code",
+        f"(SELECT mode(diagnosis_code) AS m {BY_PATIENT}) WHERE m = $code",
+        f"(SELECT sum((diagnosis_code = $code)::INT * age) AS s {BY_PATIENT}) WHERE s > 0",
+        "visits JOIN (VALUES ('A', 1), ($code, 2)) t(p, n) ON starts_with(diagnosis_code, p)",
+    ],
+)
+def test_the_kernels_read_as_much_without_a_rare_code(source, snapshots, monkeypatch):
+    plan = compile_sql(f"SELECT count(*) FROM {source}", parameters=CODE_DOMAIN)
+    byte_counts = collections.Counter()
+
+    def count_bytes(name, kernel, *arguments):
+        byte_counts[name] += sign * sum(
+            item.length * item.bit_width // 8
+            for item in arguments
+            if isinstance(item, kernels.Vector)
+        )
+        return kernel(*arguments)
+
+    for name, kernel in vars(kernels).items():
+        if name.endswith(("_values", "_vector", "_runs", "_bits")) or name.startswith("match_"):
+            monkeypatch.setattr(kernels, name, functools.partial(count_bytes, name, kernel))
+    for snapshot, sign in zip(snapshots, (1, -1), strict=True):  # noqa: B007
+        executor.prepare_statistic(plan, snapshot).execute({"code": "A81.0"})
+    assert max(map(abs, byte_counts.values())) < len(ROWS) / 4, byte_counts
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "visits WHERE total_cost::VARCHAR LIKE '%7'",
+        f"(SELECT min(total_cost::VARCHAR) AS m {BY_PATIENT}) WHERE m < '3'",
+        "(SELECT patient_id, sex FROM visits "
+        "UNION SELECT patient_id, total_cost::VARCHAR FROM visits)",
+        "visits WHERE (-9223372036854775807 - length_of_stay) IS NULL",
+        "visits WHERE (length_of_stay * -9223372036854775808e0)::BIGINT IS NULL",
+        f"(SELECT sum((age - 50) * {10**17}) AS s {BY_PATIENT}) WHERE s IS NULL OR s % 7 = 1",
+        *(
+            f"""(FROM visits QUALIFY count(*) OVER (PARTITION BY patient_id
+              ORDER BY (systolic_bp - 150) * 61489146912365172 + age % 15 - 7 {order}
+              RANGE BETWEEN {frame}) % 3 = 1)"""
+            for order, frame in itertools.product(
+                ["", "NULLS FIRST", "DESC"],
+                ["1000000 PRECEDING AND 7 FOLLOWING", "1 FOLLOWING AND 9 FOLLOWING"],
+            )
+        ),
+    ],
+)
+def test_the_kernels_have_no_limit_on_values(source, snapshots):
+    assert execute_checked(compile_sql(f"SELECT count(*) FROM {source}"), snapshots[0]) > 0
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "visits a JOIN visits b USING (patient_id) WHERE a.age * b.age % 5 = 1",
+        f"visits a WHERE (SELECT sum(a.age * b.age) {OTHER_VISITS} AND a.hba1c <> b.hba1c) % 2 = 1",
+    ],
+)
+def test_the_pairs_of_one_patient_are_tested_in_slices(source, snapshots, monkeypatch):
+    monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 30)
+    assert execute_checked(compile_sql(f"SELECT count(*) FROM {source}"), snapshots[0]) > 0
+
+
+def test_computed_texts_are_renumbered_when_their_codes_run_out(snapshots, monkeypatch):
+    monkeypatch.setattr(ANY_TEXT, "count", 2000)
+    plan = compile_sql("""SELECT count(*) FROM (SELECT patient_id, total_cost::VARCHAR FROM visits
+        UNION SELECT patient_id, '5' || (total_cost * age)::VARCHAR FROM visits)""")
+    assert execute_checked(plan, snapshots[0]) > 0
