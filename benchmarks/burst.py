@@ -7,7 +7,7 @@ from pathlib import Path
 
 from benchmarks import options
 from benchmarks.deployment import run_cluster
-from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan
+from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan, plan_fault
 from benchmarks.measurement import print_result, summarize_bursts
 from benchmarks.series import check_bursts, run_bursts
 
@@ -36,8 +36,7 @@ def _build_fault_plan(arguments: argparse.Namespace) -> FaultPlan | None:
     if not arguments.fault:
         return None
     offset_seconds = arguments.window / 2 if arguments.fault_at is None else arguments.fault_at
-    duration_seconds = arguments.fault_duration or DEFAULT_DURATION_SECONDS.get(arguments.fault, 0)
-    return FaultPlan(arguments.fault, offset_seconds, duration_seconds)
+    return plan_fault(arguments.fault, offset_seconds, arguments.fault_duration)
 
 
 def main(argument_list: Sequence[str] | None = None) -> int:

@@ -1,4 +1,4 @@
-"""Faults that hit a local cluster in the middle of a burst."""
+"""Faults in the middle of a burst. Each machine applies a fault to its own nodes."""
 
 import collections
 import contextlib
@@ -19,7 +19,14 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults.disk_faults import FaultyDisk, compile_library
 
 _OUTAGE_SECONDS = {"pause-hospital": 180.0, "power-loss": 2.0}
-DEFAULT_DURATION_SECONDS = _OUTAGE_SECONDS | {"pause-worker": 5.0, "slow-replica": 5.0}
+_PAUSE_KINDS = ("pause-owner-leader", "pause-hub-leader", "silent-hub-machine", "pause-hospital")
+DEFAULT_DURATION_SECONDS = {
+    **dict.fromkeys((*_PAUSE_KINDS, "pause-worker", "slow-replica"), 5.0),
+    "restart-hospital": 1.0,
+    **_OUTAGE_SECONDS,
+}
+# A silent hub machine is gone from this long before the burst.
+_SILENCE_LEAD_SECONDS = 2.0
 FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", *DEFAULT_DURATION_SECONDS)
 # A slow replica's processes run for the first duration, and are then paused for the second.
 _SLOW_RUN_SECONDS, _SLOW_PAUSE_SECONDS = 0.002, 0.018
@@ -43,23 +50,39 @@ class FaultPlan(msgspec.Struct, frozen=True):
     duration_seconds: float
 
 
-class Fault:
-    """One fault, aimed at the hub or at the hospital that most of the runs read."""
+def plan_fault(
+    kind: str, offset_seconds: float, duration_seconds: float | None = None
+) -> FaultPlan:
+    """Return the plan of a fault, with its default duration unless one is given."""
+    if kind == "silent-hub-machine":
+        offset_seconds = -_SILENCE_LEAD_SECONDS
+    return FaultPlan(
+        kind, offset_seconds, duration_seconds or DEFAULT_DURATION_SECONDS.get(kind, 0)
+    )
 
-    def __init__(self, cluster: LocalCluster, plan: FaultPlan, runs: Sequence[PlannedRun]) -> None:
+
+def find_busiest_hospital(runs: Sequence[PlannedRun]) -> str:
+    """Return the hospital that most of the runs read."""
+    counts = collections.Counter(dataset for run in runs for dataset in run.datasets)
+    return get_owner(counts.most_common(1)[0][0])
+
+
+class Fault:
+    """One fault, aimed at the hub or at hospital. node_names are its targets on this machine."""
+
+    def __init__(self, cluster: LocalCluster, plan: FaultPlan, hospital: str) -> None:
         self._cluster = cluster
         self.plan = plan
-        counts = collections.Counter(dataset for run in runs for dataset in run.datasets)
-        busiest_hospital = get_owner(counts.most_common(1)[0][0])
-        group = HUB_GROUP if plan.kind == "kill-hub-leader" else busiest_hospital
-        # The hospital that runs may exclude. The loss of a leader excuses none.
+        group = HUB_GROUP if "hub" in plan.kind else hospital
+        # The hospital that runs may exclude. No other fault excuses one.
         self.unhealthy_hospital = group if plan.kind in _OUTAGE_SECONDS else None
-        if self.unhealthy_hospital:
-            self.node_names = cluster.get_node_names(group)
-        else:
-            self.node_names = [cluster.find_leader(group).name]
-        if plan.kind == "slow-replica":
-            self.node_names = [min({*cluster.get_node_names(group)} - {*self.node_names})]
+        names = cluster.get_node_names(group)
+        is_whole_group = plan.kind in (*_OUTAGE_SECONDS, "restart-hospital")
+        if not is_whole_group and any(map(cluster.get_pid, names)):
+            leader = cluster.find_leader(group, are_local=False).name
+            is_follower = plan.kind in ("slow-replica", "silent-hub-machine")
+            names = [min({*names} - {leader}) if is_follower else leader]
+        self.node_names = list(filter(cluster.get_pid, names))
         self._disks = self._record_writes() if plan.kind == "power-loss" else []
         self._pids = [pid for name in self.node_names if (pid := cluster.get_pid(name))]
 
@@ -70,7 +93,7 @@ class Fault:
         """
         time.sleep(max(0, start_time + self.plan.offset_seconds - time.time()))
         processes = sample_processes(self._cluster, self.node_names)
-        if self.plan.kind == "pause-hospital":
+        if self.plan.kind in _PAUSE_KINDS:
             self._signal_nodes(signal.SIGSTOP)
             try:
                 time.sleep(self.plan.duration_seconds)
@@ -97,9 +120,9 @@ class Fault:
         return processes
 
     def restore_cluster(self) -> None:
-        """Start what is down, and wait until every node is healthy."""
+        """Start what is down, and wait until the fault's nodes are healthy."""
         self._start_nodes()
-        self._cluster.wait_until_ready()
+        self._cluster.wait_until_ready(self.node_names)
 
     def _record_writes(self) -> list[FaultyDisk]:
         """Restart the nodes with a library that logs their unsynced writes."""

@@ -12,7 +12,7 @@ import msgspec
 
 from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import get_row_counts
-from benchmarks.faults import Fault, FaultPlan
+from benchmarks.faults import Fault, FaultPlan, find_busiest_hospital
 from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
@@ -85,12 +85,13 @@ def measure_burst(
     shard = barrier.shard if barrier else ALL_RESEARCHERS
     marks = asyncio.run(renew_budgets(cluster, runs))
     generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
-    fault = fault_plan and Fault(cluster, fault_plan, runs)
+    fault = fault_plan and Fault(cluster, fault_plan, find_busiest_hospital(runs))
     before = sample_processes(cluster)
     ready_at = barrier.wait_for_shards() if barrier else time.time()
     if start_time and start_time < ready_at:
         raise TimeoutError(f"the burst was ready {ready_at - start_time:.1f} s after --start-at")
-    start_time = start_time or ready_at + _START_DELAY_SECONDS
+    lead_seconds = max(-fault_plan.offset_seconds, 0) if fault_plan else 0
+    start_time = start_time or ready_at + lead_seconds + _START_DELAY_SECONDS
     generator.start_runs(start_time)
     faulted_processes = fault.inject_fault(start_time) if fault else {}
     if run_other_traffic:

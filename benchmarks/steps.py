@@ -4,6 +4,7 @@
 2. generate, and then `riverbend cluster start DIRECTORY NODE`, on each node's machine.
 3. publish, on one machine of each hospital.
 4. load, on the researchers' machine. It first integrates the requests, as setup does.
+   For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
 5. check, on one machine of each hospital. usage may be called there at any time.
 
 setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
@@ -12,6 +13,7 @@ setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
 import argparse
 import asyncio
 import sys
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -26,6 +28,7 @@ from benchmarks.deployment import (
     get_row_counts,
     install_snapshots,
 )
+from benchmarks.faults import FAULT_KINDS, Fault, plan_fault
 from benchmarks.machine import (
     describe_cpu,
     describe_hardware,
@@ -40,7 +43,13 @@ from benchmarks.workload import Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.configuration import parse_member
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.documents import get_owner
+from riverbend.system.configuration import HUB_GROUP, Member
+
+_FIRST_PORT = 7400
+# Each machine finds out this long before a fault whether it is the target.
+_FAULT_PREPARATION_SECONDS = 1.0
 
 
 def prepare_data(arguments: argparse.Namespace) -> int:
@@ -52,16 +61,33 @@ def prepare_data(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def assign_hosts(settings: ClusterSettings, hosts: Sequence[str]) -> dict[str, Member]:
+    """Give the first hosts to the hub, and the others in turn to hospitals, the largest first."""
+    row_counts = dict(zip(settings.get_hospital_names(), settings.row_counts, strict=True))
+    groups = settings.get_node_groups()
+    hub_names = [name for name in groups if groups[name] == HUB_GROUP]
+    if len(hosts) <= len(hub_names):
+        sys.exit(f"--hosts needs over {len(hub_names)} hosts, since each hub node takes one")
+    addresses = {name: f"{hosts[index]}:{_FIRST_PORT}" for index, name in enumerate(hub_names)}
+    hosts = hosts[len(hub_names) :]
+    names = sorted(groups.keys() - hub_names, key=lambda name: (-row_counts[groups[name]], name))
+    for index, name in enumerate(names):
+        round_number, host_index = divmod(index, len(hosts))
+        addresses[name] = f"{hosts[host_index]}:{_FIRST_PORT + 2 * round_number}"
+    return {name: parse_member(f"{name}={address}") for name, address in addresses.items()}
+
+
 def provision_cluster(arguments: argparse.Namespace) -> int:
-    """Write keys, configurations and profiles, and print each node with its row count."""
+    """Write keys, configurations and profiles, and print each node's row count and address."""
     settings, members = options.build_settings(arguments), None
-    if arguments.members:
-        lines = arguments.members.read_text().split()
-        members = {member.name: member for member in map(parse_member, lines)}
+    if arguments.hosts:
+        members = assign_hosts(settings, arguments.hosts)
     cluster = LocalCluster.provision(arguments.directory, settings, members=members)
     row_counts = {get_owner(name): count for name, count in get_row_counts(cluster).items()}
     for name, group in settings.get_node_groups().items():
-        print(name, row_counts.get(group, 0))
+        print(
+            name, row_counts.get(group, 0), cluster.load_node_config(name).get_own_member().address
+        )
     return 0
 
 
@@ -100,6 +126,30 @@ def submit_load(arguments: argparse.Namespace) -> int:
     records = run_bursts(LocalCluster(arguments.directory), arguments, barrier=barrier)
     problems = [problem for record in records for problem in record.list_problems()]
     return print_result(summarize_bursts(records), problems)
+
+
+def inject_faults(arguments: argparse.Namespace) -> int:
+    """Apply this machine's part of one fault per burst, to the hub or the largest hospital."""
+    if len(arguments.faults) != len(arguments.start_at):
+        sys.exit("--faults and --start-at must have equally many values")
+    cluster = LocalCluster(arguments.directory)
+    row_counts = get_row_counts(cluster)
+    hospital = get_owner(max(row_counts, key=row_counts.__getitem__))
+    for kind, start_time in zip(arguments.faults, arguments.start_at, strict=True):
+        if kind == "none":
+            continue
+        plan = plan_fault(kind, arguments.fault_at)
+        delay_seconds = start_time + min(plan.offset_seconds, 0) - time.time()
+        if delay_seconds < _FAULT_PREPARATION_SECONDS:
+            sys.exit(f"too late for {kind} at {start_time}")
+        time.sleep(delay_seconds - _FAULT_PREPARATION_SECONDS)
+        fault = Fault(cluster, plan, hospital)
+        if fault.node_names:
+            print(f"{kind}: {', '.join(fault.node_names)} in the burst at {start_time:.2f}")
+            fault.inject_fault(start_time)
+            time.sleep(max(0, start_time + arguments.restore_at - time.time()))
+            fault.restore_cluster()
+    return 0
 
 
 def check_ledgers(arguments: argparse.Namespace) -> int:
@@ -145,6 +195,7 @@ def _build_parser() -> argparse.ArgumentParser:
         "publish": publish_data,
         "setup": set_up_requests,
         "load": submit_load,
+        "faults": inject_faults,
         "check": check_ledgers,
         "usage": print_usage,
     }.items():
@@ -161,7 +212,10 @@ def _build_parser() -> argparse.ArgumentParser:
         help="also copy them into DuckDB's own storage",
     )
     commands["provision"].add_argument(
-        "--members", type=Path, help="a file with a line NODE=HOST:PORT for every node"
+        "--hosts",
+        nargs="+",
+        metavar="HOST",
+        help="the hub's machines, then the hospitals', largest first; too few are shared",
     )
     options.add_data_option(commands["generate"])
     options.add_statistics_option(commands["setup"])
@@ -178,6 +232,11 @@ def _build_parser() -> argparse.ArgumentParser:
     commands["load"].add_argument(
         "--barrier", metavar="HOST:PORT", help="where shard 0 listens, to start all shards at once"
     )
+    add_fault_option = commands["faults"].add_argument
+    add_fault_option("--faults", nargs="+", required=True, choices=("none", *FAULT_KINDS))
+    add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
+    add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
+    add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
     return parser

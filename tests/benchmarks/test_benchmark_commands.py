@@ -5,16 +5,19 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from benchmarks import steps
 from benchmarks.deployment import connect_data_owner, find_snapshots
 from benchmarks.values import check_values
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.provisioning import ClusterSettings
 
 SIZES = "--rows 6000 --hospitals 2 --researchers 12"
 TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"
@@ -71,6 +74,23 @@ def test_shards_divide_a_burst(directory, tmp_path):
     assert len({re.search(r"at Unix time \S+", output)[0] for output in outputs}) == 1
 
 
+def test_scheduled_fault_restarts_the_largest_hospital(directory):
+    cluster = LocalCluster(directory)
+    pids = {name: cluster.get_pid(name) for name in cluster.get_node_names()}
+    schedule = f"--faults none restart-hospital --start-at 0 {time.time() + 4} --restore-at 0"
+    assert steps.main(f"faults {directory} {schedule}".split()) == 0
+    _, hospital = max(zip(cluster.settings.row_counts, cluster.hospitals, strict=True))
+    restarted = [name for name, pid in pids.items() if cluster.get_pid(name) not in (pid, None)]
+    assert restarted == cluster.get_node_names(hospital)
+
+
+def test_hosts_go_to_the_hub_and_then_to_the_largest_hospitals():
+    settings = ClusterSettings(hospital_count=2, row_counts=[10, 20])
+    members = steps.assign_hosts(settings, "abcdefg")
+    addresses = [members[name].address for name in settings.get_node_groups()]
+    assert " ".join(addresses) == "a:7400 b:7400 c:7400 g:7400 d:7402 e:7402 d:7400 e:7400 f:7400"
+
+
 def test_wrong_value_is_found(directory):
     cluster = LocalCluster(directory)
 
@@ -91,6 +111,7 @@ def test_wrong_value_is_found(directory):
         ("--check sample --sample-size 0", "checked 0 of 20 partials"),
         ("--check none --fault kill-hub-leader", "10 complete"),
         ("--check none --fault kill-owner-leader", "10 complete"),
+        ("--check none --fault silent-hub-machine", "10 complete"),
         ("--check none --fault power-loss", "10 complete"),
         ("--check none --fault pause-hospital --fault-duration 7 --deadline 5", "runs excluded"),
     ],

@@ -183,11 +183,11 @@ class LocalCluster:
         """Ask the named nodes, by default all, for their role."""
         return self._describe_nodes(self._load_configs(names), are_local=True)
 
-    def find_leader(self, group: str) -> ClusterNode:
+    def find_leader(self, group: str, are_local: bool = True) -> ClusterNode:
         """Wait until exactly one node of group reports that it leads, and return it."""
         deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            nodes = self.get_status(self.get_node_names(group))
+            nodes = self._describe_nodes(self._load_configs(self.get_node_names(group)), are_local)
             leaders = [node for node in nodes if node.role == "leader"]
             if len(leaders) == 1:
                 return leaders[0]
