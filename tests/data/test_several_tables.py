@@ -1,11 +1,14 @@
 import datetime
 import random
+import shutil
 
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from riverbend.deploy.local.data import create_snapshots, list_data_files
+from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches
 from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
@@ -161,6 +164,31 @@ def test_directory_import_finds_each_table(tmp_path, schema, export):
     assert report.snapshot_id == write_tables(tables, schema, tmp_path)
     assert report.table_row_counts == {name: len(table) for name, table in tables.items()}
     assert report.notes == [f"{export}: the schema has no table for 'visit_detail.csv'"]
+
+
+def test_schema_of_one_table_takes_the_entry_of_its_name(tmp_path, schema, export):
+    report = import_files([export], schema.get_table("drug"), tmp_path)
+    assert report.row_count == len(draw_tables()["drug"])
+
+
+def test_local_cluster_imports_a_directory_per_hospital(tmp_path, schema, export):
+    names, data_directory = ["hospital-01", "hospital-02", "hospital-03"], tmp_path / "data"
+    for index, name in enumerate(names):
+        shutil.copytree(export, data_directory / name)
+        rows = "".join(f"{person},1950\n" for person in range(index + 1))
+        (data_directory / name / "PERSON.csv").write_text("id,birth_year\n" + rows)
+    (data_directory / "sites.csv").write_text("name\n")
+    settings = ClusterSettings(
+        hospital_count=3, schema=schema, data_files=list_data_files(data_directory, True)
+    )
+    directories = {name: tmp_path / name for name in names}
+    snapshot_ids = create_snapshots(settings, directories, lambda *progress: None)
+    snapshots = [open_snapshot(directories[name] / snapshot_ids[name]) for name in names]
+    assert [snapshot.get_table("person").row_count for snapshot in snapshots] == [1, 2, 3]
+    (data_directory / names[1] / "PERSON.csv").write_text("id,birth_year\n1,1850\n")
+    with pytest.raises(InvalidRequestError, match=r"hospital-02/PERSON.csv, line 2"):
+        create_snapshots(settings, directories, lambda *progress: None)
+    assert not list(tmp_path.glob("*/.staging-*"))
 
 
 def test_mapping_has_shared_options_and_those_of_a_table(tmp_path, schema, export):

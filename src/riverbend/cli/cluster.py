@@ -71,6 +71,8 @@ def start_cluster(
     """Create a cluster or restart an existing one, and wait until it is ready."""
     if mapping_name and not from_files:
         raise InvalidRequestError("--mapping requires --from-files")
+    loaded_schema = load_schema(schema) if schema else None
+    has_several_tables = bool(loaded_schema and loaded_schema.tables)
     options = {
         "hospital_count": hospitals,
         "replica_count": replicas,
@@ -79,9 +81,9 @@ def start_cluster(
         "budget": budget,
         "seed": seed,
         "total_rows": rows,
-        "data_files": list_data_files(from_files) if from_files else None,
+        "data_files": list_data_files(from_files, has_several_tables) if from_files else None,
         "mapping_path": find_mapping_file(mapping_name) if mapping_name else None,
-        "schema": load_schema(schema) if schema else None,
+        "schema": loaded_schema,
     }
     fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
     if LocalCluster.exists(directory):

@@ -76,11 +76,16 @@ class DateParser:
     def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
         """Refuse UTC timestamps that all have one time of day, or two with daylight saving time."""
         is_utc = match_texts(texts, _UTC_PATTERN)
-        if not is_utc.true_count or self._evidence.find_reading("times", _list_time_kinds, texts):
+        if not is_utc.true_count or _list_time_kinds(texts):
+            return texts
+        is_shifted = pc.and_(is_utc, pc.not_equal(_parse_utc_minutes(texts), 0)).fill_null(False)
+        if not is_shifted.true_count or self._evidence.find_reading(
+            "times", _list_time_kinds, texts
+        ):
             return texts
         return problems.reject_texts(
             texts,
-            pc.and_(is_utc, pc.not_equal(_parse_utc_minutes(texts), 0)).fill_null(False),
+            is_shifted,
             "may be a local midnight stored as UTC, since the column has no other times of day; "
             "set time_zone to the hospital's, such as Europe/Berlin, or to UTC",
             is_ambiguous=True,

@@ -38,8 +38,9 @@ def list_table_files(
         for table in schema.list_tables()
     }
     others = [entry for entry in entries if _get_table_name(entry) not in matches]
-    # Beside visits.csv, any other file may be a further part of the only table.
-    if not schema.tables:
+    named_entries = [entry for entry in entries if entry.name.lower().startswith(schema.table)]
+    has_own_entry = is_export and len(named_entries) == 1 and matches.get(schema.table)
+    if not (schema.tables or has_own_entry):
         return {schema.table: _list_data_files(paths)}, []
     for name, table_entries in matches.items():
         if not table_entries:

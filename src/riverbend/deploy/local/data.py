@@ -20,22 +20,28 @@ _DATA_SUFFIXES = {".csv", ".tsv", ".parquet"}
 _ESTIMATED_BYTES_PER_ROW = 50
 
 
-def list_data_files(directory: Path) -> list[str]:
-    """Return the CSV and Parquet files and the subdirectories in directory, in name order."""
+def list_data_files(directory: Path, has_several_tables: bool = False) -> list[str]:
+    """Return directory's CSV and Parquet files, and subdirectories of them, in name order."""
     from riverbend.importing.files import list_directory
 
     if not directory.is_dir():
         raise InvalidRequestError(f"{directory} is not a directory with one file per hospital")
-    entries = list_directory(directory)
-    paths = [entry for entry in entries if entry.is_dir() or _is_data_file(entry)]
+    entries = [
+        entry for entry in list_directory(directory) if entry.is_dir() or not has_several_tables
+    ]
+    paths = [entry for entry in entries if any(map(_is_data_file, _list_files(entry)))]
     if not paths:
-        raise InvalidRequestError(f"{directory} contains no .csv, .tsv or .parquet file")
+        location = " in a subdirectory, and needs one per hospital" if has_several_tables else ""
+        raise InvalidRequestError(f"{directory} contains no .csv, .tsv or .parquet file{location}")
     return [str(path.absolute()) for path in paths]
 
 
+def _list_files(path: Path) -> list[Path]:
+    return [entry for entry in (path, *path.rglob("*")) if entry.is_file()]
+
+
 def _count_bytes(path: str) -> int:
-    entries = Path(path), *Path(path).rglob("*")
-    return sum(entry.stat().st_size for entry in entries if entry.is_file())
+    return sum(file.stat().st_size for file in _list_files(Path(path)))
 
 
 def _is_data_file(path: Path) -> bool:
