@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import pytest
 
+from riverbend.aggregator.cutoffs import VERSION_1_NOTICE
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.deploy.addresses import choose_addresses
@@ -82,6 +83,8 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         assert list(directory.glob("data/*/consensus/damaged")) == []
         request = rika.get_request(expected["request_id"])
         assert (request.state, request.run_count) == ("integrated", 1)
+        assert rika.submit_request(fixture.REQUEST).id == request.id
+        assert rika.submit_request(fixture.REQUEST | {"revision": 1}).state == "pending"
         stored_result = rika.wait_for_result(expected["run_id"])
         assert stored_result.rows == expected["rows"]
         assert data_owner.get_budget(DATASET, expected["year"]).spent == epsilon
@@ -92,6 +95,9 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         result = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
         assert (result.state, result.rows) == ("complete", expected["rows"])
         assert sum(row["visit_count"] for row in result.rows) == fixture.ROW_COUNT
+        is_version_1 = request.document.draft.statistic.is_version_1
+        assert len(result.partials["hospital-01"]) == len(debit.partial)
+        assert (result.cutoff_notices == [VERSION_1_NOTICE]) == is_version_1
         wait_until(lambda: not data_owner.get_budget(DATASET).held)
         export_ledger(data_owner, directory / "continued.jsonl")
     report = verify_export(directory / "continued.jsonl", directory / "authority" / "ca.pem")

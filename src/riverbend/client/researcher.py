@@ -1,6 +1,7 @@
 """A researcher's calls: requests, runs and results."""
 
 import asyncio
+import contextlib
 import functools
 import numbers
 import time
@@ -12,6 +13,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from msgspec.structs import replace
 
 from riverbend.aggregator.combiner import Combiner
 from riverbend.aggregator.verification import check_partial_signers, generate_idempotency_key
@@ -33,6 +35,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
+    NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
@@ -135,7 +138,13 @@ class ResearcherClient(BaseClient):
     async def submit_request(self, source: RequestSource) -> models.Request:
         """Submit a request file or dict. The same document again returns the same request."""
         self._require_role("submit requests", "researcher")
-        document = self._build_request(*await self._load_draft(source))
+        draft, schemas = await self._load_draft(source)
+        document = self._build_request(draft, schemas)
+        # Release 0.1 made another document of the same file, and its outcome still stands.
+        with contextlib.suppress(InvalidRequestError, NotFoundError):
+            statistic = replace(draft.statistic, version=msgspec.UNSET)
+            earlier = self._build_request(replace(draft, statistic=statistic), schemas)
+            return await self.get_request(documents.compute_request_id(encode(earlier)))
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
         return await self.get_request(documents.compute_request_id(signed.payload))
