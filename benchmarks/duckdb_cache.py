@@ -17,8 +17,6 @@ def create_cache_file(snapshot: Snapshot) -> Path:
 
     path = get_cache_path(snapshot)
     partial_path = path.with_name(path.name + ".partial")
-    names = tuple(column.name for column in snapshot.schema.columns)
-    rows_sql = render_stored_rows(snapshot.schema, names)
     directory_descriptor = os.open(snapshot.directory, os.O_RDONLY)
     try:
         fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
@@ -27,10 +25,13 @@ def create_cache_file(snapshot: Snapshot) -> Path:
         for stale_path in (partial_path, Path(f"{partial_path}.wal")):
             stale_path.unlink(missing_ok=True)
         with duckdb.connect(partial_path, config={"threads": 1, "memory_limit": "1GB"}) as database:
-            for index, batch in enumerate(snapshot.read_batches()):
-                database.register("batch", batch)
-                command = "INSERT INTO stored_rows" if index else "CREATE TABLE stored_rows AS"
-                database.execute(f"{command} {rows_sql}")
+            for table_index, table in enumerate(snapshot.schema.list_tables()):
+                rows_sql = render_stored_rows(table, [column.name for column in table.columns])
+                name = f"stored_rows_{table_index}"
+                for index, batch in enumerate(snapshot.get_table(table.table).read_batches()):
+                    database.register("batch", batch)
+                    command = f"INSERT INTO {name}" if index else f"CREATE TABLE {name} AS"
+                    database.execute(f"{command} {rows_sql}")
         partial_path.chmod(0o600)
         return partial_path.rename(path)
     finally:

@@ -67,6 +67,8 @@ class Table(NamedTuple):
 
 
 class QueryGenerator(ExpressionGenerator):
+    schema = load_default_schema()
+
     def __init__(self, seed, is_portable):
         super().__init__(seed, is_portable)
         self.tables = [Table("visits", VISIT_COLUMNS)]
@@ -335,16 +337,16 @@ class QueryGenerator(ExpressionGenerator):
         )
 
 
-def generate_case(seed, is_portable=False):
-    """Return an accepted statistic over the default schema, and values for its parameters."""
+def generate_case(seed, is_portable=False, generator_type=QueryGenerator):
+    """Return an accepted statistic over the generator's schema, and values for its parameters."""
     for attempt in itertools.count():
-        generator = QueryGenerator(f"{seed}/{attempt}", is_portable)
+        generator = generator_type(f"{seed}/{attempt}", is_portable)
         sql = generator.generate_sql()
         domains = {name: item for name, item in PARAMETER_DOMAINS.items() if f"${name}" in sql}
         sections = {"parameters": domains, "bounds": generator.bounds, "keys": generator.keys}
         statistic = make_statistic(sql, generator.choose(1, 1, 2, 3, 5, 50), **sections)
         try:
-            plan = compile_statistic(statistic, load_default_schema())
+            plan = compile_statistic(statistic, generator.schema)
         except InvalidRequestError as error:
             if any(reason in str(error) for reason in EXPECTED_REFUSALS):
                 continue
@@ -386,6 +388,11 @@ def generate_rows(seed, patient_count=30):
 def write_rows(rows, directory, **options):
     """Write `rows` as a snapshot of the default schema in `directory`, and open it."""
     schema = load_default_schema()
+    batches = [build_batch(rows, schema)]
+    return open_snapshot(directory / write_snapshot(batches, schema, directory, **options))
+
+
+def build_batch(rows, schema):
     types = {"date": pyarrow.date32(), "text": pyarrow.string()}
     fields = [
         (column.name, pyarrow.decimal128(column.precision, column.scale))
@@ -393,5 +400,4 @@ def write_rows(rows, directory, **options):
         else (column.name, types.get(column.type, pyarrow.int64()))
         for column in schema.columns
     ]
-    batch = pyarrow.RecordBatch.from_pylist(rows, pyarrow.schema(fields))
-    return open_snapshot(directory / write_snapshot([batch], schema, directory, **options))
+    return pyarrow.RecordBatch.from_pylist(rows, pyarrow.schema(fields))

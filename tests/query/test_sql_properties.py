@@ -130,19 +130,16 @@ def test_generated_statistics_equal_plain_duckdb(first_seed, tmp_path):
             statistic, plan, parameters = generate_case(seed, is_portable=True)
             table = run_noiseless(remove_bound(plan), snapshot, parameters)
             _, expected_rows = run_plain(database, statistic.sql, parameters)
-            # Each summed value is rounded to its component's scale.
-            components = plan.release.tables[0].components
-            units = [10.0**-item.scale for item in components if "sum" in item.kind]
-            is_exact = all(
-                item.value is None or not _is_rounded(item.value)
-                for item in plan.aggregations[0].contributions
-            )
-            tolerance = 1e-6 if is_exact else 1000 * max(units)
             try:
-                assert_same_rows(plan, table, expected_rows, tolerance)
+                assert_same_rows(plan, table, expected_rows, get_rounding_tolerance(plan))
             except AssertionError as error:
                 pytest.fail(f"seed {seed}: {error}\n{statistic.sql}\n{parameters}")
 
 
-def _is_rounded(value):
-    return getattr(value, "operator", None) == "cast"
+def get_rounding_tolerance(plan):
+    """Each summed value that is cast is rounded to its component's scale."""
+    values = (item.value for item in plan.aggregations[0].contributions)
+    if all(getattr(value, "operator", None) != "cast" for value in values):
+        return 1e-6
+    components = plan.release.tables[0].components
+    return 1000 * max(10.0**-item.scale for item in components if "sum" in item.kind)

@@ -169,8 +169,7 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
         if sharing:
             sharing.end_run()
         byte_count += kernels.reset_peak_bytes()
-        stored_byte_count = max(stored_byte_count, block.stored_byte_count)
-        block.stored_byte_count = 0
+        stored_byte_count = max(stored_byte_count, block.reset_stored_bytes())
     if sharing:
         sharing.close()
     del block

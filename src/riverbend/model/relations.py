@@ -1,6 +1,6 @@
 """Relational operators, shared by the patient-local plan and the output plan.
 
-In a patient-local plan the whole tree is evaluated separately for each patient, as if the table
+In a patient-local plan the whole tree is evaluated separately for each patient, as if the tables
 held that patient's rows only. No operator can express anything else, so patient locality holds by
 construction: every join, group and window is implicitly keyed by patient. The privacy unit column
 is never scanned. In an output plan the tree is evaluated once, over the combined cell tables.
@@ -10,7 +10,7 @@ so an executor computes only what is read further up.
 
 Row order. Each row has an order key, a tuple of integers that is unique within its patient:
 
-    Scan            (_ordinal,); the cell index in an output plan
+    Scan            (_ordinal,), counted within its table; the cell index in an output plan
     Values          (row index,)
     Group           the least key of the group's rows
     inner or left   the left row's key followed by the right row's
@@ -127,7 +127,7 @@ class Definition(msgspec.Struct, frozen=True):
 
 
 class Scan(Node, frozen=True):
-    """All rows of the dataset or, in an output plan, of ReleaseSpec.tables[table_index].
+    """All rows of Schema.list_tables()[table_index] or, in an output plan, of that cell table.
 
     columns[i] holds the stored column sources[i]; in an output plan, the key or measure of that
     name.
@@ -231,6 +231,11 @@ def walk_relation(relation: Relation) -> Iterator[Relation]:
     yield relation
     for child in get_inputs(relation):
         yield from walk_relation(child)
+
+
+def list_scans(*relations: Relation) -> list[Scan]:
+    """Return the scans within `relations`."""
+    return [node for root in relations for node in walk_relation(root) if isinstance(node, Scan)]
 
 
 def get_columns(relation: Relation) -> tuple[Column, ...]:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from riverbend.model.expressions import Column, get_column_names
-from riverbend.model.relations import Relation, Scan, walk_relation
+from riverbend.model.relations import Relation, list_scans, walk_relation
 from riverbend.model.release import (
     MAX_CELL_TABLES,
     MAX_COMPONENTS,
@@ -46,14 +46,14 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     validate_statistic(statistic)
     sys.setrecursionlimit(max(sys.getrecursionlimit(), limits.RECURSION_LIMIT))
     root = normalize_query(parse_sql(statistic.sql))
-    check_table_names(root, schema.table)
+    check_table_names(root, schema)
     binders = Binders(bind_expression, bind_query, bind_subquery)
     compilation = Compilation(schema, Declarations(statistic), binders)
     query = bind_query(root, Environment(compilation))
     if query.level != "cells":
         raise RefusalError(
             "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "
-            f"quantile over {schema.table}, and without {schema.privacy_unit} in GROUP BY; "
+            f"quantile, and without {schema.privacy_unit} in GROUP BY; "
             "put this SELECT in a CTE and aggregate its rows",
             root,
         )
@@ -68,9 +68,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
             aggregation = merge_samples(aggregation, index, flow.combinations)
         with locate_refusals(select):
             aggregations.append(_finish_aggregation(aggregation, compilation))
-    inputs = [aggregation.input for aggregation in aggregations]
-    sources = {source for scan in _list_scans(inputs) for source in scan.sources}
-    columns_read = tuple(column.name for column in schema.columns if column.name in sources)
+    columns_read = _list_columns_read(aggregations, schema)
     memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
     duckdb_reason = memory.find_duckdb_reason()
     costs = CostAnalysis(schema, compilation.cardinalities)
@@ -84,8 +82,17 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     )
 
 
-def _list_scans(relations: Iterable[Relation]) -> list[Scan]:
-    return [node for root in relations for node in walk_relation(root) if isinstance(node, Scan)]
+def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:
+    scans = list_scans(*(aggregation.input for aggregation in aggregations))
+    # With several tables, the privacy unit shows that a table is read even if no other column is.
+    keys = (schema.privacy_unit,) if schema.tables else ()
+    sources = {(scan.table_index, name) for scan in scans for name in (*scan.sources, *keys)}
+    return tuple(
+        f"{table.table}.{column.name}" if schema.tables else column.name
+        for index, table in enumerate(schema.list_tables())
+        for column in table.columns
+        if (index, column.name) in sources
+    )
 
 
 def _check_size(compilation: Compilation, output: Relation) -> None:

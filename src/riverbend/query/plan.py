@@ -112,7 +112,8 @@ class Aggregation(msgspec.Struct, frozen=True):
 class Plan(msgspec.Struct, frozen=True):
     """aggregations[i] computes release.tables[i]; their cut-off counts are the last table.
 
-    `columns_read` names the schema columns that the plan scans, in schema order.
+    `columns_read` names the schema columns that the plan scans, in schema order. With several
+    tables, each name has the form table.column.
     """
 
     aggregations: tuple[Aggregation, ...]

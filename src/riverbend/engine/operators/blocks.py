@@ -12,6 +12,7 @@ from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filt
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.engine.vectors import (
+    AND,
     AND_NOT,
     OR,
     add_vectors,
@@ -20,6 +21,7 @@ from riverbend.engine.vectors import (
     create_sequence,
     find_bits,
 )
+from riverbend.storage.format import PATIENT_NUMBERS_NAME, PATIENTS_NAME
 
 # Selected patients' rows are copied range by range, instead of through a mask of all rows, if the
 # block has this many rows for each range of adjacent ones, and they are at most this share.
@@ -32,7 +34,10 @@ _MIN_TREE_SEARCH_SHARE = 0.02
 
 
 class Block(Rows):
-    """All stored rows of the patients from first_patient up to end_patient."""
+    """All stored rows of the patients from first_patient up to end_patient.
+
+    With several tables it has no columns, and get_table returns the rows of each table.
+    """
 
     def __init__(self, segment: SegmentVectors, first_patient: int, end_patient: int) -> None:
         super().__init__()
@@ -44,6 +49,32 @@ class Block(Rows):
         self.length = offsets[end_patient] - self.first_row
         # The size of the stored arrays that have been read so far.
         self.stored_byte_count = 0
+        self._tables: dict[int, Block] = {}
+
+    def get_table(self, table_index: int) -> "Block":
+        """Return the same patients' rows in one table."""
+        if not self.segment.tables:
+            return self
+        if table_index not in self._tables:
+            end_patient = self.first_patient + self.patient_count
+            table = TableBlock(self.segment.tables[table_index], self.first_patient, end_patient)
+            table.sharing = self.sharing
+            self._tables[table_index] = table
+        return self._tables[table_index]
+
+    def forget_operands(self, min_serial_number: int) -> None:
+        super().forget_operands(min_serial_number)
+        for table in self._tables.values():
+            table.forget_operands(min_serial_number)
+
+    def reset_stored_bytes(self) -> int:
+        """Return the size of all tables' arrays that have been read since the last call."""
+        byte_count, self.stored_byte_count = self.stored_byte_count, 0
+        return byte_count + sum(table.reset_stored_bytes() for table in self._tables.values())
+
+    def select_runs(self, groups: Vector) -> Vector:
+        """Return the runs of the patients that are set in the bitmap `groups`."""
+        return groups
 
     @cached_property
     def starts(self) -> Vector:
@@ -164,6 +195,29 @@ class Block(Rows):
             return False
         name = operand.planes[0].stored_name if operand.planes else operand.stored_name
         return self.segment.has_array(prefix + name)
+
+
+class TableBlock(Block):
+    """A block's rows in one of several tables, in which a patient may have none."""
+
+    @cached_property
+    def groups(self) -> Vector:
+        return self.read_patient_array(PATIENTS_NAME)
+
+    def count_runs(self) -> int:
+        return kernels.count_bits(self.groups)
+
+    def select_runs(self, groups: Vector) -> Vector:
+        return kernels.compress_vector(groups, self.groups)
+
+    def restrict_groups(self, groups: Vector) -> Rows:
+        groups = kernels.combine_bits(AND, groups, self.groups)
+        is_same = kernels.count_bits(groups) == self.count_runs()
+        return self if is_same else super().restrict_groups(groups)
+
+    def find_patients(self, row_numbers: Vector) -> Vector:
+        runs = super().find_patients(row_numbers)
+        return kernels.gather_values(self.segment.vectors[PATIENT_NUMBERS_NAME], runs)
 
 
 class PatientRanges(GroupSubset):

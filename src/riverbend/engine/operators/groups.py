@@ -12,7 +12,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.blocks import Block, TableBlock
 from riverbend.engine.operators.ordering import (
     MAX_STAMP_COUNT,
     mark_key_changes,
@@ -376,6 +376,8 @@ class PatientRows(GroupRows):
         return self._source.select_groups(mask)
 
     def _select_members(self, mask: Vector) -> Rows:
+        if isinstance(self._source, TableBlock):
+            mask = self._source.select_groups(mask)
         if isinstance(self._source, Block):
             return restrict_rows(self._source, mask)
         return super()._select_members(mask)

@@ -26,9 +26,8 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
                 return bind_constant_join(binder, relation, relation.right, left)
             return bind_join(binder, relation, left, bind_relation(binder, storage, relation.right))
         case relations.UnionAll():
-            return Union(
-                binder, relation, [bind_relation(binder, storage, item) for item in relation.inputs]
-            )
+            branches = [bind_relation(binder, storage, item) for item in relation.inputs]
+            return Union(binder, relation, branches)
         case relations.Values():
             raise ValueError("a patient-local plan has Values only as the right input of a join")
     source = bind_relation(binder, storage, relation.input)
@@ -55,7 +54,9 @@ def _bind_scan(binder: Binder, storage: Storage, scan: relations.Scan) -> Operat
 
 
 def _create_scan(storage: Storage, scan: relations.Scan) -> Scan:
-    operator = Scan(storage, [storage.create_operand(name) for name in scan.sources])
+    if storage.tables:
+        storage = storage.tables[scan.table_index]
+    operator = Scan(storage, scan.table_index, list(map(storage.create_operand, scan.sources)))
     for name, operand in zip(scan.sources, operator.columns, strict=True):
         if storage.columns[name].is_unique or storage.columns[name].is_increasing:
             operand.determined_tokens = operator.tokens

@@ -4,12 +4,14 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions, read_partition
 from riverbend.engine.operators.rows import Rows, filter_rows, restrict_rows
-from riverbend.engine.operators.storage import ROW_NAME, Storage
+from riverbend.engine.operators.storage import ROW_NAME, ProjectionIndex, Storage
 from riverbend.engine.scalars.operands import (
     NEVER,
     Operand,
@@ -19,7 +21,15 @@ from riverbend.engine.scalars.operands import (
 )
 from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.scalars.text_facts import END_OF_TEXT, TextFacts, derive_facts
-from riverbend.engine.vectors import AND, broadcast_vector, is_full
+from riverbend.engine.vectors import (
+    AND,
+    UNSIGNED_TYPES,
+    broadcast_vector,
+    find_bits,
+    from_numpy,
+    is_full,
+    to_numpy,
+)
 from riverbend.model.schema import Index
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
@@ -45,29 +55,38 @@ class Access(NamedTuple):
 class Scan(Operator):
     """The stored rows on which all conjuncts hold."""
 
-    def __init__(self, storage: Storage, columns: Sequence[Operand]) -> None:
+    def __init__(self, storage: Storage, table_index: int, columns: Sequence[Operand]) -> None:
         self.columns = columns
         self.tokens = merge_tokens(columns)
         # The snapshot's own maximum is one patient's row count, so it must not shape the plan.
-        self.max_row_count = MAX_PATIENT_ROW_COUNT
+        self.max_row_count = 1 if storage.one_row_per_patient else MAX_PATIENT_ROW_COUNT
         sorted_names = (ROW_NAME, storage.order_column)
         self.sorted_operands = frozenset(
             item for item in columns if item.stored_name in sorted_names
         )
         self._storage = storage
+        self._table_index = table_index
         self._plan_access(())
 
     def _plan_access(self, conjuncts: Sequence[Predicate]) -> None:
         self._conjuncts = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
-        accesses = filter(None, (_find_access(self._storage, item) for item in self._conjuncts))
+        accesses = filter(None, map(self._find_access, self._conjuncts))
         self._access = access = min(accesses, key=lambda item: item.share, default=None)
         self._residual = [
             item
             for item in self._conjuncts
             if not (access and access.is_exact and item is access.predicate)
         ]
-        self.cost = access.share if access else float(NEVER not in self._conjuncts)
+        share = access.share if access else float(NEVER not in self._conjuncts)
+        self.cost = share * self._storage.row_share
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
+
+    def _find_access(self, predicate: Predicate) -> Access | None:
+        for column in self.columns:
+            index = self._storage.projections.get(column.stored_name)
+            if index and column.tokens == predicate.tokens and not column.encoding.is_small:
+                return _find_integer_access(index, column, predicate)
+        return _find_tabulated_access(self._storage, predicate)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         scan = self.clone()
@@ -75,6 +94,7 @@ class Scan(Operator):
         return scan
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        block = block.get_table(self._table_index)
         access, conjuncts, mask = self._access, self._residual, None
         if access and access.is_single:
             rows = read_partition(block, access.prefix, access.partitions[0])
@@ -89,7 +109,7 @@ class Scan(Operator):
             return filter_rows(block, conjuncts, mask)
         if mask is None and (not conjuncts or block.prefers_ranges(candidates)):
             return filter_rows(restrict_rows(block, candidates), conjuncts)
-        candidate_rows = broadcast_vector(candidates, block.starts)
+        candidate_rows = broadcast_vector(block.select_runs(candidates), block.starts)
         mask = candidate_rows if mask is None else kernels.combine_bits(AND, mask, candidate_rows)
         return filter_rows(block, conjuncts, mask)
 
@@ -118,7 +138,7 @@ def _estimate_cost(predicate: Predicate) -> int:
     return source.is_bitmap or len(source.planes) or source.encoding.bit_width
 
 
-def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
+def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | None:
     source = predicate.source
     index = storage.projections.get(source.stored_name) if source else None
     if source is None or index is None or predicate.truth_table is None:
@@ -141,6 +161,38 @@ def _find_access(storage: Storage, predicate: Predicate) -> Access | None:
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
     return Access(share, index.prefix, partitions, predicate, is_exact, is_single)
+
+
+class _IndexedValues(Rows):
+    """A row for each partition of an index on the integer `column`, and then one for any NULL."""
+
+    def __init__(self, index: ProjectionIndex, column: Operand) -> None:
+        super().__init__()
+        encoding = column.encoding
+        nulls = np.full(int(encoding.nullable), encoding.count, np.uint64)
+        self._codes = np.append(index.first_codes, nulls).astype(UNSIGNED_TYPES[encoding.bit_width])
+        self._null_code = encoding.count
+        self.length = len(self._codes)
+
+    def load_column(self, column: Operand) -> Vector:
+        return from_numpy(self._codes != self._null_code if column.is_bitmap else self._codes)
+
+
+def _find_integer_access(
+    index: ProjectionIndex, column: Operand, predicate: Predicate
+) -> Access | None:
+    """Return the access for a column whose domain is too large to tabulate, such as concept ids."""
+    # Which values occur depends on single patients, so only the predicate decides this.
+    operand, low, high = predicate.value_range or (None, 0, 0)
+    is_single = operand is column and low == high
+    if index.declaration.values and not (is_single and low in index.declaration.values):
+        return None
+    matches = find_bits(_IndexedValues(index, column).get_vector(predicate))
+    partitions, empty = to_numpy(matches).tolist(), len(index.partitions)
+    share = sum(map(index.shares.__getitem__, partitions))
+    if empty in partitions or (not is_single and share > MAX_MERGED_SHARE):
+        return None
+    return Access(share, index.prefix, partitions or [empty], predicate, True, is_single)
 
 
 def _list_keys(facts: TextFacts, index: Index) -> set[str]:

@@ -47,6 +47,8 @@ class SegmentVectors:
     def __init__(self, segment: MappedSegment, columns: Collection[StoredColumn]) -> None:
         self.row_count = segment.description.row_count
         self.patient_count = segment.description.patient_count
+        # With several tables: the same patients in each.
+        self.tables: list[SegmentVectors] = []
         buffer = memoryview(segment.mapping)
         self.vectors = {
             name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
@@ -149,16 +151,26 @@ class ProjectionIndex:
         self.declaration = declaration
         self.prefix = f"{projection.column}/"
         self.partitions = projection.partitions
-        # A code outside all partitions has the index len(partitions).
-        self.partition_of_code = np.full(max(code_count, 1), len(projection.partitions))
-        for index, (low, high) in enumerate(projection.partitions):
-            self.partition_of_code[low:high] = index
+        self._code_count = code_count
         row_counts = np.zeros(len(projection.partitions), np.int64)
         for segment in segments:
             row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
         total = _round_counts(np.array(sum(segment.row_count for segment in segments)))
         shares = np.where(row_counts < MIN_COUNTED_ROWS, 0, _round_counts(row_counts) / total)
         self.shares: list[float] = [*shares.tolist(), 0.0]
+
+    @cached_property
+    def partition_of_code(self) -> Values:
+        """For a small domain, each code's partition, or len(partitions) if it is in none."""
+        indexes = np.full(max(self._code_count, 1), len(self.partitions))
+        for index, (low, high) in enumerate(self.partitions):
+            indexes[low:high] = index
+        return indexes
+
+    @cached_property
+    def first_codes(self) -> Values:
+        """The least code of each partition, which for an integer column is its only one."""
+        return np.array([low for low, _ in self.partitions], np.uint64)
 
 
 def _round_counts(row_counts: Values) -> Values:
@@ -168,10 +180,18 @@ def _round_counts(row_counts: Values) -> Values:
 
 
 class Storage:
-    """What all statistics share of one snapshot."""
+    """What all statistics share of one snapshot, or of one of its several tables."""
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: Snapshot, dataset_row_count: int) -> None:
         self.row_count = snapshot.row_count
+        own_count, total_count = _round_counts(np.array([self.row_count, dataset_row_count]))
+        # About what share of the dataset's rows it holds.
+        self.row_share = float(own_count / total_count)
+        self.one_row_per_patient = snapshot.schema.one_row_per_patient
+        self.tables = [
+            Storage(snapshot.get_table(table.table), dataset_row_count)
+            for table in snapshot.schema.tables
+        ]
         self.max_patient_row_count = max(snapshot.manifest.max_patient_row_count, 1)
         self.order_column = snapshot.schema.order_column
         self.columns = snapshot.columns
@@ -192,6 +212,8 @@ class Storage:
             }
         except (KeyError, ValueError) as error:
             raise SnapshotError(f"{snapshot.directory} is damaged: {error}") from None
+        for index, segment in enumerate(self.segments):
+            segment.tables = [table.segments[index] for table in self.tables]
         longest = max((segment.row_count for segment in self.segments), default=0)
         self.row_encoding = get_integer_encoding(0, max(longest, 2**16), False)
 
@@ -247,7 +269,7 @@ _storages: weakref.WeakKeyDictionary[Snapshot, Storage] = weakref.WeakKeyDiction
 def get_storage(snapshot: Snapshot) -> Storage:
     """Return the storage of snapshot."""
     if snapshot not in _storages:
-        _storages[snapshot] = Storage(snapshot)
+        _storages[snapshot] = Storage(snapshot, snapshot.row_count)
     return _storages[snapshot]
 
 
@@ -255,9 +277,9 @@ def _create_encoding(column: StoredColumn, text_column: Column | None) -> Encodi
     if text_column:
         dictionary = np.array(column.dictionary or [""], object)
         nominal_size = 0 if text_column.values else NOMINAL_DICTIONARY_SIZE
-        encoding = Encoding(
-            0, column.value_count, column.has_nulls, dictionary, nominal_size=nominal_size
-        )
+        # An empty table has no text, but a lookup table needs an entry.
+        code_count = column.value_count or int(not column.has_nulls)
+        encoding = Encoding(0, code_count, column.has_nulls, dictionary, nominal_size=nominal_size)
         encoding.get_domain().is_static = True
         return encoding
     return get_integer_encoding(

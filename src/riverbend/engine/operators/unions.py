@@ -8,12 +8,13 @@ from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import MAX_ROW_COUNT, Operator
 from riverbend.engine.operators.blocks import Block
-from riverbend.engine.operators.rows import ROW, Rows
+from riverbend.engine.operators.rows import ROW, Extended, Rows
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import unify_terms
 from riverbend.engine.scalars.operands import Operand, create_column, merge_tokens
 from riverbend.engine.vectors import (
     OR,
+    add_vectors,
     convert_vector,
     create_ones,
     find_bits,
@@ -95,6 +96,8 @@ class Union(Operator):
         self, binder: Binder, union: relations.UnionAll, branches: Sequence[Operator]
     ) -> None:
         self._branches = branches
+        self._is_ordered_by_one_table = _find_ordering_table(union) is not None
+        self._ordering_tables = list(map(_find_ordering_table, union.inputs))
         self._sources: dict[Operand, list[Operand]] = {}
         for index, output in enumerate(union.columns):
             sources = unify_terms([binder.bind_term(row[index]) for row in union.sources])
@@ -111,6 +114,32 @@ class Union(Operator):
         self.cost = sum(branch.cost for branch in branches)
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        return UnionRows(
-            [branch.execute(block, candidates) for branch in self._branches], self._sources
-        )
+        branches = [branch.execute(block, candidates) for branch in self._branches]
+        if not self._is_ordered_by_one_table:
+            branches = [
+                rows if table_index is None else _renumber_rows(rows, block, table_index)
+                for rows, table_index in zip(branches, self._ordering_tables, strict=True)
+            ]
+        return UnionRows(branches, self._sources)
+
+
+def _find_ordering_table(relation: relations.Relation) -> int | None:
+    """Return the index of the table whose rows ROW numbers, or None if it numbers the dataset's."""
+    if isinstance(relation, relations.Scan):
+        return relation.table_index
+    if not isinstance(relation, relations.UnionAll):
+        return _find_ordering_table(relations.get_inputs(relation)[0])
+    indexes = set(map(_find_ordering_table, relation.inputs))
+    return indexes.pop() if len(indexes) == 1 else None
+
+
+def _renumber_rows(rows: Rows, block: Block, table_index: int) -> Rows:
+    """Return rows whose ROW counts from the patient's offset in the dataset, not in one table."""
+
+    def compute_row_numbers(_: Operand) -> Vector:
+        table_offsets = block.get_table(table_index).read_patient_array("offsets")
+        shifts = add_vectors(block.read_patient_array("offsets"), table_offsets, -1)
+        shifts = kernels.broadcast_runs(kernels.compress_vector(shifts, rows.groups), rows.starts)
+        return add_vectors(rows.get_vector(ROW), shifts)
+
+    return Extended(rows, ROW.tokens, compute_row_numbers)

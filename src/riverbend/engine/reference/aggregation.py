@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -23,17 +23,17 @@ SEED_BITS = 16
 
 
 def render_sample(
-    aggregation: Aggregation, sample: Sample, table_sql: str, parameters: Parameters
+    aggregation: Aggregation, sample: Sample, tables: Mapping[int, str], parameters: Parameters
 ) -> str:
     """Return SQL whose rows hold a cell's keys, then a value or NULL for each component of sample.
 
     The last column is NULL, except in one row that has only the list of the cut-off counts.
-    The low SEED_BITS bits of the table's `_patient` column are the patient's seed.
+    The low SEED_BITS bits of a table's `_patient` column are the patient's seed.
     """
     table = aggregation.table
     components = [table.components[index] for index in sample.component_indexes]
     table = CellTable(table.keys, tuple(components), ())
-    source = RelationRenderer(table_sql, parameters).render_relation(aggregation.input)
+    source = RelationRenderer(tables, parameters).render_relation(aggregation.input)
     keys = [f"key_{index}" for index in range(len(table.keys))]
     items = [f"{source.patient} AS patient", *source.order]
     for name, expression in zip(keys, aggregation.keys, strict=True):
@@ -89,17 +89,20 @@ def _render_cutoff_counts(aggregation: Aggregation, sample: Sample, keys: list[s
 
 
 def render_row_limit(
-    inputs: Sequence[Relation], max_row_product: int, table_sql: str, parameters: Parameters
+    inputs: Sequence[Relation],
+    max_row_product: int,
+    tables: Mapping[int, str],
+    parameters: Parameters,
 ) -> str:
     """Return SQL for the patients whose row counts in `inputs` multiply to over max_row_product."""
-    factors, tables = [], []
+    factors, counts = [], []
     for index, relation in enumerate(inputs):
-        source = RelationRenderer(table_sql, parameters).render_relation(relation)
+        source = RelationRenderer(tables, parameters).render_relation(relation)
         items = f"{source.patient} AS patient, count(*) AS count_{index}"
         factors.append(f"count_{index}")
-        tables.append(f"(SELECT {items} FROM ({source.sql}) GROUP BY 1)")
+        counts.append(f"(SELECT {items} FROM ({source.sql}) GROUP BY 1)")
     test = f"{' * '.join(factors)} > {max_row_product}"
-    return f"SELECT patient FROM {' NATURAL JOIN '.join(tables)} WHERE {test}"
+    return f"SELECT patient FROM {' NATURAL JOIN '.join(counts)} WHERE {test}"
 
 
 def _has_one_row_per_patient(relation: Relation) -> bool:

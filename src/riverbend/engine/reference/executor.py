@@ -8,7 +8,7 @@ at a time, which is slower but needs no disk space.
 import contextlib
 import functools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -21,6 +21,7 @@ from riverbend.engine.reference.aggregation import (
     render_row_limit,
     render_sample,
 )
+from riverbend.model.relations import list_scans
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.model.schema import Schema
 from riverbend.query.limits import MAX_PATIENT_BYTES
@@ -33,7 +34,7 @@ from riverbend.storage.snapshot import Snapshot
 if TYPE_CHECKING:
     import duckdb
 
-CACHE_SUFFIX = ".v1.duckdb"
+CACHE_SUFFIX = ".v2.duckdb"
 # Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
 _CACHE_MEMORY_LIMIT = "450MB"
 _MEMORY_LIMIT = f"{MAX_PATIENT_BYTES}B"
@@ -47,6 +48,10 @@ class ReferenceStatistic:
         self._plan = plan
         self._snapshot = snapshot
         self._has_cache = False
+        # The columns that the plan reads, by the index of their table.
+        self._column_names: dict[int, set[str]] = {}
+        for scan in list_scans(*(aggregation.input for aggregation in plan.aggregations)):
+            self._column_names.setdefault(scan.table_index, set()).update(scan.sources)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -88,58 +93,68 @@ class ReferenceStatistic:
     def _execute_statements(
         self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
     ) -> NDArray[np.int64]:
-        low, high = patients.start << SEED_BITS, patients.stop << SEED_BITS
-        rows_sql = f"FROM stored_rows WHERE _patient >= {low} AND _patient < {high}"
         values, cutoff_counts = [], []
         for aggregation in self._plan.aggregations:
-            table, table_sql = aggregation.table, f"({rows_sql})"
+            table, tables = aggregation.table, self._render_tables(patients, [])
             left_out: list[str] = []
             if aggregation.max_unchecked_rows < self._snapshot.manifest.max_patient_row_count:
                 for inputs, limit in aggregation.resolve_row_limits():
-                    sql = render_row_limit(inputs, limit, table_sql, parameters)
+                    sql = render_row_limit(inputs, limit, tables, parameters)
                     left_out += (str(patient) for (patient,) in cursor.execute(sql).fetchall())
-                    if left_out:
-                        table_sql = f"({rows_sql} AND _patient NOT IN ({', '.join(left_out)}))"
+                    tables = self._render_tables(patients, left_out)
             shapes = [(table.cell_count, item.bin_count) for item in table.components]
             blocks = [np.zeros(shape, np.int64) for shape in shapes]
             for sample in aggregation.samples:
-                cursor.execute(render_sample(aggregation, sample, table_sql, parameters))
+                cursor.execute(render_sample(aggregation, sample, tables, parameters))
                 cutoff_counts += add_sample_rows(table, sample, cursor.fetchall(), blocks)
             values += [block.ravel() for block in blocks]
             if aggregation.counts_left_out:
                 cutoff_counts.append(len(left_out))
         return np.concatenate([*values, np.array(cutoff_counts, np.int64)])
 
+    def _render_tables(self, patients: range, left_out: list[str]) -> dict[int, str]:
+        """Return the SQL of each table's rows of `patients`, without the `_patient` in left_out."""
+        test = f"_patient >= {patients.start << SEED_BITS} AND "
+        test += f"_patient < {patients.stop << SEED_BITS}"
+        if left_out:
+            test += f" AND _patient NOT IN ({', '.join(left_out)})"
+        return {index: f"(FROM stored_rows_{index} WHERE {test})" for index in self._column_names}
+
     def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
-        """Yield cursors, each with a chunk of `patients` that its table `stored_rows` holds."""
+        """Yield cursors, each with a chunk of `patients` that its tables `stored_rows_N` hold."""
         cache_path, process_id = get_cache_path(self._snapshot), os.getpid()
         has_cache = self._has_cache = cache_path.exists()
         database = (
             _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
         )
-        rows_sql = render_stored_rows(self._snapshot.schema, self._plan.columns_read)
-        columns = self._plan.columns_read
-        batches = iter(()) if has_cache else self._snapshot.read_batches(columns, patients)
+        snapshot = self._snapshot
+        tables = [snapshot.get_table(table.table) for table in snapshot.schema.list_tables()]
+        readers = {
+            index: tables[index].read_batches(names, patients)
+            for index, names in self._column_names.items()
+            if not has_cache
+        }
         with database.cursor() as cursor:
-            for first_patient, offsets, indexes in self._list_segment_ranges(patients):
-                batch = next(batches, None)
+            for segment_index, first_patient, indexes in self._list_segment_ranges(patients):
+                batches = {index: next(reader) for index, reader in readers.items()}
+                offsets = snapshot.segments[segment_index].read_array("offsets").astype(np.int64)
                 for first, end in self._split_patients(offsets, indexes):
-                    if batch is not None:
-                        cursor.register("batch", batch[offsets[first] : offsets[end]])
-                        cursor.execute("DROP TABLE IF EXISTS stored_rows")
-                        cursor.execute(f"CREATE TEMP TABLE stored_rows AS {rows_sql}")
+                    for index, batch in batches.items():
+                        rows = tables[index].segments[segment_index].read_array("offsets")
+                        sql = render_stored_rows(tables[index].schema, self._column_names[index])
+                        cursor.register("batch", batch[int(rows[first]) : int(rows[end])])
+                        cursor.execute(f"DROP TABLE IF EXISTS stored_rows_{index}")
+                        cursor.execute(f"CREATE TEMP TABLE stored_rows_{index} AS {sql}")
                     yield cursor, range(first_patient + first, first_patient + end)
 
-    def _list_segment_ranges(
-        self, patients: range
-    ) -> Iterator[tuple[int, NDArray[np.int64], range]]:
-        """Yield each segment's first patient, its row offsets, and its indexes of `patients`."""
+    def _list_segment_ranges(self, patients: range) -> Iterator[tuple[int, int, range]]:
+        """Yield each segment's index, its first patient, and its indexes of `patients`."""
         first_patient = 0
-        for segment in self._snapshot.segments:
+        for segment_index, segment in enumerate(self._snapshot.segments):
             count = segment.description.patient_count
             first, end = patients.start - first_patient, patients.stop - first_patient
             if indexes := range(max(first, 0), min(end, count)):
-                yield first_patient, segment.read_array("offsets").astype(np.int64), indexes
+                yield segment_index, first_patient, indexes
             first_patient += count
 
     def _split_patients(
@@ -187,7 +202,7 @@ def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection"
     return connect_duckdb(str(path)).execute(f"SET memory_limit = '{_CACHE_MEMORY_LIMIT}'")
 
 
-def render_stored_rows(schema: Schema, names: tuple[str, ...]) -> str:
+def render_stored_rows(schema: Schema, names: Iterable[str]) -> str:
     """Return SQL that converts the Arrow table `batch` to the plan's representation."""
     items = [f'"{schema.privacy_unit}" * {2**SEED_BITS} + _seed AS _patient', "_ordinal"]
     for column in map(schema.get_column, names):

@@ -1,11 +1,11 @@
-"""Renders a patient-local relation as DuckDB SQL over a table that holds many patients.
+"""Renders a patient-local relation as DuckDB SQL over tables that hold many patients.
 
-Besides the schema's columns, the table has `_patient`, which is distinct for each patient, and
+Besides the schema's columns, each table has `_patient`, which is distinct for each patient, and
 `_ordinal`. Every join, group and window is keyed by `_patient`, whatever the plan says.
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from riverbend.model.expressions import BOOLEAN, INTEGER, Constant, Expression
@@ -42,10 +42,10 @@ class RenderedRelation(NamedTuple):
 
 
 class RelationRenderer:
-    """Renders relations over `table_sql` with the values of `parameters`."""
+    """Renders relations with the values of `parameters`. `tables` has SQL by table index."""
 
-    def __init__(self, table_sql: str, parameters: Parameters) -> None:
-        self._table_sql = table_sql
+    def __init__(self, tables: Mapping[int, str], parameters: Parameters) -> None:
+        self._tables = tables
         self._parameters = parameters
         self._name_counter = itertools.count()
 
@@ -87,7 +87,7 @@ class RelationRenderer:
         items = [f"_patient AS {patient}", f"_ordinal AS {ordinal}"]
         for source, column in zip(scan.sources, scan.columns, strict=True):
             items.append(f'"{source}" AS {self._render(column)}')
-        sql = f"SELECT {_join(items)} FROM {self._table_sql}"
+        sql = f"SELECT {_join(items)} FROM {self._tables[scan.table_index]}"
         return RenderedRelation(sql, patient, (ordinal,))
 
     def _render_values(self, values: Values) -> RenderedRelation:

@@ -1,7 +1,7 @@
 """Upper bounds on the number of rows of a relation, for one patient or in the output plan.
 
-A bound is one integer, in which ROW_COUNT stands for the number n of the patient's rows. It is so
-large that the integer reads as a polynomial in n: 3 * ROW_COUNT**2 means 3 n squared.
+A bound is one integer, in which ROW_COUNT stands for the patient's most rows n in any table. It
+is so large that the integer reads as a polynomial in n: 3 * ROW_COUNT**2 means 3 n squared.
 """
 
 import bisect
@@ -29,6 +29,7 @@ from riverbend.model.relations import (
     get_columns,
     walk_relation,
 )
+from riverbend.model.schema import Schema
 from riverbend.query import limits
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.builders import split_connective
@@ -90,11 +91,14 @@ def holds_pairs(join: Join) -> bool:
 class CardinalityAnalysis:
     """Computes cardinalities. The binder adds each scan of a cell table to `cell_scans`."""
 
-    def __init__(self, inference: DomainInference, patient_type: ValueType) -> None:
+    def __init__(self, inference: DomainInference, patient_type: ValueType, schema: Schema) -> None:
         # By the name of any of the scan's columns: its number of cells and its key columns.
         self.cell_scans: dict[str, tuple[int, frozenset[str]]] = {}
         self._inference = inference
         self._patient_type = patient_type
+        self._single_row_tables = {
+            index for index, table in enumerate(schema.list_tables()) if table.one_row_per_patient
+        }
         self._cache: dict[int, tuple[Relation, Cardinality]] = {}
 
     def get_cardinality(self, relation: Relation) -> Cardinality:
@@ -157,6 +161,8 @@ class CardinalityAnalysis:
                 if relation.columns and relation.columns[0].name in self.cell_scans:
                     cell_count, keys = self.cell_scans[relation.columns[0].name]
                     return Cardinality(cell_count, {}, (keys,)).add_columns(relation.columns)
+                if relation.table_index in self._single_row_tables:
+                    return Cardinality(1, {}, (frozenset(),)).add_columns(relation.columns)
                 return Cardinality(ROW_COUNT, {}).add_columns(relation.columns)
             case Values():
                 return Cardinality(len(relation.rows), {}).add_columns(relation.columns)

@@ -107,7 +107,8 @@ class CostAnalysis:
         match relation:
             case Scan():
                 sources = dict(zip(relation.columns, relation.sources, strict=True))
-                return sources.get(key) == self._schema.order_column
+                table = self._schema.list_tables()[relation.table_index]
+                return sources.get(key) == table.order_column
             case Project(definitions=items) | Group(keys=items):
                 definitions = {item.output: item.expression for item in items}
                 return self._is_sorted(relation.input, definitions.get(key, key))

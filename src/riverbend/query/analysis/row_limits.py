@@ -41,7 +41,8 @@ class _LimitedRowCounts:
     def _propagate_row_count(self, node: Relation) -> int:
         match node:
             case Scan():
-                if self._stored_row_count < limits.MAX_PATIENT_ROW_COUNT:
+                has_many_rows = self._cardinalities.count_rows(node) > 1
+                if has_many_rows and self._stored_row_count < limits.MAX_PATIENT_ROW_COUNT:
                     self.factors.append((node,))
                 return self._stored_row_count
             case Values():

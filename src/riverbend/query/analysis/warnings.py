@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from riverbend.model.expressions import Column, Constant, Operation, walk_expression
 from riverbend.model.relations import Scan, walk_relation
+from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.rewriting import list_expressions
@@ -24,8 +25,8 @@ def list_warnings(plan: Plan, schema: Schema) -> list[str]:
             "Filter or aggregate before joining, and carry fewer columns and shorter texts."
         )
     for aggregation in plan.aggregations:
-        for name, text in _list_compared_texts(aggregation):
-            values = schema.get_column(name).values
+        for column, text in _list_compared_texts(aggregation, schema):
+            name, values = column.name, column.values
             if values and text not in values:
                 listed_values = ", ".join(map(quote_value, values[:_MAX_LISTED_VALUES]))
                 suffix = ", ..." if len(values) > _MAX_LISTED_VALUES else "."
@@ -35,11 +36,13 @@ def list_warnings(plan: Plan, schema: Schema) -> list[str]:
     return sorted(warnings)
 
 
-def _list_compared_texts(aggregation: Aggregation) -> Iterator[tuple[str, str]]:
+def _list_compared_texts(
+    aggregation: Aggregation, schema: Schema
+) -> Iterator[tuple[SchemaColumn, str]]:
     """Yield (schema column, text constant) for each test of equality or membership."""
     relations = list(walk_relation(aggregation.input))
     sources = {
-        column.name: source
+        column.name: schema.list_tables()[relation.table_index].get_column(source)
         for relation in relations
         if isinstance(relation, Scan)
         for column, source in zip(relation.columns, relation.sources, strict=True)

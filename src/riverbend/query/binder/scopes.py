@@ -107,7 +107,7 @@ class Compilation:
         self.binders = binders
         self.inference = DomainInference(declarations.parameter_domains)
         self.patient_type = ValueType("identifier", source=schema.privacy_unit)
-        self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type)
+        self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type, schema)
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}
         self.noised_names: set[str] = set()
@@ -135,8 +135,12 @@ class Compilation:
         """Return whether rows with equal values of `value_type` belong to one patient."""
         if value_type.kind != "identifier":
             return False
-        is_owned = self.schema.get_column(value_type.source).belongs_to_patient
-        return value_type == self.patient_type or is_owned
+        return value_type == self.patient_type or all(
+            column.belongs_to_patient
+            for table in self.schema.list_tables()
+            for column in table.columns
+            if (column.name, column.type) == (value_type.source, "identifier")
+        )
 
 
 class Block:

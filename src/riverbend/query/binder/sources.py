@@ -8,6 +8,7 @@ from sqlglot import exp
 from riverbend.model.expressions import Constant, ValueType
 from riverbend.model.relations import Definition, Project, Scan
 from riverbend.model.schema import Column as SchemaColumn
+from riverbend.model.schema import Schema
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.constant_tables import TABLE_FUNCTION_NAMES, bind_constant_table
 from riverbend.query.binder.grouping import SelectItem
@@ -30,18 +31,23 @@ def add_ctes(environment: Environment, query: exp.Expr) -> Environment:
     return environment
 
 
-def check_table_names(root: exp.Expr, table_name: str) -> None:
-    """Refuse any table that is not the dataset, a CTE or a constant table, even an unused one."""
-    names = {table_name, *(cte.alias.lower() for cte in root.find_all(exp.CTE))}
+def check_table_names(root: exp.Expr, schema: Schema) -> None:
+    """Refuse a table that is not in the dataset, a CTE or a constant table, even an unused one."""
+    names = {*_list_table_names(schema), *(cte.alias.lower() for cte in root.find_all(exp.CTE))}
     for table in root.find_all(exp.Table):
         is_named = isinstance(table.this, exp.Identifier) and table.name.lower() in names
         if not is_named and get_function_name(table.this) not in TABLE_FUNCTION_NAMES:
-            raise RefusalError(_describe_tables(table_name), table)
+            raise RefusalError(_describe_tables(schema), table)
 
 
-def _describe_tables(table_name: str) -> str:
+def _list_table_names(schema: Schema) -> list[str]:
+    return [table.table for table in schema.list_tables()]
+
+
+def _describe_tables(schema: Schema) -> str:
+    tables = f"{'tables' if schema.tables else 'table'} {', '.join(_list_table_names(schema))}"
     return (
-        f"a statistic can read only the table {table_name}, CTEs defined earlier, VALUES, unnest, "
+        f"a statistic can read only the {tables}, CTEs defined earlier, VALUES, unnest, "
         "range and generate_series, and no file or setting; write a code list with VALUES or IN"
     )
 
@@ -57,17 +63,17 @@ def bind_table(block: Block, node: exp.Expr) -> BoundQuery:
         elif isinstance(node, exp.Values | exp.Unnest):
             query = bind_constant_table(Block(environment), node)
         elif not isinstance(node, exp.Table):
-            raise RefusalError(_describe_tables(compilation.schema.table))
+            raise RefusalError(_describe_tables(compilation.schema))
         elif get_function_name(node.this):
             query = bind_constant_table(Block(environment), node.this)
         elif node.name.lower() in environment.ctes:
             cte, cte_environment = environment.ctes[node.name.lower()]
             query = compilation.binders.bind_query(cte.this, cte_environment)
             query = replace(query, fields=apply_alias(query.fields, cte))
-        elif node.name.lower() == compilation.schema.table:
-            query = _scan_dataset(compilation)
+        elif node.name.lower() in (names := _list_table_names(compilation.schema)):
+            query = _scan_table(compilation, names.index(node.name.lower()))
         else:
-            raise RefusalError(_describe_tables(compilation.schema.table))
+            raise RefusalError(_describe_tables(compilation.schema))
         if isinstance(node, exp.Unnest) or get_function_name(node.this):
             return name_function_table(query, node)
         return replace(query, fields=apply_alias(query.fields, node))
@@ -94,9 +100,9 @@ def apply_alias(fields: tuple[Field, ...], node: exp.Expr) -> tuple[Field, ...]:
     )
 
 
-def _scan_dataset(compilation: Compilation) -> BoundQuery:
+def _scan_table(compilation: Compilation, table_index: int) -> BoundQuery:
     fields, columns, sources = [], [], []
-    for stored in compilation.schema.columns:
+    for stored in compilation.schema.list_tables()[table_index].columns:
         source = stored.name if stored.type == "identifier" else ""
         column = compilation.create_column(
             stored.name, ValueType(stored.type, stored.scale, source), is_stored=True
@@ -108,7 +114,7 @@ def _scan_dataset(compilation: Compilation) -> BoundQuery:
             compilation.inference.scan_domains[column.name] = _get_schema_domain(stored)
             columns.append(column)
             sources.append(stored.name)
-    scan = Scan(tuple(columns), tuple(sources))
+    scan = Scan(tuple(columns), tuple(sources), table_index)
     return BoundQuery(Project(scan, (patient,)), "patient", tuple(fields))
 
 
