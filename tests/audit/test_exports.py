@@ -11,12 +11,11 @@ from riverbend.audit.ledger_lines import read_record
 from riverbend.audit.lines import Codec, VerificationError, ViolationError, check_rendering
 from riverbend.audit.verify import verify_export
 from riverbend.deploy.authority import CertificateAuthority
-from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import compute_record_hash
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import Verifier
-from tests.console.studies import approve_study, run_study, submit_study
+from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
 
 
 def read_lines(path):
@@ -173,7 +172,7 @@ def test_other_authorities_versions_and_files_are_refused(history, tmp_path):
     for content, cause in (
         (b"", "not a Riverbend export"),
         (history.ledger_path.read_text().encode("utf-16"), "UTF-8"),
-        (b'{"format": "riverbend-ledger", "version": 2}', "format version 2"),
+        (b'{"format": "riverbend-ledger", "version": 3}', "format version 3"),
     ):
         path.write_bytes(content)
         with pytest.raises(InvalidRequestError, match=cause):
@@ -218,25 +217,14 @@ def test_partial_of_another_run_is_refused(history, find_failure, tmp_path):
 
 def test_ledger_verifies_after_a_restore_of_every_disk(create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1)
-    names = cluster.get_node_names("hospital-01")
     kept_request = approve_study(cluster, submit_study(cluster))
     run_study(cluster, kept_request)
-    for name in names:
-        create_backup(cluster.load_node_config(name), tmp_path / name)
-    lost_request = approve_study(cluster, submit_study(cluster))
-    for request in (kept_request, lost_request):
-        run_study(cluster, request)
-    with cluster.connect("hospital-01-owner-1") as owner:
-        owner.revoke_request(lost_request.id)
-    cluster.stop(*names)
-    for name in names:
-        restore_backup(cluster.load_node_config(name), tmp_path / name)
-        cluster.start(name)
-    addresses = [cluster.wait_until_reachable(name).address for name in names]
-    with cluster.connect("hospital-01-operator") as operator:
-        for address in addresses[:2]:
-            operator.vouch(address)
-    cluster.wait_until_ready()
+    with restore_hospital_afterward(cluster, tmp_path):
+        lost_request = approve_study(cluster, submit_study(cluster))
+        for request in (kept_request, lost_request):
+            run_study(cluster, request)
+        with cluster.connect("hospital-01-owner-1") as owner:
+            owner.revoke_request(lost_request.id)
     assert run_study(cluster, kept_request).state == "complete"
     with cluster.connect("hospital-01-owner-1") as owner:
         export_ledger(owner, tmp_path / "ledger.jsonl")

@@ -9,8 +9,8 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend.cli.output import print_record, print_rows
-from riverbend.cli.results import print_estimates
+from riverbend.cli.output import print_csv, print_record, print_rows, print_table
+from riverbend.views.results import tabulate_estimates
 
 HOSTILE_TEXTS = ["\x1b[2Jcleared", "=1+1", "[bold]x[/bold]", "a\u202eb", "line\nbreak", "\x9b31m"]
 ROWS = [{"title": text, "change": -5} for text in HOSTILE_TEXTS]
@@ -73,12 +73,13 @@ def test_multiline_value_cannot_pass_for_another_field(capsys):
 def test_estimates_show_no_more_digits_than_the_interval_supports(
     capsys, value, interval, expected_cells
 ):
-    print_estimates(["mean"], [{"mean": value}], [{"mean": interval}], "table")
+    print_table(*tabulate_estimates(["mean"], [{"mean": value}], [{"mean": interval}]))
     assert capsys.readouterr().out.split("\n")[2].split() == expected_cells.split()
 
 
 def test_interval_columns_never_replace_an_output_column(capsys):
-    print_estimates(["n", "n_low"], [{"n": 5, "n_low": "key"}], [{"n": (1, 9)}], "csv")
+    rows = [{"n": 5, "n_low": "key"}]
+    print_csv(*tabulate_estimates(["n", "n_low"], rows, [{"n": (1, 9)}], is_csv=True))
     assert capsys.readouterr().out == "n,n_low_,n_high,n_low\n5,1,9,key\n"
 
 

@@ -56,6 +56,22 @@ def test_every_form_names_the_noise_and_the_exclusions(cli, cluster, incomplete_
     assert list(incomplete_result.to_pandas()["excluded_hospitals"]) == [expected] * 3
 
 
+def test_every_form_says_how_many_patients_were_cut_off(cli, cluster, tmp_path):
+    request = submit_study(cluster, epsilon=100, max_rows_per_patient=1)
+    result = run_study(cluster, approve_study(cluster, request))
+    [count], [notice] = result.cutoff_counts, result.cutoff_notices
+    assert count.is_detected
+    forms = render_forms(cli, cluster, result)
+    export, field = forms.pop("signed_export"), f'"patient_count": {count.patient_count}'
+    path = tmp_path / "result.jsonl"
+    path.write_text(export)
+    verify = ("audit", "verify", path, "--ca-certificate", cluster.directory / "authority/ca.pem")
+    forms["verification"] = cli.run(*verify).stdout
+    assert [name for name, text in forms.items() if notice not in text] == []
+    path.write_text(export.replace(field, '"patient_count": 0'))
+    assert "patient_count" in cli.read_error(1, *verify)
+
+
 def test_caveats_replace_no_column_and_need_no_row():
     caveats = Caveats(2, {"hospital-02": "deadline"})
     text = format_result_csv(["excluded_hospitals"], [{"excluded_hospitals": 7}], [{}], caveats)

@@ -1,11 +1,13 @@
 """Requests for the tests of the console and of audits."""
 
 import asyncio
+import contextlib
 import itertools
 
 import aiohttp
 
 from riverbend.console.server import serve_console
+from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
 
 _REVISIONS = itertools.count(1)
@@ -57,3 +59,21 @@ def fetch_pages(cluster, profile, paths):
         return texts
 
     return asyncio.run(fetch_all())
+
+
+@contextlib.contextmanager
+def restore_hospital_afterward(cluster, backup_directory):
+    """Restore every disk of hospital-01 to its state before the block."""
+    names = cluster.get_node_names("hospital-01")
+    for name in names:
+        create_backup(cluster.load_node_config(name), backup_directory / name)
+    yield
+    cluster.stop(*names)
+    for name in names:
+        restore_backup(cluster.load_node_config(name), backup_directory / name)
+        cluster.start(name)
+    addresses = [cluster.wait_until_reachable(name).address for name in names]
+    with cluster.connect("hospital-01-operator") as operator:
+        for address in addresses[:2]:
+            operator.vouch(address)
+    cluster.wait_until_ready()

@@ -68,7 +68,7 @@ def test_only_the_secret_url_from_its_own_page_decides(cluster, start_console):
                 "budget?year=99999999999999999999": 400,
                 "budget?year=99999": 200,
                 "inbox?page=999": 200,
-                "inbox?author=" + "a" * 300: 400,
+                "inbox?search=" + "a" * 300: 400,
                 "requests?state=nonsense": 400,
                 "static/..%2Fserver.py": 404,
                 "runs": 404,
@@ -100,5 +100,5 @@ def test_deadline_out_of_range_is_named_as_in_the_form(cluster, start_console):
     request = approve_study(cluster, submit_study(cluster))
     url = start_console(cluster.get_profile_path("rika"))
     response = send_request(url, f"requests/{request.id}", {"repeat": "on", "deadline": "0"})
-    assert response.status == 400
-    assert "The deadline in seconds must be from 0.001" in response.text
+    text = send_request(url, response.headers["Location"]).text
+    assert "No run was started" in text and "The deadline in seconds must be from 0.001" in text

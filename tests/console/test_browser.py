@@ -9,24 +9,11 @@ from pathlib import Path
 from playwright.sync_api import expect
 
 from riverbend.audit.verify import verify_export
+from tests.console.actions import click_button, click_link, download_file
 from tests.console.studies import approve_study, run_study, submit_study
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script> {{ 7 * 7 }} & "quoted"'
-
-
-def click_button(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
-
-
-def click_link(page, name):
-    page.get_by_role("link", name=name).first.click()
-
-
-def download_file(page, name):
-    with page.expect_download() as download:
-        click_link(page, name)
-    return download.value.path()
 
 
 def read_example(name, cluster):
@@ -41,7 +28,8 @@ def submit_in_editor(rika, source, check_page):
     expect(rika.get_by_role("status")).to_contain_text("The request is valid.")
     rika.get_by_label("Request file").fill(source.replace("FROM visits", "FROM vi\u200bsits"))
     click_button(rika, "Check")
-    check_page(rika, "editor-error", "U+200B", "line 2")
+    line_number = source.count("\n", 0, source.index("FROM visits")) + 1
+    check_page(rika, "editor-error", "U+200B", f"line {line_number},")
     file = {"name": "study.toml", "mimeType": "text/plain", "buffer": source.encode("utf-16")}
     rika.get_by_label("Open a file").set_input_files(file)
     expect(rika.locator("#file-error")).to_be_visible()
@@ -89,6 +77,7 @@ def test_rika_gets_her_answer(create_cluster, open_console, check_page):
     assert owner.locator(".code li").all_text_contents() == request.sql.splitlines()
     assert owner.locator(".chips code").all_inner_texts() == list(request.document.columns_read)
     expect(owner.locator(".added").last).to_contain_text("admit_date >= $since")
+    owner.get_by_label("over a tenth").check()
     click_button(owner, "Approve")
     check_page(owner, "inbox-approved", f"You approved “{request.title}”", "Nothing to decide")
     expect(rika.locator("aside")).to_contain_text("Approved by 2 of 3 hospitals")
@@ -148,9 +137,10 @@ def check_ledger(cluster, owner, result, check_page):
     assert (report.release_count, report.budgets[0].spent) == (1, Decimal(1))
     click_link(owner, "See all")
     check_page(owner, "release", "Exactly what left", result.run.id)
-    rows = list(csv.reader(download_file(owner, "Download CSV").read_text().splitlines()))[1:]
+    tables = download_file(owner, "Download CSV").read_text().split("\n\n")
+    rows, [cutoff_counts] = (list(csv.reader(text.splitlines()))[1:] for text in tables)
     values = [int(row[index]) for index in range(2, len(rows[0])) for row in rows]
-    assert values == result.partials["hospital-01"]
+    assert [*values, *map(int, cutoff_counts)] == result.partials["hospital-01"]
 
 
 def test_data_owner_decides_in_bulk(cluster, open_console, check_page):
@@ -172,7 +162,8 @@ def test_data_owner_decides_in_bulk(cluster, open_console, check_page):
         author.withdraw_request(requests[2].id)
     late_request = submit_study(cluster, datasets=datasets)
     click_button(owner, "Approve selected")
-    check_page(owner, "bulk-failure", "4 of 5 approved", requests[2].id[:12], "withdrawn")
+    check_page(owner, "bulk-failure", requests[2].title, "the request is withdrawn")
+    expect(owner.locator(".notice.success")).to_have_count(4)
     click_link(owner, "Back to the inbox")
     for request in requests[:2]:
         owner.get_by_label(f"Select {request.title}").check()
@@ -223,7 +214,7 @@ def test_users_text_stays_text(cluster, open_console, check_page):
     owner.get_by_label("Reason").fill(f"{MARKUP}\u202e")
     check_page(owner, "text-revoke")
     click_button(owner, "Revoke for good")
-    check_page(owner, "text-refused", "0 of 1 revoked", "U+202E")
+    check_page(owner, "text-refused", "Nothing was decided", "U+202E")
     owner.goto(f"requests/{request.id}")
     owner.get_by_text("Revoke…").click()
     owner.get_by_label("Reason").fill(f"Reason {MARKUP}")
@@ -282,8 +273,8 @@ def test_failures_are_explained(create_cluster, open_console, check_page):
     check_page(operator, "replicas", "3 of 3", "Leader", "The hub answered")
     follower = next(node for node in cluster.get_status()[3:] if node.role == "follower")
     cluster.stop(follower.name, *cluster.get_node_names("hub"), force=True)
-    check_page(operator, "replicas-down", "Unreachable", "Down")
+    check_page(operator, "replicas-down", "Unreachable", "Down", "riverbend node check")
     owner.get_by_role("link", name="Ledger").click(no_wait_after=True)
     rika.goto("runs")
     check_page(rika, "error-unavailable", "The network did not answer", "Try again")
-    check_page(owner, "ledger-without-hub", "The network did not answer")
+    check_page(owner, "ledger-without-hub", request.title, "Released")

@@ -1,7 +1,6 @@
 """What a notebook displays and plots."""
 
 import html.parser
-import math
 import pickle
 from decimal import Decimal
 
@@ -9,7 +8,6 @@ import pytest
 
 from riverbend.audit.export import export_result
 from riverbend.system.errors import InvalidRequestError
-from riverbend.views.charts import build_chart, split_segments
 from tests.console.studies import approve_study, run_study, submit_study
 
 MARKUP = r"<script>alert(1)</script> $\frac$"
@@ -100,14 +98,16 @@ def test_released_values_are_labelled_in_their_order(cluster):
     sql = "SELECT sex, SUM(hba1c) AS total, MEDIAN(age) AS age FROM visits GROUP BY sex"
     result = run_study(cluster, approve_study(cluster, submit_study(cluster, sql=sql)))
     with cluster.connect("hospital-01-owner-1") as owner:
-        rows, (counts,) = owner.label_debit(
+        rows, bins, (counts,) = owner.label_debit(
             owner.list_debits(cluster.datasets[0], limit=1)[0]
         ).tables
     header = next(name for name in rows[0] if name.startswith("total: "))
     unit = Decimal(header.partition(", in units of ")[2] or 1)
     expected = {row["sex"]: row["total"] for row in result.rows_by_owner["hospital-01"]}
     assert {row["sex"]: float(row[header] * unit) for row in rows} == expected
-    assert sum(len(row) - 1 for row in rows) + len(counts) == len(result.partials["hospital-01"])
+    assert [(row["sex"], row["bin from"]) for row in bins[110:112]] == [("F", 110), ("M", 0)]
+    values = [row[header] for row in rows] + [row["count: age"] for row in bins]
+    assert [*values, *counts.values()] == result.partials["hospital-01"]
 
 
 def test_charge_follows_the_accountant(create_cluster):
@@ -117,34 +117,3 @@ def test_charge_follows_the_accountant(create_cluster):
         run_study(cluster, approve_study(cluster, submit_study(cluster)))
         spent = owner.get_budget(cluster.datasets[0]).spent
     assert budget.compute_charge(Decimal("0.1")) == spent < Decimal("0.1")
-
-
-def build_test_chart(keys, values, margins=None):
-    rows = [key | {"n": value} for key, value in zip(keys, values, strict=True)]
-    intervals = [
-        {"n": None if value is None else (value - margin, value + margin)}
-        for value, margin in zip(values, margins or [1] * len(values), strict=True)
-    ]
-    return build_chart("n", rows, intervals)
-
-
-def test_chart_says_which_categories_it_leaves_out():
-    chart = build_test_chart([{"code": f"c{i}"} for i in range(5000)], range(5000))
-    assert chart.x_labels == [f"c{i}" for i in range(4999, 4969, -1)]
-    assert chart.notes == ["The largest 30 of 5,000 values of code."]
-
-
-def test_line_does_not_bridge_a_missing_value():
-    chart = build_test_chart([{"age": i} for i in range(20)], [1] * 5 + [None] + [2] * 14)
-    assert [len(segment) for segment in split_segments(chart.panels[""], 0)] == [5, 14]
-
-
-def test_unbounded_interval_is_clipped_and_noted():
-    chart = build_test_chart([{"sex": key} for key in "FMU"], [1, 2, 3], [1, 1, math.inf])
-    assert chart.y_range == (-3, 6) and "shortened" in chart.notes[0]
-
-
-def test_rows_without_distinct_keys_are_numbered():
-    assert build_test_chart([{"sex": "F"}] * 2, [1, 2]).x_labels == ["1", "2"]
-    keys = [{"code": code, "label": code * 2} for code in "AB"]
-    assert build_test_chart(keys, [1, 2]).series_labels == [""]

@@ -76,3 +76,16 @@ def test_debit_without_values_says_why(cluster, monkeypatch):
         paths = ["ledger", f"ledger/{debit.position}"]
         ledger, entry = fetch_pages(cluster, "hospital-01-owner-1", paths)
         assert label in ledger and cause in entry
+
+
+def test_debit_of_a_request_that_nobody_has_is_still_listed(cluster, monkeypatch):
+    run_study(cluster, approve_study(cluster, submit_study(cluster)))
+    with cluster.connect("hospital-01-owner-1") as owner:
+        debit = owner.list_debits(cluster.datasets[0])[-1]
+
+    async def list_debits(*_, **_options):
+        return [replace(debit, request_id="0" * 64, partial=None)]
+
+    monkeypatch.setattr(AsyncClient, "list_debits", list_debits)
+    pages = fetch_pages(cluster, "hospital-01-owner-1", ["ledger", f"ledger/{debit.position}"])
+    assert all("whose text was lost in a restore" in page for page in pages)

@@ -6,18 +6,22 @@ import io
 from msgspec.structs import replace
 
 from riverbend.cli.request_views import print_request
-from riverbend.client.models import build_request
+from riverbend.client.models import build_dataset, build_request
 from riverbend.client.request_text import diff_requests
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.ledger import Policy
+from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.fuzz import corpus
 from tests.fuzz.mutation import mutate_repeatedly
 
 STATUS = hub_calls.RequestStatus("pending", {"a/visits": hub_calls.Decision("pending")}, 0, 0)
+BUDGET = hub_calls.BudgetStatus("a/visits", 2027, Policy())
+DATASET = build_dataset(hub_calls.DatasetStatus(load_default_schema(), BUDGET))
 KINDS = ("count", "patient_count", "sum", "centered_sum", "centered_square", "histogram")
 KNOWN_TEXTS = (*KINDS, "mean", "var_pop", "quantile_cont", "date", "decimal", "text")
 
@@ -34,7 +38,7 @@ def show_request(request):
     """Render request for a terminal, a notebook and a comparison."""
     with contextlib.redirect_stdout(io.StringIO()) as output:
         for output_format in ("table", "json", "csv"):
-            print_request(request, [], output_format)
+            print_request(request, [DATASET], "a", output_format)
     assert not set(output.getvalue()) & set("\x1b\0\u202e"), "a control character was printed"
     assert "<script>" not in request._repr_html_()
     assert not diff_requests(request, request)

@@ -2,6 +2,7 @@
 
 import bisect
 import math
+from collections.abc import Sequence
 
 import msgspec
 
@@ -93,17 +94,19 @@ def _describe_measure(measure: Measure, component: Component) -> str:
     return f"{'mean' if measure.function == 'mean' else 'variance'} of {component.label}"
 
 
-def describe_release(release: ReleaseSpec) -> list[str]:
-    """Return sentences that tell a data owner what one run releases from her dataset."""
+def describe_release(release: ReleaseSpec, cohorts: Sequence[list[str]] = ()) -> list[str]:
+    """Return sentences that tell a data owner what one run releases from her dataset.
+
+    cohorts holds, for each table, the sentences that say which rows it counts.
+    """
     sentences = [
         f"Each run releases {format_count(release.value_count, 'number')} per dataset, "
         "with noise added, and no patient records."
     ]
-    for table in release.aggregate_tables:
-        sentences += _describe_table(table)
+    for index, table in enumerate(release.aggregate_tables):
+        sentences += (cohorts[index] if cohorts else []) + _describe_table(table)
     return sentences + [
-        f"A cut-off count for {', '.join(component.affected_columns) or 'the choice of rows'}: "
-        f"the patients with {component.label}. A patient counts once."
+        f"A cut-off count: the patients with {component.label}. A patient counts once."
         for component in release.cutoff_components
     ]
 

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
+from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.verification import verify_partial
 from riverbend.audit.lines import (
     MALFORMED_ERRORS,
@@ -41,7 +42,7 @@ _RELATIVE_TOLERANCE = 1e-9
 
 
 def list_result_lines(codec: Codec, result: Result) -> Iterator[Line]:
-    """Yield the request, the run, one line for each hospital, and then the rows."""
+    """Yield the request, the run, one line for each hospital and cut-off count, then the rows."""
     yield _write_document(codec, "request", result.signed_request)
     yield _write_document(codec, "run", result.signed_run)
     for owner in result.run.owners:
@@ -49,6 +50,7 @@ def list_result_lines(codec: Codec, result: Result) -> Iterator[Line]:
             yield _write_partial(codec, *result.openings[owner])
         else:
             yield _write_exclusion(owner, result.excluded[owner])
+    yield from map(_write_cutoff, result.cutoff_counts)
     yield from map(_write_row, result.rows, result.intervals)
 
 
@@ -62,6 +64,10 @@ def _write_partial(codec: Codec, signed: Signed, plaintext: bytes) -> Line:
 
 def _write_exclusion(owner: str, reason: str) -> Line:
     return {"type": "exclusion", "owner": owner, "reason": reason}
+
+
+def _write_cutoff(count: CutoffCount) -> Line:
+    return {"type": "cutoff", **msgspec.structs.asdict(count)}
 
 
 def _write_row(row: dict[str, Any], intervals: dict[str, Any]) -> Line:
@@ -131,10 +137,13 @@ class ResultVerification:
         parameters = RunLimits(request).check_run(run)
         partials, excluded = self._verify_answers(run, signed_run)
         table = CombinedTable([column.name for column in request.release.columns], [], [])
-        if partials:
-            values = list(partials.values())
+        if values := list(partials.values()):
             table = combine_partials(request.release, values, run.epsilon, parameters)
+        counts = combine_cutoff_counts(request.release, values, run.epsilon)
+        for count in counts:
+            check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         self._verify_rows(table)
+        notices = list_cutoff_notices(counts, request.draft.statistic.is_version_1)
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),
@@ -145,7 +154,7 @@ class ResultVerification:
             parameters=run.parameters,
             contributors=list(partials),
             excluded=excluded,
-            notes=[note] if excluded else [],
+            notes=[note, *notices] if excluded else notices,
             **msgspec.structs.asdict(table),
         )
 

@@ -69,9 +69,9 @@ def _read_format(text: str, path: str | os.PathLike[str]) -> str:
         raise InvalidRequestError(
             f"{path} is not a Riverbend export in UTF-8: line 1 is not a header"
         )
-    if header["version"] != FORMAT_VERSION:
+    if header["version"] not in range(1, FORMAT_VERSION + 1):
         raise InvalidRequestError(
             f"{path} has format version {quote_value(header['version'])}, and this release reads "
-            f"version {FORMAT_VERSION}"
+            f"versions 1 to {FORMAT_VERSION}"
         )
     return str(header["format"])

@@ -15,6 +15,7 @@ from riverbend.cli.dataset import dataset_argument, resolve_dataset_name
 from riverbend.cli.options import format_option, optional_profile_option, profile_option
 from riverbend.cli.output import (
     OutputFormat,
+    print_blocks,
     print_csv,
     print_json,
     print_note,
@@ -23,11 +24,11 @@ from riverbend.cli.output import (
     print_text,
     show_progress,
 )
-from riverbend.cli.results import print_estimates
 from riverbend.cli.run import wait_for_result
 from riverbend.system.configuration import Profile, load_config
 from riverbend.system.errors import InvalidRequestError
 from riverbend.views.formatting import SHORT_ID_LENGTH
+from riverbend.views.results import INTERVAL_NOTE, tabulate_estimates
 
 command = CommandGroup()
 
@@ -143,5 +144,5 @@ def _print_ledger_report(report: LedgerReport) -> None:
 
 def _print_result_report(report: ResultReport) -> None:
     _print_fields(report, "columns", "rows", "intervals", "notes")
-    print_estimates(report.columns, report.rows, report.intervals, "table")
+    print_blocks([tabulate_estimates(report.columns, report.rows, report.intervals), INTERVAL_NOTE])
     print_text("\nVerified: the rows are what the contributors' signed partials combine to.")

@@ -15,7 +15,6 @@ from riverbend.cli.options import (
     get_limit,
     limit_option,
     note_truncation,
-    parse_assignments,
     profile_option,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_rows, show_progress
@@ -23,7 +22,8 @@ from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
 from riverbend.system.errors import InvalidRequestError, NotFoundError
-from riverbend.system.text import quote_value
+from riverbend.system.text import parse_assignments, quote_value
+from riverbend.views.schemas import list_table_names, tabulate_columns
 
 command = CommandGroup()
 
@@ -45,10 +45,13 @@ def list_datasets(profile: Path, output_format: OutputFormat) -> None:
         datasets = client.list_datasets()
     rows = []
     for dataset in datasets:
-        row = {"name": dataset.name, "owner": dataset.owner, "table": dataset.schema.table}
+        tables = ", ".join(list_table_names(dataset.schema))
+        row = {"name": dataset.name, "owner": dataset.owner, "table": tables}
         budget = msgspec.structs.asdict(dataset.budget)
         del budget["dataset"]
-        schema = {"columns": _describe_columns(dataset)} if output_format == "json" else {}
+        schema = (
+            {"columns": tabulate_columns(dataset.schema).rows} if output_format == "json" else {}
+        )
         rows.append(row | budget | schema)
     columns = ["name", "table", "year", "accountant", "limit", "spent", "remaining"]
     print_rows(rows, columns, output_format)
@@ -62,8 +65,7 @@ def show_schema(profile: Path, name: str | None, output_format: OutputFormat) ->
     """List a dataset's columns with their types and public domains."""
     with connect(profile) as client, show_progress("Calling the hub"):
         dataset = _find_dataset(client, resolve_dataset_name(client, name))
-    columns = ["name", "type", "nullable", "domain", "description"]
-    print_rows(_describe_columns(dataset), columns, output_format)
+    print_rows(*tabulate_columns(dataset.schema), output_format)
 
 
 command.add_command(import_dataset)
@@ -197,10 +199,11 @@ def set_policy(
 
 
 def resolve_dataset_name(client: Client, name: str | None) -> str:
-    """Return name, or else the only dataset of the profile's hospital."""
+    """Return name, or else the only dataset that the profile may act for."""
     if name:
         return name
-    names = [dataset.name for dataset in client.list_datasets() if dataset.owner == client.group]
+    is_staff = bool(client.asynchronous.profile.owner_addresses)
+    names = [budget.dataset for budget in client.list_budgets()] if is_staff else []
     if len(names) != 1:
         raise InvalidRequestError(
             f"name a dataset: {client.group} has {', '.join(names) or 'none of its own'}"
@@ -213,19 +216,3 @@ def _find_dataset(client: Client, name: str) -> Dataset:
     if not datasets:
         raise NotFoundError(f"unknown dataset {quote_value(name)}; see `riverbend dataset list`")
     return datasets[0]
-
-
-def _describe_columns(dataset: Dataset) -> list[dict[str, object]]:
-    schema = dataset.schema
-    return [
-        {
-            "name": column.name,
-            "type": column.get_type_name(),
-            "nullable": column.nullable,
-            "domain": "the privacy unit"
-            if column.name == schema.privacy_unit
-            else column.describe_domain(),
-            "description": column.description,
-        }
-        for column in schema.columns
-    ]

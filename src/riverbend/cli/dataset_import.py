@@ -16,7 +16,6 @@ from riverbend.cli.options import (
     format_option,
     mapping_option,
     optional_profile_option,
-    parse_assignments,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
 from riverbend.client.synchronous import Client
@@ -26,6 +25,7 @@ from riverbend.model.schema import Schema, load_schema
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.text import parse_assignments
 
 if TYPE_CHECKING:
     from riverbend.importing.importer import ImportReport

@@ -2,7 +2,7 @@
 
 import functools
 import sys
-from collections.abc import Callable, Sequence, Sized
+from collections.abc import Callable, Sized
 from pathlib import Path
 from typing import Any, get_args
 
@@ -12,7 +12,7 @@ from riverbend.cli.output import OutputFormat, print_note
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError
-from riverbend.system.text import escape_for_terminal, quote_value
+from riverbend.system.text import escape_for_terminal
 
 _DEFAULT_TABLE_LIMIT = 50
 _DEFAULT_EXPORT_LIMIT = 1000
@@ -97,19 +97,6 @@ def get_identity_files(
         certificate=str(certificate),
         private_key=str(private_key or certificate.with_suffix(".key")),
     )
-
-
-def parse_assignments(assignments: Sequence[str], option: str) -> dict[str, str]:
-    """Return the values of a repeated NAME=VALUE option by name."""
-    values: dict[str, str] = {}
-    for assignment in assignments:
-        name, separator, value = assignment.partition("=")
-        if not separator:
-            raise InvalidRequestError(f"{option} {quote_value(assignment)} is not NAME=VALUE")
-        if name in values:
-            raise InvalidRequestError(f"{option} {quote_value(name)} is given twice")
-        values[name] = value
-    return values
 
 
 def get_limit(limit: int | None, output_format: OutputFormat) -> int:

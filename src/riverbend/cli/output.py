@@ -4,7 +4,6 @@ Users' text is never interpreted: not as Rich markup, a terminal control sequenc
 """
 
 import contextlib
-import operator
 import re
 import sys
 import threading
@@ -14,8 +13,10 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.system.text import escape_for_terminal, is_printable_ascii
-from riverbend.views.formatting import SHORT_ID_LENGTH, format_csv, format_value, is_number
+from riverbend.system.text import escape_for_terminal
+from riverbend.views.blocks import Block, Fields
+from riverbend.views.formatting import SHORT_ID_LENGTH, Table, format_csv
+from riverbend.views.terminal import format_blocks
 
 OutputFormat = Literal["table", "json", "csv"]
 Row = Mapping[str, object]
@@ -68,10 +69,7 @@ def print_record(record: Row, output_format: OutputFormat) -> None:
     elif output_format == "csv":
         print_csv([record], list(record))
     else:
-        width = max(map(len, record)) + 2
-        for name, value in record.items():
-            lines = format_value(value).split("\n")
-            print_text(name.replace("_", " ").ljust(width) + ("\n" + " " * width).join(lines))
+        print_blocks([Fields(record)])
 
 
 def print_csv(rows: Sequence[Row], columns: Sequence[str]) -> None:
@@ -80,32 +78,13 @@ def print_csv(rows: Sequence[Row], columns: Sequence[str]) -> None:
 
 
 def print_table(rows: Sequence[Row], columns: Sequence[str]) -> None:
-    """Print aligned columns, one line per row.
-
-    Rich's Table is not used: it wraps or cuts values at the terminal's width, which breaks ids
-    and paths, and its layout takes seconds for thousands of rows.
-    """
-    padded_columns = []
-    for column in columns:
-        values = [row[column] for row in rows]
-        cells, widths = _escape_cells(list(map(format_value, (column, *values))))
-        column_width = max(widths)
-        paddings = [" " * (column_width - width) for width in widths]
-        operands = (paddings, cells) if any(map(is_number, values)) else (cells, paddings)
-        header, *body = map(operator.add, *operands)
-        padded_columns.append([header, "-" * column_width, *body])
-    lines = ("  ".join(cells).rstrip() for cells in zip(*padded_columns, strict=True))
-    print("\n".join(lines), flush=True)
+    """Print aligned columns, one line per row."""
+    print_blocks([Table(rows, columns)])
 
 
-def _escape_cells(texts: list[str]) -> tuple[list[str], list[int]]:
-    """Return each text in escaped form, and the terminal columns that it then occupies."""
-    if is_printable_ascii("".join(texts)):
-        return texts, list(map(len, texts))
-    from rich.cells import cell_len
-
-    cells = list(map(escape_for_terminal, texts))
-    return cells, list(map(cell_len, cells))
+def print_blocks(blocks: Sequence[Block]) -> None:
+    """Print the parts of a report."""
+    print(format_blocks(blocks), flush=True)
 
 
 class _ProgressDisplay(threading.Thread):

@@ -1,6 +1,7 @@
 """`riverbend request`: checking, submitting, reviewing and deciding requests."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -13,10 +14,10 @@ from riverbend.cli.options import (
     fetch_pages,
     format_option,
     get_limit,
+    is_interactive,
     limit_option,
     note_truncation,
     parameters_option,
-    parse_assignments,
     profile_option,
     request_id_argument,
     require_confirmation,
@@ -39,18 +40,22 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
+from riverbend.client.forecasts import get_utc_date
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
+from riverbend.client.reviews import review_request
 from riverbend.client.synchronous import Client
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, DecisionState, RequestState
+from riverbend.protocol.documents import DecisionKind
+from riverbend.protocol.hub_calls import RequestState
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
+    PermissionDeniedError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.text import escape_for_terminal
-from riverbend.views.formatting import SHORT_ID_LENGTH
+from riverbend.system.text import escape_for_terminal, parse_assignments
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_amount
 
 command = CommandGroup()
 
@@ -106,6 +111,9 @@ def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> No
     """Send a request to the data owners of its datasets."""
     with connect(profile) as client, show_progress("Submitting the request"):
         request = client.submit_request(path)
+        review = review_request(request, client.list_datasets(request.datasets), client.group)
+    for warning in review.warnings:
+        print_note(f"Warning: {warning}")
     print_request_state(request, output_format)
     if output_format == "table":
         print_collaborator_note(request)
@@ -115,6 +123,7 @@ def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> No
 @profile_option
 @click.option("--state", type=click.Choice(get_args(RequestState)), help="Only in this state.")
 @author_option
+@click.option("--search", metavar="TEXT", help="A part of the title or of the author's name.")
 @click.option("--inbox", is_flag=True, help="Only those that await your decision.")
 @limit_option
 @format_option
@@ -122,18 +131,20 @@ def list_requests(
     profile: Path,
     state: RequestState | None,
     author: str | None,
+    search: str | None,
     inbox: bool,
     limit: int | None,
     output_format: OutputFormat,
 ) -> None:
     """List the requests that you may see, newest first."""
     limit = get_limit(limit, output_format)
-    decision: DecisionState | None = "pending" if inbox else None
-    state = state or ("pending" if inbox else None)
     with connect(profile) as client, show_progress("Calling the hub"):
-        summaries = fetch_pages(
-            client.list_requests, limit + 1, state=state, author=author, decision=decision
-        )
+        if inbox:
+            summaries = client.list_inbox(author=author, search=search)
+            summaries = [item for item in summaries if state in (None, item.state)]
+        else:
+            filters = {"state": state, "author": author, "search": search}
+            summaries = fetch_pages(client.list_requests, limit + 1, **filters)
     _print_summaries(summaries[:limit], output_format)
     note_truncation(summaries, limit)
 
@@ -160,7 +171,7 @@ def show_request(request_id: str, profile: Path, output_format: OutputFormat) ->
     with connect(profile) as client, show_progress("Calling the hub"):
         request = client.get_request(request_id)
         datasets = client.list_datasets(request.datasets)
-    print_request(request, datasets, output_format)
+    print_request(request, datasets, client.group, output_format)
 
 
 @command.command("diff")
@@ -246,7 +257,8 @@ def approve_requests(
         selected = _select_requests(
             client, "Approve", request_ids, select_all, author, is_confirmed
         )
-        _decide_requests(selected, client.approve_request, select_all, output_format)
+        _confirm_cost(client, selected, is_confirmed)
+        _decide_requests(client, selected, "approve", "", select_all, output_format)
 
 
 @command.command("reject")
@@ -269,9 +281,7 @@ def reject_requests(
     """Reject requests. A rejection is final."""
     with connect(profile) as client:
         selected = _select_requests(client, "Reject", request_ids, select_all, author, is_confirmed)
-        _decide_requests(
-            selected, lambda item: client.reject_request(item, reason), select_all, output_format
-        )
+        _decide_requests(client, selected, "reject", reason, select_all, output_format)
 
 
 @command.command("revoke")
@@ -284,15 +294,20 @@ def reject_requests(
 )
 @profile_option
 @reason_option
+@yes_option
 @format_option
 def revoke_requests(
-    request_ids: Sequence[str], profile: Path, reason: str, output_format: OutputFormat
+    request_ids: Sequence[str],
+    profile: Path,
+    reason: str,
+    is_confirmed: bool,
+    output_format: OutputFormat,
 ) -> None:
     """Exclude your hospital's dataset from all further runs of requests."""
     with connect(profile) as client:
-        _decide_requests(
-            request_ids, lambda item: client.revoke_request(item, reason), False, output_format
-        )
+        if is_interactive() and not is_confirmed:
+            _confirm_rejections(client, request_ids)
+        _decide_requests(client, request_ids, "revoke", reason, False, output_format)
 
 
 def _select_requests(
@@ -309,9 +324,7 @@ def _select_requests(
     if request_ids:
         return request_ids
     with show_progress("Calling the hub"):
-        summaries = client.list_requests(
-            state="pending", decision="pending", author=author, limit=MAX_PAGE_SIZE
-        )
+        summaries = client.list_inbox(author=author)
     for item in summaries:
         print_note(f"{item.id[:SHORT_ID_LENGTH]}  {item.author}  {escape_for_terminal(item.title)}")
     if summaries:
@@ -321,13 +334,60 @@ def _select_requests(
     return [summary.id for summary in summaries]
 
 
+def _fetch_requests(client: Client, request_ids: Sequence[str]) -> list[Request]:
+    """Skip an invalid id, which the decision itself reports."""
+    requests = []
+    with show_progress("Calling the hub"):
+        for request_id in request_ids:
+            with contextlib.suppress(InvalidRequestError, NotFoundError, PermissionDeniedError):
+                requests.append(client.get_request(request_id))
+    return requests
+
+
+def _confirm_cost(client: Client, request_ids: Sequence[str], is_confirmed: bool) -> None:
+    """Print what an approval can cost. At a terminal, ask before one that can cost much."""
+    requests = [item for item in _fetch_requests(client, request_ids) if item.state == "pending"]
+    if not requests or client.role != "data_owner":
+        return
+    with show_progress("Reading the budget"):
+        previews = client.preview_approval(requests)
+    for preview in previews:
+        budget = preview.spending.budget
+        print_note(
+            f"This can cost {budget.dataset} up to {format_amount(preview.charge)} of the "
+            f"{format_amount(budget.remaining)} left in {budget.year}."
+        )
+        print_note("\n".join(preview.list_remarks(get_utc_date())))
+    if is_interactive() and any(preview.needs_confirmation for preview in previews):
+        require_confirmation("That is over a tenth of what is left. Approve?", is_confirmed)
+
+
+def _confirm_rejections(client: Client, request_ids: Sequence[str]) -> None:
+    """Ask before a revocation that acts as a rejection. A revocation does not need the hub."""
+    with contextlib.suppress(UnavailableError):
+        requests = _fetch_requests(client, request_ids)
+        if ids := [item.id[:SHORT_ID_LENGTH] for item in requests if item.state == "pending"]:
+            question = f"Still pending: {', '.join(ids)}. Reject for every hospital?"
+            require_confirmation(question, is_confirmed=False)
+
+
 def _decide_requests(
+    client: Client,
     request_ids: Sequence[str],
-    decide_request: Callable[[str], Request],
+    kind: DecisionKind,
+    reason: str,
     is_bulk: bool,
     output_format: OutputFormat,
 ) -> None:
     """Decide each request. One failure does not keep the others from being decided."""
+
+    def decide_request(request_id: str) -> Request:
+        outcome = client.decide_request(request_id, kind, reason)
+        request = outcome.get_request()
+        if outcome.remark:
+            print_note(f"{request.id[:SHORT_ID_LENGTH]}: {escape_for_terminal(outcome.remark)}")
+        return request
+
     if len(request_ids) == 1 and not is_bulk:
         with show_progress("Waiting for the hospital and the hub"):
             request = decide_request(request_ids[0])

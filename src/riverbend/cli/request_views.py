@@ -1,26 +1,25 @@
 """Printing requests, checks and dry runs."""
 
-import textwrap
-from collections.abc import Sequence
-from decimal import Decimal
 from typing import TYPE_CHECKING
 
 import msgspec
 
-from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
+from riverbend.aggregator.description import describe_release, estimate_errors
 from riverbend.cli.output import (
     OutputFormat,
+    print_blocks,
     print_json,
     print_note,
     print_record,
-    print_table,
     print_text,
 )
-from riverbend.cli.results import print_estimates
 from riverbend.client.models import Dataset, Request
-from riverbend.client.request_text import list_declarations
+from riverbend.client.reviews import review_request
 from riverbend.system.text import escape_for_terminal
-from riverbend.views.formatting import format_value
+from riverbend.views.blocks import Code, Fields, Section
+from riverbend.views.formatting import Table
+from riverbend.views.requests import build_noise_section, describe_cost, list_declarations
+from riverbend.views.results import format_result_csv
 
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
@@ -38,7 +37,7 @@ def describe_request(request: Request) -> dict[str, object]:
         "revision": draft.revision,
         "max_rows_per_patient": draft.statistic.max_rows_per_patient,
         "columns_read": request.document.columns_read,
-        "declarations": list_declarations(request),
+        "declarations": list_declarations(draft.statistic),
         "summary": describe_release(request.document.release),
     }
 
@@ -68,10 +67,13 @@ def print_collaborator_note(request: Request) -> None:
         )
 
 
-def print_request(request: Request, datasets: list[Dataset], output_format: OutputFormat) -> None:
+def print_request(
+    request: Request, datasets: list[Dataset], hospital: str, output_format: OutputFormat
+) -> None:
     """Print all that a data owner needs for a decision."""
+    review = review_request(request, datasets, hospital)
     if output_format != "table":
-        print_record(describe_request(request), output_format)
+        print_record(describe_request(request) | review._asdict(), output_format)
         return
     draft, release = request.document.draft, request.document.release
     record = {
@@ -82,25 +84,28 @@ def print_request(request: Request, datasets: list[Dataset], output_format: Outp
         "author": request.author,
         "collaborators": draft.collaborators or "none",
         "submitted": request.submitted_at,
-        "cost": _describe_cost(request.epsilon, request.max_runs),
+        "cost": describe_cost(request.epsilon, request.max_runs),
         "runs": f"{request.run_count} of {request.max_runs}",
         "rows_per_patient": f"at most {draft.statistic.max_rows_per_patient}",
         "columns_read": request.document.columns_read or "none",
     }
-    print_record(record, output_format)
-    # Indented, so that no line of the SQL can pass for a part of this report.
-    print_text("\nSQL\n" + textwrap.indent(request.sql.strip("\n"), "  "))
-    _print_section("Declarations", list_declarations(request))
-    _print_section("Release", describe_release(release))
-    _print_errors(estimate_errors(release, draft.epsilon, len(draft.datasets)))
     remaining = {dataset.name: dataset.budget.remaining for dataset in datasets}
     rows = [
         {"dataset": name, "decision": item.state, "budget_remaining": remaining.get(name)}
         | msgspec.structs.asdict(item)
         for name, item in request.decisions.items()
     ]
-    print_text()
-    print_table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"])
+    print_blocks(
+        [
+            Fields(record),
+            Code("SQL", request.sql),
+            Section("Declarations", list_declarations(draft.statistic)),
+            Section("Release", review.summary),
+            build_noise_section(estimate_errors(release, draft.epsilon, len(draft.datasets))),
+            Section("Warnings", review.warnings),
+            Table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"]),
+        ]
+    )
 
 
 def print_check(
@@ -111,33 +116,9 @@ def print_check(
     if output_format != "table":
         print_record(msgspec.structs.asdict(check) | {"budget_remaining": remaining}, output_format)
         return
-    scarcest = min(remaining, key=remaining.__getitem__)
-    record = {
-        "title": check.title,
-        "datasets": len(check.datasets),
-        "cost": _describe_cost(check.epsilon_per_run, check.max_runs),
-        "least_budget_left": f"{remaining[scarcest]:f}, at {scarcest}",
-        "columns_read": check.columns_read or "none",
-        "output_columns": check.columns,
-    }
-    print_record(record, output_format)
-    _print_section("Release", check.summary)
-    _print_errors(check.errors)
-    notes = [
-        f"{dataset.name} has epsilon {dataset.budget.remaining:f} left, too little for one run."
-        for dataset in datasets
-        if dataset.budget.remaining < dataset.budget.compute_charge(check.epsilon_per_run)
-    ]
-    notes += [
-        f"{dataset.name} uses the zCDP accountant, so its budget is charged differently."
-        for dataset in datasets
-        if dataset.budget.accountant == "zcdp"
-    ]
-    if check.fallback_reason:
-        notes.append(f"Hospitals would use DuckDB, which is slower: {check.fallback_reason}")
-    _print_section("Notes", notes)
-    _print_section("Warnings", check.warnings)
-    print_text("\nThe request is valid. Nothing was submitted or spent.")
+    print_blocks(
+        [*check.list_blocks(datasets), "The request is valid. Nothing was submitted or spent."]
+    )
 
 
 def print_dry_run(dry_run: "DryRun", output_format: OutputFormat) -> None:
@@ -145,26 +126,9 @@ def print_dry_run(dry_run: "DryRun", output_format: OutputFormat) -> None:
     if output_format == "json":
         print_json(dry_run)
         return
-    print_estimates(dry_run.columns, dry_run.rows, dry_run.intervals, output_format)
-    if output_format == "table":
-        _print_section("Cut off", [cutoff.describe_share() for cutoff in dry_run.cutoffs])
-    parameters = f", with {format_value(dry_run.parameters)}" if dry_run.parameters else ""
-    print_note(
-        f"\nThese numbers are synthetic: {dry_run.dataset_count} datasets of "
-        f"{dry_run.row_count:,} rows{parameters}. Nothing was spent."
-    )
-
-
-def _describe_cost(epsilon: Decimal, max_runs: int) -> str:
-    total_epsilon = (epsilon * max_runs).normalize()
-    return f"epsilon {epsilon:f} per run and dataset; {total_epsilon:f} for all {max_runs} runs"
-
-
-def _print_errors(errors: Sequence[ErrorEstimate]) -> None:
-    lines = [f"{error.name}: {error.describe_margin()}" for error in errors]
-    _print_section("Expected noise (95%, per cell, if every dataset contributes)", lines)
-
-
-def _print_section(heading: str, lines: Sequence[str]) -> None:
-    if lines:
-        print_text("\n".join(["", heading, *(f"  {escape_for_terminal(line)}" for line in lines)]))
+    if output_format == "csv":
+        text = format_result_csv(dry_run.columns, dry_run.rows, dry_run.intervals, dry_run.caveats)
+        print(text, end="", flush=True)
+    else:
+        print_blocks(dry_run.list_blocks())
+    print_note(f"\n{dry_run.describe_data()}")

@@ -19,7 +19,6 @@ from riverbend.cli.options import (
     limit_option,
     note_truncation,
     parameters_option,
-    parse_assignments,
     profile_option,
     request_id_argument,
     timeout_option,
@@ -35,6 +34,7 @@ from riverbend.cli.results import print_result
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import RiverbendError
+from riverbend.system.text import parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import format_exclusions
 

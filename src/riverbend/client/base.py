@@ -114,9 +114,9 @@ class BaseClient:
         """Make one of protocol.hub_calls."""
         return await self._hub.call(call, self._timeout_seconds, hedge_seconds)
 
-    async def call_hospital(self, call: Call[Reply]) -> Reply:
+    async def call_hospital(self, call: Call[Reply], max_seconds: float = math.inf) -> Reply:
         """Make one of protocol.owner_calls to the profile's hospital."""
-        return await self._get_hospital().call(call, self._timeout_seconds)
+        return await self._get_hospital().call(call, min(self._timeout_seconds, max_seconds))
 
     async def _call_node(
         self, call: Call[Reply], address: str, group: str, timeout_seconds: float
@@ -151,14 +151,20 @@ class BaseClient:
             fetch = asyncio.ensure_future(self.call_hub(hub_calls.GetRequestDocument(request_id)))
             fetch.add_done_callback(lambda _: self._fetches.pop(request_id))
             self._fetches[request_id] = fetch
-        signed = await asyncio.shield(self._fetches[request_id])
+        return self._cache_request(request_id, await asyncio.shield(self._fetches[request_id]))
+
+    def _cache_request(self, request_id: str, signed: Signed) -> tuple[Signed, RunLimits]:
         if request_id not in self._requests:
             if compute_request_id(signed.payload) != request_id:
-                raise PermissionDeniedError(f"the hub's document is not request {request_id}")
+                raise PermissionDeniedError(f"the fetched document is not request {request_id}")
             if len(self._requests) >= _MAX_CACHED_REQUESTS:
                 del self._requests[next(iter(self._requests))]
             self._requests[request_id] = (signed, _decode_request(signed.payload))
         return self._requests[request_id]
+
+    async def get_request_document(self, request_id: str) -> RequestDocument:
+        """Return all that a request's whole id covers."""
+        return (await self._load_request(request_id))[1].request
 
     async def list_datasets(self, names: Sequence[str] | None = None) -> list[models.Dataset]:
         """Return the named datasets, or all, with schemas and remaining budgets."""
@@ -204,6 +210,7 @@ class BaseClient:
         state: hub_calls.RequestState | None = None,
         author: str | None = None,
         decision: hub_calls.DecisionState | None = None,
+        search: str | None = None,
         before: str | None = None,
         limit: int = 1000,
     ) -> list[models.RequestSummary]:
@@ -211,9 +218,12 @@ class BaseClient:
 
         decision selects by the decision of the profile's hospital, so that state="pending" and
         decision="pending" are a data owner's inbox. before is the last id of the previous page.
+        search is a part of the author's name or of the title, in any case, or an id's prefix.
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
-        rows = await self.call_hub(hub_calls.ListRequests(state, author, decision, before, limit))
+        rows = await self.call_hub(
+            hub_calls.ListRequests(state, author, decision, before, limit, search)
+        )
         return models.ModelList(map(models.build_request_summary, rows))
 
 

@@ -1,9 +1,12 @@
 """A data owner's calls: decisions, policies, budgets and debits."""
 
-from collections.abc import Mapping
+import asyncio
+import contextlib
+import math
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from riverbend.client import models
+from riverbend.client import decisions, forecasts, models
 from riverbend.client.base import BaseClient
 from riverbend.client.changes import make_change
 from riverbend.client.releases import Release
@@ -12,20 +15,25 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.statistic import check_count
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
-from riverbend.protocol.documents import DecisionDocument, DecisionKind, get_owner
+from riverbend.protocol.documents import DecisionDocument, DecisionKind, RequestDocument, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.ledger import NAMED_CAP_PREFIX
 from riverbend.system.errors import (
-    ConflictError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
 )
 from riverbend.system.text import MEMBER_NAME_PATTERN, check_prose, quote_value
 
 # "default" restores the default escrow allowance, or removes a cap.
 PolicyAmount = Epsilon | Literal["default"] | None
+# The timeout of a read without which the caller can continue.
+_OPTIONAL_READ_SECONDS = 2.0
+# A preview fetches the documents of this many earlier approvals, and overestimates the others.
+_PREVIEW_DOCUMENT_COUNT = 100
 
 
 def _check_year(year: int | None) -> None:
@@ -36,16 +44,19 @@ def _check_year(year: int | None) -> None:
 class DataOwnerClient(BaseClient):
     """The calls of the data_owner role. A decision returns only after the hub has committed it."""
 
-    async def _decide_request(
-        self, request_id: str, kind: DecisionKind, reason: str
-    ) -> tuple[models.Request, str]:
-        """Return the request after the decision, and the state of this hospital's dataset in it."""
+    async def decide_request(
+        self, request_id: str, kind: DecisionKind, reason: str = ""
+    ) -> decisions.DecisionOutcome:
+        """Make a decision, and return what took effect, also if it lost or timed out."""
         self._require_role(f"{kind} requests", "data_owner")
         if not isinstance(reason, str):
             raise InvalidRequestError(f"reason must be text, got {quote_value(reason)}")
         check_count(len(reason), "the length of reason", MAX_REASON_LENGTH, 0)
         check_prose(reason, "reason")
         request_id = await self.resolve_id("request", request_id)
+        if kind == "revoke":
+            with contextlib.suppress(RiverbendError):
+                await self._load_integrated_request(request_id, _OPTIONAL_READ_SECONDS)
         signed, limits = await self._load_request(request_id)
         request = limits.request
         if self.credentials.verifier.verify("request", signed).name != request.author:
@@ -58,38 +69,95 @@ class DataOwnerClient(BaseClient):
         decision = DecisionDocument(
             request_id=request_id, dataset=datasets[0], kind=kind, reason=reason
         )
-        await self.call_hospital(
-            owner_calls.Decide(self.credentials.sign("decision", encode(decision)))
-        )
-        outcome = await self.get_request(request_id)
-        return outcome, outcome.decisions[datasets[0]].state
+        call = owner_calls.Decide(self.credentials.sign("decision", encode(decision)))
+        try:
+            await self.call_hospital(call)
+            outcome = await self.get_request(request_id)
+        except UnavailableError:
+            recorded = await self._find_decisions(decision)
+            return decisions.assess_unconfirmed(decision, self.name, recorded)
+        if kind == "approve":
+            return decisions.assess_approval(outcome, decision.dataset, self.name)
+        recorded = await self._find_decisions(decision)
+        return decisions.assess_block(outcome, decision, self.name, recorded)
+
+    async def _find_decisions(
+        self, decision: DecisionDocument
+    ) -> owner_calls.RecordedDecisions | None:
+        call = owner_calls.GetDecisions(decision.request_id, decision.dataset)
+        with contextlib.suppress(RiverbendError):
+            return await self.call_hospital(call, _OPTIONAL_READ_SECONDS)
+        return None
 
     async def approve_request(self, request_id: str) -> models.Request:
         """Approve a request for one's hospital's dataset."""
-        request, decision = await self._decide_request(request_id, "approve", "")
-        if decision != "approved" and request.state != "integrated":
-            raise ConflictError(f"the approval has no effect: the request is {request.state}")
-        if decision != "approved":
-            raise ConflictError(
-                f"the request is integrated, but {self.group} has revoked its dataset for good"
-            )
-        return request
+        return (await self.decide_request(request_id, "approve")).get_request()
 
     async def reject_request(self, request_id: str, reason: str = "") -> models.Request:
         """Reject a request. If integration came first, this revokes and raises ConflictError."""
-        request, _ = await self._decide_request(request_id, "reject", reason)
-        if request.state == "integrated":
-            raise ConflictError(
-                "the request was already integrated, so the rejection acts as a revocation: "
-                f"{self.group} takes part in no further run"
-            )
-        if request.state == "withdrawn":
-            raise ConflictError("the request was already withdrawn")
-        return request
+        return (await self.decide_request(request_id, "reject", reason)).get_request()
 
     async def revoke_request(self, request_id: str, reason: str = "") -> models.Request:
         """Exclude one's dataset from all further runs. A pending request is rejected."""
-        return (await self._decide_request(request_id, "revoke", reason))[0]
+        return (await self.decide_request(request_id, "revoke", reason)).get_request()
+
+    async def list_inbox(
+        self, *, author: str | None = None, search: str | None = None
+    ) -> list[models.RequestSummary]:
+        """Return the newest MAX_PAGE_SIZE requests that await a decision on one's own datasets."""
+        summaries = await self.list_requests(
+            state="pending", decision="pending", author=author, search=search, limit=MAX_PAGE_SIZE
+        )
+        datasets = {budget.dataset for budget in await self.list_budgets()}
+        return models.ModelList(item for item in summaries if item.dataset in datasets)
+
+    async def preview_approval(
+        self, requests: Sequence[models.Request]
+    ) -> list[forecasts.ApprovalPreview]:
+        """Return what requests can take from each of one's own datasets that they read."""
+        budgets, approvals = await asyncio.gather(self.list_budgets(), self._list_approvals())
+        previews = []
+        for dataset in (budget.dataset for budget in budgets):
+            selected = {
+                item.id: forecasts.get_unused_runs(item, item.document)
+                for item in requests
+                if dataset in item.datasets
+            }
+            if not selected:
+                continue
+            others = [a for a in approvals if a.dataset == dataset and a.id not in selected]
+            other_runs = await self.list_unused_runs(others[:_PREVIEW_DOCUMENT_COUNT])
+            other_runs += map(forecasts.get_unused_runs, others[_PREVIEW_DOCUMENT_COUNT:])
+            spending = await self.get_spending(dataset)
+            previews.append(forecasts.build_preview(spending, list(selected.values()), other_runs))
+        return previews
+
+    async def list_unused_runs(
+        self, summaries: Sequence[models.RequestSummary]
+    ) -> list[forecasts.UnusedRuns]:
+        """Return the runs that each request has left, with its document."""
+        documents = await asyncio.gather(*(self.get_request_document(s.id) for s in summaries))
+        return list(map(forecasts.get_unused_runs, summaries, documents))
+
+    async def _list_approvals(self) -> list[models.RequestSummary]:
+        """Return the requests that the hospital has approved, and that may yet run."""
+        approvals: list[models.RequestSummary] = []
+        before = None
+        while True:
+            page = await self.list_requests(decision="approved", before=before, limit=MAX_PAGE_SIZE)
+            approvals += (
+                item
+                for item in page
+                if item.state in ("pending", "integrated") and item.run_count < item.max_runs
+            )
+            if len(page) < MAX_PAGE_SIZE:
+                return approvals
+            before = page[-1].id
+
+    async def list_budgets(self) -> list[models.Budget]:
+        """Return the open year's budget of each dataset that one may act for. No hub is needed."""
+        statuses = await self.call_hospital(owner_calls.ListBudgets())
+        return models.ModelList(map(models.build_budget, statuses))
 
     async def get_budget(self, dataset: str, year: int | None = None) -> models.Budget:
         """Return a dataset's budget from its hospital's log, by default for the open year."""
@@ -167,15 +235,36 @@ class DataOwnerClient(BaseClient):
             before_position = rows[-1].position
         return models.ModelList(reversed(debits))
 
-    async def get_release(self, dataset: str, position: int) -> Release:
-        """Return the debit at a ledger position, with each released value under its labels."""
+    async def get_debit(self, dataset: str, position: int) -> models.Debit:
+        """Return the debit at a ledger position."""
         check_count(position, "position", 2**61)
         debits = await self.list_debits(dataset, before_position=position + 1, limit=1)
         if not debits or debits[0].position != position:
             raise NotFoundError(f"ledger position {position} is not a debit of {dataset}")
-        return await self.label_debit(debits[0])
+        return debits[0]
+
+    async def get_release(self, dataset: str, position: int) -> Release:
+        """Return the debit at a ledger position, with each released value under its labels."""
+        return await self.label_debit(await self.get_debit(dataset, position))
 
     async def label_debit(self, debit: models.Debit) -> Release:
         """Join a debit with its request, which gives each released value a meaning."""
-        _, limits = await self._load_request(debit.request_id)
-        return Release(debit, limits.request)
+        await self._load_integrated_request(debit.request_id)
+        return Release(debit, await self.get_request_document(debit.request_id))
+
+    async def find_debited_request(self, request_id: str) -> RequestDocument | None:
+        """Return a debit's request, or None if a restore lost it and the hub does not supply it."""
+        await self._load_integrated_request(request_id)
+        with contextlib.suppress(TimeoutError, UnavailableError, NotFoundError):
+            async with asyncio.timeout(_OPTIONAL_READ_SECONDS):
+                return await self.get_request_document(request_id)
+        return None
+
+    async def _load_integrated_request(
+        self, request_id: str, max_seconds: float = math.inf
+    ) -> None:
+        """Cache the hospital's copy of a request, if it has one, so that the hub is not needed."""
+        if request_id not in self._requests:
+            call = owner_calls.GetIntegratedRequest(request_id)
+            if signed := await self.call_hospital(call, max_seconds):
+                self._cache_request(request_id, signed)

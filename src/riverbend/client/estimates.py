@@ -2,17 +2,19 @@
 
 import os
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
-from riverbend.aggregator.description import ErrorEstimate, describe_release, estimate_errors
+from riverbend.aggregator.description import ErrorEstimate, estimate_errors
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
+from riverbend.client.models import Dataset
+from riverbend.client.reviews import review_plan
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.schema import Schema
@@ -22,7 +24,12 @@ from riverbend.model.statistic import (
     decode_parameters,
     encode_parameters,
 )
-from riverbend.views import display
+from riverbend.query.plan import CostClass
+from riverbend.views.blocks import Block, Fields, Section
+from riverbend.views.formatting import format_value
+from riverbend.views.markup import render_notebook
+from riverbend.views.requests import build_noise_section, describe_cost
+from riverbend.views.results import Caveats, tabulate_estimates
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
@@ -46,11 +53,45 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     summary: list[str]
     # Probable mistakes in the SQL.
     warnings: list[str]
+    executor: Literal["kernels", "duckdb"]
     # Why owners would execute it with DuckDB, which is slower; None if they would not.
     fallback_reason: str | None
+    cost_class: CostClass
+
+    def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
+        """Return the check's report, compared with the budgets of datasets."""
+        fields = {
+            "title": self.title,
+            "datasets": len(self.datasets),
+            "cost": describe_cost(self.epsilon_per_run, self.max_runs),
+            "columns_read": self.columns_read or "none",
+            "output_columns": self.columns,
+            "executor": self.executor,
+            "cost_class": self.cost_class,
+        }
+        budgets, notes = [dataset.budget for dataset in datasets], []
+        if least := min(budgets, key=lambda budget: budget.remaining, default=None):
+            fields["least_budget_left"] = f"{least.remaining:f}, at {least.dataset}"
+        for budget in budgets:
+            name, remaining = budget.dataset, budget.remaining
+            if remaining < budget.compute_charge(self.epsilon_per_run):
+                notes.append(f"{name} has epsilon {remaining:f} left, too little for one run.")
+            if budget.accountant == "zcdp":
+                notes.append(
+                    f"{name} uses the zCDP accountant, so its budget is charged differently."
+                )
+        if self.fallback_reason:
+            notes.append(f"Hospitals would use DuckDB, which is slower: {self.fallback_reason}")
+        return [
+            Fields(fields),
+            Section("Warnings", self.warnings, is_warning=True),
+            Section("Notes", notes),
+            build_noise_section(self.errors),
+            Section("Release", self.summary),
+        ]
 
     def _repr_html_(self) -> str:
-        return display.render_check(self)
+        return render_notebook("", self.list_blocks())
 
 
 class DryRun(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,18 +109,38 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
 
+    @property
+    def caveats(self) -> Caveats:
+        """What a real result on such data would state."""
+        is_detected = any(count.is_detected for count in self.cutoff_counts)
+        return Caveats(self.dataset_count, {}, self.cutoff_notices, is_detected)
+
+    def describe_data(self) -> str:
+        """Return what the numbers were computed from."""
+        parameters = f", with {format_value(self.parameters)}" if self.parameters else ""
+        return (
+            f"These numbers are synthetic: {self.dataset_count} datasets of "
+            f"{self.row_count:,} rows{parameters}. Nothing was spent."
+        )
+
+    def list_blocks(self) -> list[Block]:
+        """Return the table, and what the request's limits cut off from it."""
+        return [
+            tabulate_estimates(self.columns, self.rows, self.intervals),
+            self.caveats.get_cutoff_section(),
+            Section("Cut off in one dataset, exactly", [c.describe_share() for c in self.cutoffs]),
+        ]
+
     def _repr_html_(self) -> str:
-        return display.render_dry_run(self)
+        return render_notebook("", [self.describe_data(), *self.list_blocks()])
 
 
 def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
-    from riverbend.engine.fallback import get_fallback_reason
-    from riverbend.query.analysis.warnings import list_warnings
     from riverbend.query.compiler import compile_statistic
 
     plan = compile_statistic(draft.statistic, schema)
-    release = plan.release
+    release, review = plan.release, review_plan(plan, schema)
     return RequestCheck(
         title=draft.title,
         datasets=list(draft.datasets),
@@ -91,9 +152,11 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
         columns=[column.name for column in release.columns],
         columns_read=list(plan.columns_read),
         errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
-        summary=describe_release(release),
-        warnings=list_warnings(plan, schema),
-        fallback_reason=get_fallback_reason(plan),
+        summary=review.summary,
+        warnings=review.warnings,
+        executor="duckdb" if plan.duckdb_reason else "kernels",
+        fallback_reason=plan.duckdb_reason,
+        cost_class=plan.cost_class,
     )
 
 

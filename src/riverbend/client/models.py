@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from riverbend.aggregator.description import describe_release
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
@@ -13,7 +14,12 @@ from riverbend.privacy.accountant import Accountant, compute_cost, convert_to_ep
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_values
-from riverbend.views import display
+from riverbend.views.blocks import Code, Fields, Section
+from riverbend.views.formatting import Table
+from riverbend.views.lists import tabulate_records
+from riverbend.views.markup import render_notebook
+from riverbend.views.requests import list_declarations
+from riverbend.views.schemas import tabulate_columns
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 Item = TypeVar("Item", bound=msgspec.Struct)
@@ -23,7 +29,7 @@ class ModelList(list[Item]):
     """A list that a notebook displays as a table."""
 
     def _repr_html_(self) -> str:
-        return display.render_list(self)
+        return render_notebook("", [tabulate_records(self)])
 
 
 def convert_time(unix_milliseconds: int) -> datetime.datetime:
@@ -60,7 +66,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def _repr_html_(self) -> str:
-        return display.render_request(self)
+        names = ("id", "state", "author", "purpose", "epsilon", "max_runs", "run_count")
+        fields = {name: getattr(self, name) for name in names}
+        decisions = [{"dataset": n, **msgspec.structs.asdict(d)} for n, d in self.decisions.items()]
+        blocks = (
+            Fields(fields | {"columns_read": self.document.columns_read}),
+            Code("SQL", self.sql),
+            Section("Declarations", list_declarations(self.document.draft.statistic)),
+            Section("Release, under its author's names", describe_release(self.document.release)),
+            Table(decisions, list(decisions[0])),
+        )
+        return render_notebook(self.title, blocks)
 
 
 def build_request(
@@ -136,7 +152,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
         return [name for name, answer in self.owners.items() if answer in ("pending", "accepted")]
 
     def _repr_html_(self) -> str:
-        return display.render_record(self)
+        return render_notebook("", [Fields(msgspec.structs.asdict(self))])
 
 
 def build_run(
@@ -190,7 +206,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
         return to_decimal(convert_to_epsilon(self.accountant, cost, limit))
 
     def _repr_html_(self) -> str:
-        return display.render_record(self)
+        return render_notebook("", [Fields(msgspec.structs.asdict(self))])
 
 
 def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
@@ -227,7 +243,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     budget: Budget
 
     def _repr_html_(self) -> str:
-        return display.render_dataset(self)
+        return render_notebook("", [tabulate_records([self]), tabulate_columns(self.schema)])
 
 
 def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
@@ -280,7 +296,11 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     by_request: dict[str, Decimal]
 
     def _repr_html_(self) -> str:
-        return display.render_spending(self)
+        tables = [
+            Table([{scope: key, "spent": total} for key, total in totals.items()], [scope, "spent"])
+            for scope, totals in (("day", self.by_day), ("researcher", self.by_researcher))
+        ]
+        return render_notebook("", [Fields(msgspec.structs.asdict(self.budget)), *tables])
 
 
 def build_spending(rows: owner_calls.SpendingRows) -> Spending:

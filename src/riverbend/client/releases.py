@@ -2,20 +2,27 @@
 
 import functools
 import itertools
+from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
+
+import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
 from riverbend.client.models import Debit
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.expressions import decode_value
-from riverbend.model.release import Component
+from riverbend.model.release import CellTable, Component
 from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import RequestDocument
-from riverbend.views import display
+from riverbend.views.blocks import Fields
+from riverbend.views.formatting import Table, make_unique_header
+from riverbend.views.markup import render_notebook
 
 _COMPONENT_NOUNS = {
     "count": "count",
     "patient_count": "patients",
+    "histogram": "count",
     "sum": "total",
     "centered_sum": "centered total for an average",
     "centered_square": "centered total of squares for a variance",
@@ -31,23 +38,11 @@ class Release:
 
     @functools.cached_property
     def tables(self) -> list[list[dict[str, Any]]]:
-        """For each aggregation, one row per cell: its keys, then every integer as it was sent."""
+        """Every integer as it was sent: one row per cell, or in a histogram per cell and bin."""
         if self.debit.partial is None:
             return []
         values = iter(self.debit.partial)
-        tables = []
-        for table in self.request.release.tables:
-            domains = [[decode_value(item, key.type) for item in key.values] for key in table.keys]
-            names = [key.name for key in table.keys]
-            rows = [dict(zip(names, cell, strict=True)) for cell in itertools.product(*domains)]
-            for component in table.components:
-                headers = _list_headers(component)
-                while not rows[0].keys().isdisjoint(headers):
-                    headers = [f"{header}_" for header in headers]
-                for row in rows:
-                    row.update({header: next(values) for header in headers})
-            tables.append(rows)
-        return tables
+        return [rows for t in self.request.release.tables for rows in _label_values(t, values)]
 
     @functools.cached_property
     def estimates(self) -> CombinedTable | None:
@@ -60,18 +55,39 @@ class Release:
         return combine_partials(self.request.release, [self.debit.partial], epsilon, parameters)
 
     def _repr_html_(self) -> str:
-        return display.render_release(self)
+        fields = msgspec.structs.asdict(self.debit)
+        del fields["partial"]
+        tables = [Table(rows, list(rows[0])) for rows in self.tables]
+        return render_notebook(self.request.draft.title, [Fields(fields), *tables])
 
     def __repr__(self) -> str:
         return f"Release(position={self.debit.position}, tables={self.tables!r})"
 
 
-def _list_headers(component: Component) -> list[str]:
-    """Return the meaning of each value that component has in one cell."""
+def _label_values(table: CellTable, values: Iterator[int]) -> list[list[dict[str, Any]]]:
+    """Consume the values of table. Return its cells, and then the bins of each histogram."""
+    names = [key.name for key in table.keys]
+    domains = [[decode_value(item, key.type) for item in key.values] for key in table.keys]
+    cells = [dict(zip(names, cell, strict=True)) for cell in itertools.product(*domains)]
+    rows, histograms = [dict(cell) for cell in cells], []
+    for component in table.components:
+        header = make_unique_header(_describe_value(component), rows[0])
+        if component.kind == "histogram":
+            bin_header = make_unique_header("bin from", names)
+            starts = map(Decimal, map(component.format_amount, component.bin_starts))
+            bins = itertools.product(cells, starts)
+            histograms.append(
+                [cell | {bin_header: start, header: next(values)} for cell, start in bins]
+            )
+        else:
+            for row in rows:
+                row[header] = next(values)
+    return [rows, *histograms] if len(histograms) < len(table.components) else histograms
+
+
+def _describe_value(component: Component) -> str:
     if component.cutoff_cause:
-        return [f"patients with {component.label}"]
-    if component.kind == "histogram":
-        starts = map(component.format_amount, component.bin_starts)
-        return [f"count: {component.label} from {start}" for start in starts]
-    unit = f", in units of {component.format_amount(1)}" if component.scale else ""
-    return [f"{_COMPONENT_NOUNS[component.kind]}: {component.label}{unit}"]
+        return f"patients with {component.label}"
+    has_unit = component.scale and component.kind != "histogram"
+    unit = f", in units of {component.format_amount(1)}" if has_unit else ""
+    return f"{_COMPONENT_NOUNS[component.kind]}: {component.label}{unit}"

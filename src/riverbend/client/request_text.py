@@ -1,31 +1,21 @@
-"""Everything that a request's id covers, as text that two requests can be compared by."""
+"""Everything that a request's id covers, as text to compare or to edit."""
 
 import collections
 import difflib
+from decimal import Decimal
+
+import tomli_w
 
 from riverbend.client.base import BaseClient
 from riverbend.client.models import Request
-from riverbend.model.epsilon import format_epsilon
-from riverbend.model.scalars import format_scalar
+from riverbend.model.epsilon import format_epsilon, to_decimal
+from riverbend.model.request_file import RequestDraft
+from riverbend.model.scalars import Scalar, parse_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain
+from riverbend.views.requests import list_declarations
 
 # difflib's time is at least quadratic in the lines that match. This many steps take up to 2 s.
 _MAX_DIFF_STEPS = 20_000_000
-
-
-def list_declarations(request: Request) -> list[str]:
-    """Return one line for each declared parameter, bound and key. No value is abbreviated."""
-    statistic = request.document.draft.statistic
-    lines = [
-        f"parameter {name}: {_describe_parameter(domain)}"
-        for name, domain in sorted(statistic.parameters.items())
-    ]
-    lines += [
-        f"bounds of {name}: {format_scalar(bounds.low)} to {format_scalar(bounds.high)}"
-        for name, bounds in sorted(statistic.bounds.items())
-    ]
-    lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
-    return lines
 
 
 def diff_requests(old: Request, new: Request) -> list[str]:
@@ -83,26 +73,60 @@ def _list_lines(request: Request, other: Request) -> list[str]:
         f"max_runs: {draft.max_runs}",
         f"max_rows_per_patient: {draft.statistic.max_rows_per_patient}",
         f"columns read: {', '.join(request.document.columns_read)}",
-        *list_declarations(request),
+        *list_declarations(draft.statistic),
         *(f"sql: {line}" for line in request.sql.split("\n")),
     ]
 
 
-def _describe_values(domain: ParameterDomain | KeyDomain) -> str:
-    if domain.values is not None:
-        return "one of " + ", ".join(
-            repr(value) if domain.type == "text" else value for value in domain.values
-        )
-    return f"from {domain.minimum} to {domain.maximum}" if domain.type else "inferred"
+def format_revised_request(draft: RequestDraft) -> str:
+    """Return a request file that differs from draft only by its next revision."""
+    statistic = draft.statistic
+    fields = {
+        "title": draft.title,
+        "purpose": draft.purpose,
+        "revision": draft.revision + 1,
+        "datasets": draft.datasets,
+        "collaborators": draft.collaborators,
+        "epsilon": _convert_scalar(to_decimal(draft.epsilon)),
+        "max_runs": draft.max_runs,
+        "max_rows_per_patient": statistic.max_rows_per_patient,
+        "sql": f"{statistic.sql}\n",
+        "parameters": {name: _convert_parameter(p) for name, p in statistic.parameters.items()},
+        "bounds": {
+            name: [_convert_scalar(bounds.low), _convert_scalar(bounds.high)]
+            for name, bounds in statistic.bounds.items()
+        },
+        "keys": {name: _convert_key(key) for name, key in statistic.keys.items()},
+    }
+    present_fields = {name: value for name, value in fields.items() if value}
+    return tomli_w.dumps(present_fields, multiline_strings=True)
 
 
-def _describe_parameter(domain: ParameterDomain) -> str:
-    type_name = f"decimal of scale {domain.scale}" if domain.type == "decimal" else domain.type
+def _convert_scalar(value: Scalar) -> Scalar:
+    return int(value) if isinstance(value, Decimal) and value == int(value) else value
+
+
+def _convert_domain(domain: ParameterDomain | KeyDomain) -> dict[str, object]:
+    if domain.type is None:
+        return {}
+    texts = (domain.minimum, domain.maximum) if domain.values is None else domain.values
+    values = [_convert_scalar(parse_scalar(domain.type, text, "a value")) for text in texts]
+    return {"min": values[0], "max": values[1]} if domain.values is None else {"values": values}
+
+
+def _convert_parameter(domain: ParameterDomain) -> dict[str, object]:
+    table = {"type": domain.type + "[]" * domain.is_list, **_convert_domain(domain)}
     if domain.is_list:
-        type_name = f"a list of up to {domain.max_items} items, each {type_name}"
-    return f"{type_name}, {_describe_values(domain)}"
+        table["max_items"] = domain.max_items
+    if domain.type == "decimal":
+        table["scale"] = domain.scale
+    return table
 
 
-def _describe_key(key: KeyDomain) -> str:
-    step = f" by {key.step}" if key.step else ""
-    return _describe_values(key) + step + (", or NULL" if key.includes_null else "")
+def _convert_key(key: KeyDomain) -> dict[str, object]:
+    table = _convert_domain(key)
+    if key.step:
+        table["step"] = key.step if key.step.isalpha() else _convert_scalar(Decimal(key.step))
+    if key.includes_null:
+        table["includes_null"] = True
+    return table

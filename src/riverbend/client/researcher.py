@@ -20,6 +20,7 @@ from riverbend.aggregator.verification import check_partial_signers, generate_id
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
+from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
     RequestDraft,
@@ -116,10 +117,11 @@ class ResearcherClient(BaseClient):
         """Return the cost and expected error of a request file or dict. It spends nothing."""
         from riverbend.client.estimates import check_draft
 
-        draft, schemas = await self._load_draft(source)
-        if len(schemas) > 1:
-            self._build_request(draft, schemas)
-        return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]])
+        with locate_sql_errors(source):
+            draft, schemas = await self._load_draft(source)
+            if len(schemas) > 1:
+                self._build_request(draft, schemas)
+            return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]])
 
     async def dry_run(
         self,
@@ -130,16 +132,18 @@ class ResearcherClient(BaseClient):
         """Run a request file or dict on local synthetic data. It spends nothing."""
         from riverbend.client.estimates import DEFAULT_DRY_RUN_ROWS, dry_run_draft
 
-        draft, schemas = await self._load_draft(source)
-        row_count = DEFAULT_DRY_RUN_ROWS if row_count is None else row_count
-        schema = schemas[draft.datasets[0]]
-        return await asyncio.to_thread(dry_run_draft, draft, schema, parameters, row_count)
+        with locate_sql_errors(source):
+            draft, schemas = await self._load_draft(source)
+            row_count = DEFAULT_DRY_RUN_ROWS if row_count is None else row_count
+            schema = schemas[draft.datasets[0]]
+            return await asyncio.to_thread(dry_run_draft, draft, schema, parameters, row_count)
 
     async def submit_request(self, source: RequestSource) -> models.Request:
         """Submit a request file or dict. The same document again returns the same request."""
         self._require_role("submit requests", "researcher")
-        draft, schemas = await self._load_draft(source)
-        document = self._build_request(draft, schemas)
+        with locate_sql_errors(source):
+            draft, schemas = await self._load_draft(source)
+            document = self._build_request(draft, schemas)
         # Release 0.1 made another document of the same file, and its outcome still stands.
         with contextlib.suppress(InvalidRequestError, NotFoundError):
             statistic = replace(draft.statistic, version=msgspec.UNSET)

@@ -15,9 +15,17 @@ from riverbend.protocol.envelope import open_envelope, read_values
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
-from riverbend.views import display
+from riverbend.views.blocks import Block, Fields
 from riverbend.views.formatting import Table
-from riverbend.views.results import Caveats, append_constant_columns, format_result_csv
+from riverbend.views.markup import render_notebook
+from riverbend.views.results import (
+    INTERVAL_NOTE,
+    Caveats,
+    append_constant_columns,
+    format_result_csv,
+    tabulate_estimates,
+)
+from riverbend.views.survival import list_survival_columns
 
 if TYPE_CHECKING:
     import pandas
@@ -120,10 +128,28 @@ class Result:
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
         from riverbend.views.plotting import plot_result
 
-        return plot_result(self, columns)
+        title, curve_names = self.request.draft.title, list_survival_columns(self.request.release)
+        return plot_result(title, self.rows, self.intervals, self.caveats, columns, curve_names)
+
+    def list_blocks(self) -> list[Block]:
+        """Return the report that a terminal or a notebook shows."""
+        table = tabulate_estimates(self.columns, self.rows, self.intervals)
+        return [*([table, INTERVAL_NOTE] if self.contributors else ()), *self.list_remarks()]
+
+    def list_remarks(self) -> list[Block]:
+        """Return what was cut off, who contributed and who did not."""
+        run = self.run
+        return [
+            self.caveats.get_cutoff_section(),
+            f"Run {run.id} is {self.state}: {len(self.contributors)} of "
+            f"{len(run.datasets)} hospitals contributed, each at epsilon {run.epsilon:f}.",
+            f"Contributors: {', '.join(self.contributors) or 'none'}",
+            *self.caveats.list_exclusions(),
+        ]
 
     def _repr_html_(self) -> str:
-        return display.render_result(self)
+        parameters = Fields({"parameters": self.run.parameters})
+        return render_notebook(self.request.draft.title, [parameters, *self.list_blocks()])
 
     def __repr__(self) -> str:
         return (

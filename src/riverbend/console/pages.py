@@ -5,7 +5,6 @@ import math
 import re
 import secrets
 from collections.abc import Sequence
-from decimal import Decimal
 from typing import Any, Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -14,15 +13,19 @@ from aiohttp import web
 from markupsafe import Markup, escape
 
 from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.decisions import describe_outage
+from riverbend.client.forecasts import get_utc_date
 from riverbend.system import errors
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
-from riverbend.views.formatting import format_value, is_number
-from riverbend.views.results import describe_exclusion
+from riverbend.views.formatting import Table, format_amount
+from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
+from riverbend.views.requests import list_declarations
+from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, describe_exclusion
 
 T = TypeVar("T")
 
-PAGE_SIZE = 100
-_MAX_NOTICE_COUNT = 100
+PAGE_SIZE = MAX_ROW_COUNT
+_MAX_STORED_VALUE_COUNT = 100
 _COMMON_LINKS = [("requests", "Requests"), ("datasets", "Datasets")]
 _NAVIGATION = {
     "data_owner": [
@@ -50,6 +53,17 @@ class Notice(NamedTuple):
     details: Sequence[str] = ()
 
 
+class ValueStore(dict[str, T]):
+    """The latest outcomes of forms, by a key that the address of a redirect carries."""
+
+    def add_value(self, value: T) -> str:
+        """Store value, and return its key."""
+        if len(self) >= _MAX_STORED_VALUE_COUNT:
+            del self[next(iter(self))]
+        self[key := secrets.token_hex(4)] = value
+        return key
+
+
 class Console:
     """One profile's console. root is the secret that starts every path."""
 
@@ -57,18 +71,25 @@ class Console:
         self.client = client
         self.root = root
         self.navigation = _NAVIGATION.get(client.role, [("replicas", "Replicas"), *_COMMON_LINKS])
-        self.notices: dict[str, Notice] = {}
+        self.notices = ValueStore[Notice]()
+        self.drafts = ValueStore[dict[str, Any]]()
+        self.run_forms = ValueStore[dict[str, str]]()
+        # The arguments of render_template.
+        self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(
             loader=jinja2.PackageLoader("riverbend.console"),
             autoescape=True,
-            finalize=_finalize_value,
+            finalize=escape_value,
             undefined=jinja2.StrictUndefined,
             auto_reload=False,
             trim_blocks=True,
             lstrip_blocks=True,
         )
         self.templates.filters.update(
-            amount=_format_amount,
+            amount=format_amount,
+            blocks=render_blocks,
+            declarations=list_declarations,
+            table=lambda rows, columns: render_table(Table(rows, columns)),
             code=_mark_non_ascii,
             count=format_count,
             exclusion=describe_exclusion,
@@ -77,10 +98,16 @@ class Console:
         )
         self.templates.tests.update(
             incomplete=lambda rows: any(None in row.values() for row in rows),
-            numeric=is_number,
-            numeric_in=lambda rows, name: any(is_number(r[name]) for r in rows),
         )
-        self.templates.globals.update(root=root, user=client, navigation=self.navigation)
+        self.templates.globals.update(
+            root=root,
+            user=client,
+            navigation=self.navigation,
+            interval_name=INTERVAL_NAME,
+            interval_note=INTERVAL_NOTE,
+            get_utc_date=get_utc_date,
+            outage=describe_outage(client.group),
+        )
 
 
 CONSOLE = web.AppKey("console", Console)
@@ -129,13 +156,17 @@ class Page:
 
     def build_redirect(self, path: str, notice: Notice | None = None) -> web.Response:
         """Send the browser to path, so that reloading repeats no action."""
-        location, notices = f"{self.console.root}/{path}", self.console.notices
+        location = f"{self.console.root}/{path}"
         if notice:
-            if len(notices) >= _MAX_NOTICE_COUNT:
-                del notices[next(iter(notices))]
-            notices[key := secrets.token_hex(4)] = notice
-            location += f"?notice={key}"
+            location += (
+                f"{'&' if '?' in path else '?'}notice={self.console.notices.add_value(notice)}"
+            )
         return web.Response(status=303, headers={"Location": location})
+
+    def redirect_to_outcome(self, template: str, **values: Any) -> web.Response:
+        """Answer a form with a page that the browser's Back button can return to."""
+        key = self.console.outcomes.add_value({"template": template} | values)
+        return self.build_redirect(f"outcomes/{key}")
 
 
 def get_error_status(error: errors.RiverbendError) -> int:
@@ -151,13 +182,6 @@ def get_download_headers(file_name: str, content_type: str) -> dict[str, str]:
     }
 
 
-def _finalize_value(value: object) -> object:
-    """Spell out invisible characters, as the terminal does."""
-    if isinstance(value, Markup):
-        return value
-    return escape_for_terminal(format_value(value), multiline=True)
-
-
 def _mark_non_ascii(code: str) -> Markup:
     """Highlight each character that could pass for an ASCII one."""
     parts = re.split(r"([^\x00-\x7f])", escape_for_terminal(code, multiline=True))
@@ -166,10 +190,6 @@ def _mark_non_ascii(code: str) -> Markup:
         mark.format(ord(part), part) if index % 2 else escape(part)
         for index, part in enumerate(parts)
     )
-
-
-def _format_amount(amount: Decimal) -> str:
-    return f"{amount.normalize():,f}"
 
 
 def _format_sentence(message: str) -> str:

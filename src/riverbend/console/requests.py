@@ -1,19 +1,24 @@
 """The pages of requests and datasets, which every role has."""
 
 import asyncio
+import contextlib
 import secrets
-from collections.abc import Mapping
+from collections.abc import Sequence
 from typing import Any, get_args
 
 from aiohttp import web
 
-from riverbend.aggregator.description import describe_release, estimate_errors
-from riverbend.client.request_text import diff_requests, find_earlier_request, list_declarations
-from riverbend.console.pages import PAGE_SIZE, Notice, Page
+from riverbend.aggregator.description import estimate_errors
+from riverbend.client.models import Request
+from riverbend.client.request_text import diff_requests, find_earlier_request
+from riverbend.client.reviews import Review, review_request
+from riverbend.console.pages import PAGE_SIZE, Page
 from riverbend.model.statistic import describe_domain
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.hub_calls import RequestState
-from riverbend.system.errors import InvalidRequestError, NotFoundError
+from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.text import quote_value
+from riverbend.views.schemas import tabulate_columns
 
 routes = web.RouteTableDef()
 
@@ -22,16 +27,14 @@ _RECENT_RUN_COUNT = 10
 
 @routes.get("/requests")
 async def show_requests(request: web.Request) -> web.Response:
-    """List the requests that the profile may see, or open the one with a given id."""
+    """List the requests that the profile may see."""
     page = Page(request)
-    if prefix := page.get_text("id"):
-        return page.build_redirect(f"requests/{await page.client.resolve_id('request', prefix)}")
     state: Any = page.get_text("state")
     if state not in (None, *get_args(RequestState)):
         raise InvalidRequestError(f"unknown state {quote_value(state)}")
     summaries = await page.client.list_requests(
         state=state,
-        author=page.get_text("author"),
+        search=page.get_text("search"),
         before=page.get_text("before"),
         limit=PAGE_SIZE + 1,
     )
@@ -41,33 +44,32 @@ async def show_requests(request: web.Request) -> web.Response:
 
 
 @routes.get("/requests/{id}")
-async def show_request(request: web.Request) -> web.Response:
+async def show_request(http_request: web.Request) -> web.Response:
     """Show all that a decision or a run needs."""
-    return await render_request(Page(request))
-
-
-async def render_request(
-    page: Page, form: Mapping[str, object] | None = None, failure: str = "", status: int = 200
-) -> web.Response:
-    """Render the request that the path names. form and failure are those of a refused run."""
+    page = Page(http_request)
     client = page.client
-    request = await client.get_request(page.request.match_info["id"])
-    datasets, earlier = await asyncio.gather(
-        client.list_datasets(request.datasets), find_earlier_request(client, request)
+    request = await client.get_request(http_request.match_info["id"])
+    datasets, earlier, reviews = await asyncio.gather(
+        client.list_datasets(request.datasets),
+        find_earlier_request(client, request),
+        load_reviews(page, [request]),
     )
     draft, release = request.document.draft, request.document.release
-    own_dataset = next((dataset for dataset in datasets if dataset.owner == client.group), None)
+    own_dataset = next((name for name in request.datasets if get_owner(name) == client.group), None)
+    previews = None
+    if client.role == "data_owner":
+        with contextlib.suppress(UnavailableError):
+            previews = await client.preview_approval([request])
     runs = []
     if client.role == "researcher" and request.run_count:
         runs = await client.list_runs(request_id=request.id, limit=_RECENT_RUN_COUNT)
     return page.render_template(
         "request",
-        status=status,
         request=request,
         draft=draft,
-        summary=describe_release(release),
+        review=reviews[request.id],
+        previews=previews,
         errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
-        declarations=list_declarations(request),
         budgets={dataset.name: dataset.budget for dataset in datasets},
         own_dataset=own_dataset,
         earlier=earlier,
@@ -76,16 +78,26 @@ async def render_request(
         runs=runs,
         describe_domain=describe_domain,
         nonce=secrets.token_hex(16),
-        form=form or {},
-        **({"notice": Notice("failure", "No run was started.", [failure])} if failure else {}),
+        form=page.console.run_forms.get(http_request.query.get("form", ""), {}),
     )
+
+
+async def load_reviews(page: Page, requests: Sequence[Request]) -> dict[str, Review]:
+    """Return the review of each request by its id."""
+    datasets = await page.client.list_datasets() if requests else []
+    group = page.client.group
+    return {r.id: await asyncio.to_thread(review_request, r, datasets, group) for r in requests}
 
 
 @routes.get("/datasets")
 async def show_datasets(request: web.Request) -> web.Response:
     """List every dataset with its budget."""
     page = Page(request)
-    return page.render_template("datasets", datasets=await page.client.list_datasets())
+    search = (page.get_text("search") or "").casefold()
+    datasets = [
+        item for item in await page.client.list_datasets() if search in item.name.casefold()
+    ]
+    return page.render_template("datasets", datasets=datasets)
 
 
 @routes.get("/datasets/{owner}/{table}")
@@ -96,4 +108,5 @@ async def show_dataset(request: web.Request) -> web.Response:
     datasets = await page.client.list_datasets([name])
     if not datasets:
         raise NotFoundError(f"unknown dataset {quote_value(name)}")
-    return page.render_template("dataset", dataset=datasets[0])
+    tables = {item.table: tabulate_columns(item) for item in datasets[0].schema.list_tables()}
+    return page.render_template("dataset", dataset=datasets[0], tables=tables)

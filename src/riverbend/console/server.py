@@ -15,7 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from riverbend.client.asynchronous import AsyncClient
-from riverbend.console import data_owners, operators, requests, researchers
+from riverbend.console import budgets, decisions, editor, ledger, operators, requests, runs
 from riverbend.console.pages import CONSOLE, Console, Page, get_error_status
 from riverbend.model.request_file import MAX_REQUEST_BYTES
 from riverbend.system.errors import InvalidRequestError, RiverbendError
@@ -67,13 +67,17 @@ def _create_app(console: Console) -> web.Application:
     )
     app[CONSOLE] = console
     app.on_response_prepare.append(_add_security_headers)
-    role_routes = {"data_owner": data_owners.routes, "researcher": researchers.routes}
+    role_routes = {
+        "data_owner": [*decisions.routes, *budgets.routes, *ledger.routes],
+        "researcher": [*editor.routes, *runs.routes],
+    }
     routes = [
         *role_routes.get(console.client.role, ()),
         *requests.routes,
         *operators.routes,
         web.get("", _show_home),
         web.get("/", _show_home),
+        web.get("/outcomes/{key}", _show_outcome),
         web.get("/static/{name}", _send_static_file),
     ]
     for route in routes:
@@ -113,6 +117,11 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except RiverbendError as error:
         status, message = get_error_status(error), str(error)
+        if request.method == "POST":
+            form = (request.path, list((await request.post()).items()))
+            return Page(request).redirect_to_outcome(
+                "error", status=status, message=message, form=form
+            )
     except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
         status, message = 404, "Your console has no such page."
     except web.HTTPRequestEntityTooLarge:
@@ -122,14 +131,19 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except Exception:
         _logger.exception("a page of the console failed")
         status, message = 500, "The console could not show this page. Its terminal has the cause."
-    return Page(request).render_template(
-        "error", status=status, message=message, method=request.method
-    )
+    return Page(request).render_template("error", status=status, message=message, form=None)
 
 
 async def _show_home(request: web.Request) -> web.Response:
     page = Page(request)
     return page.build_redirect(page.console.navigation[0][0])
+
+
+async def _show_outcome(request: web.Request) -> web.Response:
+    page = Page(request)
+    if request.match_info["key"] not in page.console.outcomes:
+        raise web.HTTPNotFound
+    return page.render_template(**page.console.outcomes[request.match_info["key"]])
 
 
 async def _send_static_file(request: web.Request) -> web.Response:

@@ -49,6 +49,9 @@ class OwnerApi:
         register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
         register(owner_calls.StartChange, _STAFF_ROLES, self._start_change)
         register(owner_calls.GetBudget, _STAFF_ROLES, self._get_budget)
+        register(owner_calls.ListBudgets, _STAFF_ROLES, self._list_budgets)
+        register(owner_calls.GetDecisions, ["data_owner"], self._get_decisions)
+        register(owner_calls.GetIntegratedRequest, ["data_owner"], self._get_integrated_request)
         register(owner_calls.GetSpending, _STAFF_ROLES, self._get_spending)
         register(owner_calls.ListDebits, ["data_owner"], self._list_debits)
         register(owner_calls.GetLedgerHead, ["data_owner"], self._get_ledger_head)
@@ -155,6 +158,34 @@ class OwnerApi:
     async def _get_budget(self, caller: Identity, call: owner_calls.GetBudget) -> BudgetStatus:
         await self._begin_read(caller, call.dataset)
         return self._state.budgets.get_budget(call.dataset, call.year)
+
+    async def _list_own_datasets(self, caller: Identity) -> list[str]:
+        await self._node.replica.read_barrier()
+        governance = self._state.governance
+        names: tuple[str, ...] = ()
+        if caller.role == "data_owner":
+            names = governance.check_data_owner(caller.name, caller.public_key, None).datasets
+        return [name for name in sorted(governance.datasets) if not names or name in names]
+
+    async def _list_budgets(
+        self, caller: Identity, _call: owner_calls.ListBudgets
+    ) -> list[BudgetStatus]:
+        datasets = await self._list_own_datasets(caller)
+        return [self._state.budgets.get_budget(dataset) for dataset in datasets]
+
+    async def _get_decisions(
+        self, caller: Identity, call: owner_calls.GetDecisions
+    ) -> owner_calls.RecordedDecisions:
+        await self._begin_read(caller, call.dataset)
+        return self._state.governance.read_decisions(call.request_id, call.dataset)
+
+    async def _get_integrated_request(
+        self, caller: Identity, call: owner_calls.GetIntegratedRequest
+    ) -> Signed | None:
+        for dataset in await self._list_own_datasets(caller):
+            if entry := self._state.governance.find_integration(call.request_id, dataset):
+                return entry.request
+        return None
 
     async def _get_spending(
         self, caller: Identity, call: owner_calls.GetSpending

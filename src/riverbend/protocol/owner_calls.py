@@ -13,7 +13,7 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import BudgetStatus, PageSize
-from riverbend.protocol.ledger import HoldEntry
+from riverbend.protocol.ledger import DecisionEntry, HoldEntry
 
 SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 
@@ -28,6 +28,30 @@ class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
 
     decision: Signed
+
+
+class RecordedDecisions(msgspec.Struct, frozen=True):
+    """A ledger's approval of a request for one dataset, and its rejection or revocation."""
+
+    approval: DecisionEntry | None
+    block: DecisionEntry | None
+
+
+class GetDecisions(Call[RecordedDecisions], frozen=True):
+    """Read what the hospital has committed, whether or not the hub knows of it."""
+
+    request_id: Name
+    dataset: Name
+
+
+class GetIntegratedRequest(Call[Signed | None], frozen=True):
+    """Read a request that the hospital has integrated for one of the caller's datasets."""
+
+    request_id: Name
+
+
+class ListBudgets(Call[list[BudgetStatus]], frozen=True):
+    """Read the open year's budget of each dataset that the caller may act for."""
 
 
 STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"

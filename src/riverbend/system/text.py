@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Sequence
 
 from riverbend.system.errors import InvalidRequestError
 
@@ -96,3 +97,16 @@ def quote_value(value: object) -> str:
         text = text[:_MAX_QUOTED_LENGTH] + "..."
     text = escape_for_terminal(text)
     return f"'{text}'" if isinstance(value, str) else text
+
+
+def parse_assignments(assignments: Sequence[str], option: str) -> dict[str, str]:
+    """Return the values of a repeated NAME=VALUE option by name."""
+    values: dict[str, str] = {}
+    for assignment in assignments:
+        name, separator, value = assignment.partition("=")
+        if not separator:
+            raise InvalidRequestError(f"{option} {quote_value(assignment)} is not NAME=VALUE")
+        if name in values:
+            raise InvalidRequestError(f"{option} {quote_value(name)} is given twice")
+        values[name] = value
+    return values

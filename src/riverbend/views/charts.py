@@ -4,10 +4,12 @@ One key runs along the x axis, a key with few values gives the series, and the o
 """
 
 import datetime
+import itertools
 import math
+import statistics
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from riverbend.system.text import escape_for_terminal
 from riverbend.views.formatting import Rows, format_value
@@ -18,6 +20,10 @@ MAX_PANEL_COUNT = 12
 MAX_CATEGORY_COUNT = 30
 _MAX_ORDERED_CATEGORY_COUNT = 16
 _MAX_LABEL_LENGTH = 24
+# Keys that are this many typical distances apart are not neighbors.
+_GAP_RATIO = 1.5
+# As a fraction of the x axis.
+_MAX_BAR_WIDTH = 0.08
 
 
 class Point(NamedTuple):
@@ -30,14 +36,24 @@ class Point(NamedTuple):
     high: float
 
 
+class Shape(NamedTuple):
+    """A polygon ("band") or a polyline. In a vertex, x is from 0 to 1 and y is a value."""
+
+    kind: Literal["band", "line", "interval", "point", "limit"]
+    series_index: int
+    vertices: list[tuple[float, float]]
+    tooltip: str = ""
+
+
 class Chart(NamedTuple):
     """One noised column. All panels share x_labels, series_labels and the y range."""
 
     column: str
     x_name: str
     x_labels: list[str]
-    # True for many ordered values, drawn as a line with a band. Otherwise points have error bars.
-    is_line: bool
+    # From 0 to 1. Bars are evenly spaced; a line or steps are to scale.
+    x_positions: list[float]
+    style: Literal["bars", "line", "steps"]
     series_labels: list[str]
     # By title.
     panels: dict[str, list[Point]]
@@ -46,14 +62,15 @@ class Chart(NamedTuple):
     notes: list[str]
 
 
-def list_chart_columns(rows: Rows, intervals: Rows) -> list[str]:
-    """Return the noised columns that have a finite number in some row."""
-    names = intervals[0] if intervals else ()
+def list_chart_columns(rows: Rows, intervals: Rows, curve_names: Sequence[str]) -> list[str]:
+    """Return the noised columns that have a finite number in some row, curve_names first."""
+    names = sorted(intervals[0] if intervals else (), key=lambda name: name not in curve_names)
     return [name for name in names if any(_is_finite(row[name]) for row in rows)]
 
 
-def build_chart(column: str, rows: Rows, intervals: Rows) -> Chart:
-    """Return the chart of one of list_chart_columns."""
+def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = False) -> Chart:
+    """Return the chart of one of list_chart_columns. is_stepped is for a survival curve."""
+    rows, intervals, notes = _drop_unordered_rows(column, rows, intervals)
     domains, key_rows = _find_keys(rows, intervals)
     x_name = max(domains, key=lambda n: (_is_ordered(domains[n]), len(domains[n])), default="")
     small_names = [n for n in domains if n != x_name and len(domains[n]) <= len(SERIES_COLORS)]
@@ -64,11 +81,12 @@ def build_chart(column: str, rows: Rows, intervals: Rows) -> Chart:
         for keys, row, interval in zip(key_rows, rows, intervals, strict=True)
         if _is_finite(row[column])
     ]
-    notes = []
     x_values = domains.get(x_name, [None])
-    is_line = _is_ordered(x_values) and len(x_values) > _MAX_ORDERED_CATEGORY_COUNT
+    style: Literal["bars", "line", "steps"] = "bars"
     if _is_ordered(x_values):
-        x_values = sorted(x_values, key=lambda value: (value is None, value or 0))
+        x_values = sorted(x_values)
+        if is_stepped or len(x_values) > _MAX_ORDERED_CATEGORY_COUNT:
+            style = "steps" if is_stepped else "line"
     elif len(x_values) > MAX_CATEGORY_COUNT:
         notes.append(f"The largest {MAX_CATEGORY_COUNT} of {len(x_values):,} values of {x_name}.")
         ranking = (keys[x_name] for keys, _, _ in sorted(cells, key=lambda cell: -cell[1]))
@@ -96,7 +114,8 @@ def build_chart(column: str, rows: Rows, intervals: Rows) -> Chart:
         column=escape_for_terminal(column),
         x_name=escape_for_terminal(x_name),
         x_labels=[_shorten_label(value) if x_name else "" for value in x_values],
-        is_line=is_line,
+        x_positions=_scale_positions(range(len(x_values)) if style == "bars" else x_values),
+        style=style,
         series_labels=[_label_key(series_name, v) if series_name else "" for v in series_values],
         panels=panels,
         y_range=y_range,
@@ -104,15 +123,94 @@ def build_chart(column: str, rows: Rows, intervals: Rows) -> Chart:
     )
 
 
-def split_segments(points: Sequence[Point], series_index: int) -> list[list[Point]]:
-    """Return the runs of adjacent points of a series, so that no line bridges a missing value."""
+def list_x_ticks(chart: Chart, max_count: int) -> list[tuple[float, str]]:
+    """Return the position and label of every bar, or of up to max_count points of a line."""
+    ticks: list[tuple[float, str]] = []
+    for position, label in zip(chart.x_positions, chart.x_labels, strict=True):
+        if chart.style == "bars" or not ticks or position - ticks[-1][0] >= 1 / max_count:
+            ticks.append((position, label))
+    return ticks
+
+
+def list_shapes(chart: Chart, points: Sequence[Point]) -> list[Shape]:
+    """Return what is drawn for the points of one panel."""
+    shapes = []
+    for series_index in range(len(chart.series_labels)):
+        for segment in _split_segments(
+            chart, [p for p in points if p.series_index == series_index]
+        ):
+            if chart.style != "bars" and len(segment) > 1:
+                shapes += _list_line_shapes(chart, segment)
+            else:
+                shapes += [shape for point in segment for shape in _list_point_shapes(chart, point)]
+    return shapes
+
+
+def _split_segments(chart: Chart, points: Sequence[Point]) -> list[list[Point]]:
+    """No line bridges a missing value or a gap between keys. A step lasts until the next key."""
+    positions = chart.x_positions
+    distances = [right - left for left, right in itertools.pairwise(positions)]
+    max_distance = _GAP_RATIO * statistics.median_low(distances) if chart.style == "line" else 1
     segments: list[list[Point]] = []
     for point in points:
-        if point.series_index == series_index:
-            if not segments or segments[-1][-1].x_index + 1 != point.x_index:
-                segments.append([])
-            segments[-1].append(point)
+        is_adjacent = segments and segments[-1][-1].x_index == point.x_index - 1
+        if not is_adjacent or distances[point.x_index - 1] > max_distance:
+            segments.append([])
+        segments[-1].append(point)
     return segments
+
+
+def _list_line_shapes(chart: Chart, points: Sequence[Point]) -> list[Shape]:
+    def list_vertices(field: str) -> list[tuple[float, float]]:
+        vertices: list[tuple[float, float]] = []
+        for point in points:
+            x = chart.x_positions[point.x_index]
+            if vertices and chart.style == "steps":
+                vertices.append((x, vertices[-1][1]))
+            vertices.append((x, getattr(point, field)))
+        return vertices
+
+    series_index = points[0].series_index
+    band = Shape("band", series_index, list_vertices("low") + list_vertices("high")[::-1])
+    return [band, Shape("line", series_index, list_vertices("value"))]
+
+
+def _list_point_shapes(chart: Chart, point: Point) -> list[Shape]:
+    x_index, series_index, value, low, high = point
+    labels = (chart.x_labels[x_index], chart.series_labels[series_index], f"{value:,.6g}")
+    x, tooltip = chart.x_positions[x_index], "; ".join(filter(None, labels))
+    shapes = []
+    if chart.style == "bars":
+        series_count, group_width = len(chart.series_labels), 0.7 / len(chart.x_labels)
+        x += group_width * ((series_index + 0.5) / series_count - 0.5)
+        half_width = min(group_width / series_count, _MAX_BAR_WIDTH) * 0.45
+        left, right = x - half_width, x + half_width
+        corners = [(left, 0.0), (left, value), (right, value), (right, 0.0)]
+        shapes.append(Shape("band", series_index, corners, tooltip))
+    shapes.append(Shape("interval", series_index, [(x, low), (x, high)], tooltip))
+    return [*shapes, Shape("point", series_index, [(x, value)], tooltip)]
+
+
+def _scale_positions(values: Sequence[Any]) -> list[float]:
+    """Return the positions of ascending values, with half of their mean distance as a margin."""
+    numbers = [value.toordinal() if type(value) is datetime.date else value for value in values]
+    span, margin = float(numbers[-1] - numbers[0]) or 1.0, 0.5 / len(numbers)
+    return [margin + (1 - 2 * margin) * float(number - numbers[0]) / span for number in numbers]
+
+
+def _drop_unordered_rows(column: str, rows: Rows, intervals: Rows) -> tuple[Rows, Rows, list[str]]:
+    """Leave out, with a note, the rows in which a numeric or date key is NULL."""
+    pairs, notes = list(zip(rows, intervals, strict=True)), []
+    for name in (name for name in rows[0] if name not in intervals[0]):
+        kept = [(row, interval) for row, interval in pairs if row[name] is not None]
+        if len(kept) == len(pairs):
+            continue
+        note = f"NULL in {name} is a missing value or a total"
+        has_value = any(_is_finite(row[column]) for row, _ in kept)
+        if has_value and _is_ordered([row[name] for row, _ in kept]):
+            pairs, note = kept, f"{note}, which only the table shows"
+        notes.append(f"{note}.")
+    return [row for row, _ in pairs], [interval for _, interval in pairs], notes
 
 
 def _find_keys(rows: Rows, intervals: Rows) -> tuple[dict[str, list[Any]], Rows]:
@@ -154,7 +252,7 @@ def _is_finite(value: object) -> bool:
 
 
 def _is_ordered(values: Sequence[object]) -> bool:
-    return all(v is None or type(v) in (int, float, Decimal, datetime.date) for v in values)
+    return all(type(v) in (int, float, Decimal, datetime.date) for v in values)
 
 
 def _shorten_label(value: object) -> str:

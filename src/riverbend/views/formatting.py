@@ -3,7 +3,7 @@
 import csv
 import datetime
 import io
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -53,9 +53,21 @@ def format_value(value: object) -> str:
     return str(value)
 
 
+def format_amount(amount: Decimal) -> str:
+    """Return an amount of epsilon to four decimal places, or else to three significant digits."""
+    return f"{round(amount, max(4, 2 - amount.adjusted())).normalize():,f}"
+
+
 def is_number(value: object) -> bool:
     """Tell whether a table aligns value as a number."""
     return isinstance(value, _NUMBER_TYPES) and not isinstance(value, bool)
+
+
+def make_unique_header(header: str, existing_headers: Container[str]) -> str:
+    """Return header, with underscores appended until it differs from existing_headers."""
+    while header in existing_headers:
+        header += "_"
+    return header
 
 
 def format_csv(rows: Rows, columns: Sequence[str]) -> str:

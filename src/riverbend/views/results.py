@@ -1,10 +1,18 @@
 """A result's table, and the caveats that accompany it wherever it is shown or exported."""
 
 import math
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
-from riverbend.views.formatting import FormattedNumber, Rows, Table, format_csv, is_number
+from riverbend.views.blocks import Section
+from riverbend.views.formatting import (
+    FormattedNumber,
+    Rows,
+    Table,
+    format_csv,
+    is_number,
+    make_unique_header,
+)
 
 INTERVAL_NAME = "95% noise interval"
 INTERVAL_NOTE = (
@@ -47,6 +55,11 @@ class Caveats(NamedTuple):
             for name, reason in self.excluded.items()
         ]
 
+    def get_cutoff_section(self) -> Section:
+        """Return the cut-off notices, as a warning if a count exceeds its noise."""
+        heading = "Cut off: the result is biased" if self.is_cutoff_detected else "Possibly cut off"
+        return Section(heading, self.cutoff_notices, self.is_cutoff_detected)
+
     def get_cells(self) -> dict[str, str]:
         """Return the text that an export repeats in each row, by header."""
         names = format_exclusions(self.excluded)
@@ -83,7 +96,7 @@ def append_constant_columns(table: Table, cells: Mapping[str, str]) -> Table:
     """Return table with cells after each row. A table without rows has them in its headers."""
     if not table.rows:
         cells = {f"{header}: {text}" if text else header: text for header, text in cells.items()}
-    cells = {_make_unique(header, table.columns): text for header, text in cells.items()}
+    cells = {make_unique_header(header, table.columns): text for header, text in cells.items()}
     return Table([{**row, **cells} for row in table.rows], [*table.columns, *cells])
 
 
@@ -97,7 +110,7 @@ def tabulate_estimates(
     cells_by_header: dict[str, Sequence[object]] = {}
 
     def add_column(header: str, cells: Sequence[object]) -> None:
-        cells_by_header[_make_unique(header, {*columns, *cells_by_header})] = cells
+        cells_by_header[make_unique_header(header, {*columns, *cells_by_header})] = cells
 
     for name in columns:
         values = cells_by_header[name] = [row[name] for row in rows]
@@ -117,12 +130,6 @@ def tabulate_estimates(
         for cells in zip(*cells_by_header.values(), strict=True)
     ]
     return Table(output_rows, headers)
-
-
-def _make_unique(header: str, existing_headers: Container[str]) -> str:
-    while header in existing_headers:
-        header += "_"
-    return header
 
 
 def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any, Any]]) -> int:

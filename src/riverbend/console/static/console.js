@@ -1,4 +1,4 @@
-// Selection, progress and live updates. Every page is rendered by the console's server.
+// Selection, the editor, progress and live updates. Every page is rendered by the console's server.
 "use strict";
 
 function updateSelection(form) {
@@ -17,11 +17,69 @@ function updateSelection(form) {
   }
 }
 
+// Replace the parts of a review that depend on the ticked requests. Stale ones stay hidden.
+let latestTotalsQuery;
+async function updateTotals(form) {
+  const parts = [...document.querySelectorAll("[data-follows-selection]")];
+  if (!parts.length) return;
+  const query = new URLSearchParams({ action: form.querySelector("[name=action]").value });
+  for (const id of new FormData(form).getAll("id")) query.append("id", id);
+  latestTotalsQuery = query;
+  for (const part of parts) part.hidden = true;
+  const page = query.has("id") && (await fetchPage(`${location.pathname}?${query}`));
+  if (!page || query !== latestTotalsQuery) return;
+  for (const part of parts) part.replaceWith(page.getElementById(part.id));
+}
+
+async function fetchPage(address) {
+  const text = await fetch(address).then((reply) => reply.ok && reply.text()).catch(() => null);
+  document.getElementById("offline").hidden = Boolean(text);
+  return text && new DOMParser().parseFromString(text, "text/html");
+}
+
+// The tab keeps one draft for each request that was copied, and one without an origin.
+const editor = document.getElementById("source");
+const getDraftKey = () => `draft:${editor.form.elements.origin.value}`;
+
+function saveDraft() {
+  const { origin, assignments } = editor.form.elements;
+  sessionStorage.setItem(getDraftKey(), JSON.stringify([editor.value, assignments.value]));
+  sessionStorage.setItem("latest-origin", origin.value);
+  updateEditor();
+}
+
+function restoreDraft() {
+  const { origin, assignments } = editor.form.elements;
+  if (!location.search) origin.value = sessionStorage.getItem("latest-origin") ?? "";
+  const draft = sessionStorage.getItem(getDraftKey());
+  if (draft) [editor.value, assignments.value] = JSON.parse(draft);
+  if (location.search) saveDraft();
+  else updateEditor();
+}
+
+function discardDraft() {
+  sessionStorage.removeItem(getDraftKey());
+  sessionStorage.removeItem("latest-origin");
+}
+
+// Number the lines, and hide the outcome of a check once the text differs from the checked one.
+function updateEditor() {
+  const numbers = document.getElementById("line-numbers");
+  numbers.textContent = editor.value.split("\n").map((_, index) => index + 1).join("\n");
+  numbers.scrollTop = editor.scrollTop;
+  const outcome = document.getElementById("processed");
+  if (!outcome) return;
+  const fields = [...editor.form.querySelectorAll("textarea")];
+  outcome.hidden = fields.some((field) => field.value !== field.defaultValue);
+  document.getElementById("unprocessed").hidden = !outcome.hidden;
+}
+
 async function loadFile(input) {
   const message = document.getElementById("file-error");
   try {
     const text = new TextDecoder("utf-8", { fatal: true }).decode(await input.files[0].arrayBuffer());
     document.getElementById(input.dataset.loadInto).value = text;
+    saveDraft();
     message.hidden = true;
   } catch {
     message.hidden = false;
@@ -35,10 +93,9 @@ async function pollPage() {
   for (let marker; (marker = document.querySelector("[data-live]")); ) {
     await new Promise((resolve) => setTimeout(resolve, Number(marker.dataset.live)));
     if (document.hidden) continue;
-    const text = await fetch(location.href).then((reply) => reply.ok && reply.text()).catch(() => null);
-    document.getElementById("offline").hidden = Boolean(text);
-    if (!text) continue;
-    const main = new DOMParser().parseFromString(text, "text/html").querySelector("main");
+    const page = await fetchPage(location.href);
+    if (!page) continue;
+    const main = page.querySelector("main");
     if (main.innerHTML !== previousHtml) {
       previousHtml = main.innerHTML;
       document.querySelector("main").replaceWith(main);
@@ -54,11 +111,16 @@ document.addEventListener("change", ({ target }) => {
     for (const box of target.form.querySelectorAll("input[name=id]")) box.checked = target.checked;
   }
   if (target.form) updateSelection(target.form);
+  if (target.name === "id") updateTotals(target.form);
 });
+
+editor?.form.addEventListener("input", saveDraft);
+editor?.addEventListener("scroll", updateEditor);
 
 document.addEventListener("click", ({ target }) => {
   if (target.matches("[data-reload]")) location.reload();
   if (target.matches("[data-back]")) history.back();
+  if (target.matches("[data-discard-draft]")) discardDraft();
 });
 
 document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
@@ -66,6 +128,10 @@ document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("
 window.addEventListener("pageshow", () => {
   for (const button of document.querySelectorAll("[aria-busy]")) button.removeAttribute("aria-busy");
   [...document.forms].forEach(updateSelection);
+  // The browser restores cleared boxes when it goes back to a review.
+  const clearedBox = document.querySelector("input[name=id][checked]:not(:checked)");
+  if (clearedBox) updateTotals(clearedBox.form);
+  if (editor) restoreDraft();
 });
 
 pollPage();

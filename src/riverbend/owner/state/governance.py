@@ -20,6 +20,7 @@ from riverbend.protocol.ledger import (
     Policy,
     PolicyEntry,
 )
+from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
 
 TABLES = """
@@ -71,8 +72,8 @@ class Governance:
         query = "SELECT 1 FROM data_owners WHERE name = ?"
         return self._store.execute(query, (name,)).fetchone() is not None
 
-    def check_data_owner(self, name: str, public_key: bytes, dataset: str | None) -> None:
-        """Raise unless this key is listed under name, and for dataset if one is given."""
+    def check_data_owner(self, name: str, public_key: bytes, dataset: str | None) -> DataOwnerEntry:
+        """Return the entry that lists this key under name, for dataset if given, or raise."""
         row = self._store.execute(
             "SELECT entry FROM data_owners WHERE name = ?", (name,)
         ).fetchone()
@@ -81,6 +82,7 @@ class Governance:
             raise PermissionDeniedError(f"{name} is not a listed data owner of this hospital")
         if dataset and entry.datasets and dataset not in entry.datasets:
             raise PermissionDeniedError(f"{name} is not a data owner of {dataset}")
+        return entry
 
     def set_data_owner(self, entry: DataOwnerEntry) -> None:
         """List or remove a data owner."""
@@ -187,10 +189,22 @@ class Governance:
             (after_position, limit),
         ).fetchall()
 
-    def read_integrated_request(self, request_id: str, dataset: str) -> bytes:
-        """Return the encoded RequestDocument. Workers get code from here and nowhere else."""
+    def read_decisions(self, request_id: str, dataset: str) -> RecordedDecisions:
+        """Answer GetDecisions."""
+        record = self.get_request_record(request_id, dataset)
+        positions = (record.approval_position, record.block_position)
+        entries = [position and self._ledger.read_entry(position) for position in positions]
+        return RecordedDecisions(*(e if isinstance(e, DecisionEntry) else None for e in entries))
+
+    def find_integration(self, request_id: str, dataset: str) -> IntegrationEntry | None:
+        """Return the entry that integrated a request, if there is one."""
         position = self.get_request_record(request_id, dataset).integration_position
         entry = self._ledger.read_entry(position) if position else None
-        if not isinstance(entry, IntegrationEntry):
+        return entry if isinstance(entry, IntegrationEntry) else None
+
+    def read_integrated_request(self, request_id: str, dataset: str) -> bytes:
+        """Return the encoded RequestDocument. Workers get code from here and nowhere else."""
+        entry = self.find_integration(request_id, dataset)
+        if entry is None:
             raise ConflictError(f"request {request_id} is not integrated here")
         return entry.request.payload

@@ -1,0 +1,54 @@
+"""What a request would release, derived from its plan and not from its author's words."""
+
+import functools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.aggregator.description import describe_release
+from riverbend.client.models import Dataset, Request
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic
+from riverbend.protocol.encoding import decode, encode
+from riverbend.query.plan import Plan
+from riverbend.query.render.description import describe_aggregation
+from riverbend.system.errors import InvalidRequestError
+
+
+class Review(NamedTuple):
+    """Sentences on what one run releases, and on probable mistakes in the SQL."""
+
+    summary: list[str]
+    warnings: list[str]
+
+
+def review_request(request: Request, datasets: Sequence[Dataset], hospital: str) -> Review:
+    """Compile request with the schema of hospital, or else with that of its first dataset."""
+    candidates = [dataset for dataset in datasets if dataset.name in request.datasets]
+    if not candidates:
+        return Review(["Nothing: none of its datasets is in the network any more."], [])
+    dataset = min(candidates, key=lambda item: item.owner != hospital)
+    return _review_encoded(encode(request.document.draft.statistic), encode(dataset.schema))
+
+
+@functools.lru_cache(maxsize=256)
+def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
+    from riverbend.query.compiler import compile_statistic
+
+    schema = decode(encoded_schema, Schema)
+    try:
+        plan = compile_statistic(decode(encoded_statistic, Statistic), schema)
+    except InvalidRequestError as error:
+        return Review(["Nothing with the present schema, which refuses its SQL."], [str(error)])
+    return review_plan(plan, schema)
+
+
+def review_plan(plan: Plan, schema: Schema) -> Review:
+    """Return the review of a compiled statistic."""
+    from riverbend.query.analysis.warnings import list_warnings
+
+    descriptions = [describe_aggregation(item, schema) for item in plan.aggregations]
+    cohorts, tables = zip(*descriptions, strict=True)
+    release = replace(plan.release, tables=(*tables, *plan.release.tables[len(tables) :]))
+    return Review(describe_release(release, cohorts), list_warnings(plan, schema))

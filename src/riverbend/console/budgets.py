@@ -1,0 +1,75 @@
+"""A data owner's budget page, and changes of a policy. Neither needs the hub."""
+
+import asyncio
+from typing import Any
+from urllib.parse import urlencode
+
+from aiohttp import web
+
+from riverbend.client import forecasts
+from riverbend.client.models import Budget
+from riverbend.console.pages import Notice, Page
+from riverbend.system.errors import NotFoundError, UnavailableError
+from riverbend.views.svg import render_spending
+
+routes = web.RouteTableDef()
+
+_TOP_REQUEST_COUNT = 10
+_AMOUNT_FIELDS = ("budget", "escrow_allowance", "request_cap", "researcher_cap")
+
+
+async def choose_dataset(page: Page) -> tuple[str, dict[str, Budget]]:
+    """Return the selected dataset, by default her first, and the open budget of each of hers."""
+    budgets = {budget.dataset: budget for budget in await page.client.list_budgets()}
+    if not budgets:
+        raise NotFoundError(f"{page.client.group} has not published a dataset of yours yet")
+    return page.get_text("dataset") or next(iter(budgets)), budgets
+
+
+@routes.get("/budget")
+async def show_budget(request: web.Request) -> web.Response:
+    """Show a dataset's spending over time, by researcher and by request, and its policy."""
+    page = Page(request)
+    dataset, budgets = await choose_dataset(page)
+    spending = await page.client.get_spending(dataset, page.get_number("year"))
+    budget, today = spending.budget, forecasts.get_utc_date()
+    by_request = sorted(spending.by_request.items(), key=lambda item: -item[1])[:_TOP_REQUEST_COUNT]
+    documents = await asyncio.gather(*(page.client.find_debited_request(k) for k, _ in by_request))
+    return page.render_template(
+        "budget",
+        dataset=dataset,
+        budgets=budgets,
+        budget=budget,
+        forecast=forecasts.describe_forecast(spending, today),
+        chart=spending.by_day
+        and render_spending(spending.by_day, budget.year, budget.limit, today),
+        by_researcher=sorted(spending.by_researcher.items(), key=lambda item: -item[1]),
+        by_request=list(zip(by_request, documents, strict=True)),
+    )
+
+
+@routes.post("/policy")
+async def change_policy(request: web.Request) -> web.Response:
+    """Set the fields that she edited, so that a colleague's change of another field stands."""
+    page = Page(request)
+    form = {name: str(value).strip() for name, value in (await request.post()).items()}
+    dataset = form.get("dataset", "")
+    changes: dict[str, Any] = {
+        name: form[name] or ("" if name == "budget" else "default")
+        for name in _AMOUNT_FIELDS
+        if name in form and form[name] != form.get(f"shown:{name}")
+    }
+    if "researcher" in form:
+        changes["named_caps"] = {form["researcher"].lower(): form.get("cap") or "default"}
+    if "accountant" in form:
+        changes["accountant"] = form["accountant"]
+    path = f"budget?{urlencode({'dataset': dataset})}"
+    if not changes:
+        return page.build_redirect(path, Notice("warning", "You changed nothing."))
+    try:
+        await page.client.set_policy(dataset, **changes)
+    except UnavailableError:
+        # This raises unless the hospital answers, which leaves the hub as the cause.
+        await page.client.get_budget(dataset)
+        return page.redirect_to_outcome("policy_unconfirmed", fields=form.items(), path=path)
+    return page.build_redirect(path, Notice("success", "The new policy is in force."))

@@ -1,0 +1,147 @@
+"""A data owner's inbox, the review of several requests, and decisions."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+from urllib.parse import urlencode
+
+from aiohttp import web
+
+from riverbend.client.decisions import STATES_BY_KIND, DecisionOutcome
+from riverbend.client.forecasts import compute_max_charge
+from riverbend.client.models import Request
+from riverbend.console.pages import PAGE_SIZE, Notice, Page
+from riverbend.console.requests import load_reviews
+from riverbend.protocol.documents import DecisionKind
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+
+routes = web.RouteTableDef()
+
+_CONCURRENT_DECISION_COUNT = 16
+_UNSENT_REMARK = "The decision was not sent, because the network did not answer."
+
+
+class _Selection(NamedTuple):
+    action: DecisionKind
+    request_ids: list[str]
+
+
+def _read_selection(fields: Any) -> _Selection:
+    """Read the fields of a form or a query."""
+    action, request_ids = fields.get("action"), list(dict.fromkeys(fields.getall("id", [])))
+    if action not in STATES_BY_KIND or not 1 <= len(request_ids) <= PAGE_SIZE:
+        raise InvalidRequestError(f"Select an action, and from 1 to {PAGE_SIZE} requests.")
+    return _Selection(action, request_ids)
+
+
+@routes.get("/inbox")
+async def show_inbox(request: web.Request) -> web.Response:
+    """List the requests that await this data owner's decision."""
+    page = Page(request)
+    client = page.client
+    summaries, budgets = await asyncio.gather(
+        client.list_inbox(search=page.get_text("search")), client.list_budgets()
+    )
+    spendings = {item.dataset: await client.get_spending(item.dataset) for item in budgets}
+    rows = page.slice_rows(summaries)[0]
+    charges = {
+        item.id: compute_max_charge(spendings[str(item.dataset)], [runs])
+        for item, runs in zip(rows, await client.list_unused_runs(rows), strict=True)
+    }
+    return page.render_template(
+        "inbox",
+        summaries=summaries,
+        charges=charges,
+        budgets={item.dataset: item for item in budgets},
+        is_full=len(summaries) == MAX_PAGE_SIZE,
+    )
+
+
+@routes.get("/review")
+async def review_selection(request: web.Request) -> web.Response:
+    """Show the code and the total cost of those selected requests that the action can change."""
+    page, (action, request_ids) = Page(request), _read_selection(request.query)
+    requests = await asyncio.gather(*map(page.client.get_request, request_ids))
+    datasets = [budget.dataset for budget in await page.client.list_budgets()]
+    obstacles = {item.id: _find_obstacle(item, action, datasets) for item in requests}
+    decidable = [item for item in requests if not obstacles[item.id]]
+    approvable = decidable if action == "approve" else []
+    return page.render_template(
+        "review",
+        action=action,
+        requests=decidable,
+        skipped=[(item, obstacles[item.id]) for item in requests if obstacles[item.id]],
+        datasets=datasets,
+        reviews=await load_reviews(page, approvable),
+        previews=await page.client.preview_approval(approvable),
+    )
+
+
+def _find_obstacle(request: Request, action: DecisionKind, datasets: Sequence[str]) -> str:
+    """Return why action cannot change request for any of datasets, or "" if it can."""
+    decision = next(
+        (request.decisions[name] for name in datasets if name in request.datasets), None
+    )
+    if decision is None:
+        return "You are not a data owner of a dataset that it reads."
+    if decision.state in ("rejected", "revoked", STATES_BY_KIND[action]):
+        return f"{decision.data_owner} has already {decision.state} it."
+    return "" if request.state in ("pending", "integrated") else f"It is already {request.state}."
+
+
+@routes.post("/decide")
+async def decide_requests(request: web.Request) -> web.Response:
+    """Decide the requests of a form. One failure does not keep the others from being decided."""
+    page, form = Page(request), await request.post()
+    action, request_ids = selection = _read_selection(form)
+    reason = str(form.get("reason", "")).replace("\r\n", "\n").strip()
+    if action == "reject" and not reason:
+        raise InvalidRequestError("A rejection needs a reason, which its author will see.")
+    if action == "approve" and "confirmed" not in form and await _is_costly(page, request_ids):
+        text = "Nothing was approved: this could take over a tenth of the budget that is left."
+        query = urlencode({"action": action, "id": request_ids}, doseq=True)
+        return page.build_redirect(f"review?{query}", Notice("warning", text))
+    outcomes = await _apply_decisions(page, selection, reason)
+    titles = {
+        key: outcome.request.title if outcome.request else str(form.get(f"title:{key}", key))
+        for key, outcome in outcomes.items()
+    }
+    if any(outcome.remark for outcome in outcomes.values()):
+        # Any other page needs the network, whose failure would hide what was decided.
+        values = {"outcomes": outcomes, "titles": titles, "state": STATES_BY_KIND[action]}
+        return page.redirect_to_outcome("outcome", action=action, reason=reason, **values)
+    subject = f"“{titles[request_ids[0]]}”" if len(titles) == 1 else f"{len(titles)} requests"
+    notice = Notice("success", f"You {STATES_BY_KIND[action]} {subject}.")
+    return page.build_redirect("requests" if action == "revoke" else "inbox", notice)
+
+
+async def _is_costly(page: Page, request_ids: Sequence[str]) -> bool:
+    """The budget may have shrunk since the form was shown."""
+    requests = await asyncio.gather(*map(page.client.get_request, request_ids))
+    previews = await page.client.preview_approval([r for r in requests if r.state == "pending"])
+    return any(preview.needs_confirmation for preview in previews)
+
+
+async def _apply_decisions(
+    page: Page, selection: _Selection, reason: str
+) -> dict[str, DecisionOutcome]:
+    """Return the outcome of each selected request. A timeout leaves the later ones unsent."""
+    unsent = DecisionOutcome(None, _UNSENT_REMARK, UnavailableError)
+    outcomes = dict.fromkeys(selection.request_ids, unsent)
+    remaining_ids = iter(selection.request_ids)
+
+    async def decide_remaining() -> None:
+        for key in remaining_ids:
+            try:
+                outcomes[key] = await page.client.decide_request(key, selection.action, reason)
+            except UnavailableError:
+                return
+            except RiverbendError as error:
+                outcomes[key] = DecisionOutcome(None, f"Nothing was decided: {error}", type(error))
+            # A revocation takes effect without the hub, so each is worth its timeout.
+            if outcomes[key].error_type is UnavailableError and selection.action != "revoke":
+                return
+
+    await asyncio.gather(*(decide_remaining() for _ in range(_CONCURRENT_DECISION_COUNT)))
+    return outcomes

@@ -1,0 +1,55 @@
+"""The parts of a request's report that the terminal, the console and notebooks share."""
+
+from collections.abc import Sequence
+from decimal import Decimal
+
+from riverbend.aggregator.description import ErrorEstimate
+from riverbend.model.scalars import format_scalar
+from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic
+from riverbend.views.blocks import Section
+
+
+def describe_cost(epsilon: Decimal, max_runs: int) -> str:
+    """Return the epsilon of one run and of all."""
+    total_epsilon = (epsilon * max_runs).normalize()
+    return f"epsilon {epsilon:f} per run and dataset; {total_epsilon:f} for all {max_runs} runs"
+
+
+def build_noise_section(errors: Sequence[ErrorEstimate]) -> Section:
+    """Return the expected noise of each aggregate."""
+    lines = [f"{error.name}: {error.describe_margin()}" for error in errors]
+    return Section("Expected noise (95%, per cell, if every dataset contributes)", lines)
+
+
+def list_declarations(statistic: Statistic) -> list[str]:
+    """Return one line for each declared parameter, bound and key. No value is abbreviated."""
+    lines = [
+        f"parameter {name}: {_describe_parameter(domain)}"
+        for name, domain in sorted(statistic.parameters.items())
+    ]
+    lines += [
+        f"bounds of {name}: {format_scalar(bounds.low)} to {format_scalar(bounds.high)}"
+        for name, bounds in sorted(statistic.bounds.items())
+    ]
+    lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
+    return lines
+
+
+def _describe_values(domain: ParameterDomain | KeyDomain) -> str:
+    if domain.values is not None:
+        return "one of " + ", ".join(
+            repr(value) if domain.type == "text" else value for value in domain.values
+        )
+    return f"from {domain.minimum} to {domain.maximum}" if domain.type else "inferred"
+
+
+def _describe_parameter(domain: ParameterDomain) -> str:
+    type_name = f"decimal of scale {domain.scale}" if domain.type == "decimal" else domain.type
+    if domain.is_list:
+        type_name = f"a list of up to {domain.max_items} items, each {type_name}"
+    return f"{type_name}, {_describe_values(domain)}"
+
+
+def _describe_key(key: KeyDomain) -> str:
+    step = f" by {key.step}" if key.step else ""
+    return _describe_values(key) + step + (", or NULL" if key.includes_null else "")
