@@ -207,7 +207,9 @@ class ComputeDriver:
                     fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
                     command = encode(RaiseSlot(get_unix_milliseconds(), *fields))
                     self._replica.propose(command).add_done_callback(discard_outcome)
-                case Release(work, outcome) if not self._futures[work].done():
+                case Release(work, outcome) if (
+                    work in self._futures and not self._futures[work].done()
+                ):
                     if isinstance(outcome, RiverbendError):
                         self._futures[work].set_exception(outcome)
                     else:

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.contention import ContentionDetector
 from riverbend.owner.compute.jobs import (
     Attempt,
     Batch,
@@ -28,6 +29,11 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 _MAX_JOB_SECONDS, _MIN_JOB_SECONDS = 0.2, 0.02
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SHARES = ((4.0, 1 / 4), (0.4, 2 / 3))
+# On contended cores, parallel jobs add no throughput. The hospital then runs one job per this much
+# of its backlog, batches up to the second duration, and releases results at the third interval.
+_CONTENDED_BACKLOG_SECONDS = 0.6
+_CONTENDED_JOB_SECONDS = 0.4
+_CONTENDED_RELEASE_SECONDS = 0.2
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
 _FAIR_SHARE = 1 / 4
 # A scan is interrupted after this much CPU time plus this many times its duration.
@@ -60,6 +66,10 @@ class Scheduler:
         self._jobs: list[Job] = []
         self._virtual_clocks: dict[str, float] = {}
         self._hedge_seconds = _HEDGE_SECONDS
+        self._contention = ContentionDetector()
+        self._is_contended = False
+        self._releases: list[Effect] = []
+        self._release_time = -math.inf
         # How long work has been pending since a job last completed, as of _now.
         self._stall_seconds = 0.0
         self._has_pending_work = False
@@ -95,16 +105,25 @@ class Scheduler:
         self._stall_seconds += self._has_pending_work * (now - self._now)
         self._now, self.wake_time, self._effects = now, math.inf, []
         due_jobs = self._complete_jobs()
+        self._is_contended = self._contention.is_contended(now)
         idle_workers = self._list_idle_workers()
         for job in due_jobs:
             self._repeat_job(job, idle_workers)
         self._queue = [batch for batch in self._queue if batch.is_needed()]
-        while idle_workers and self._start_next_job(idle_workers):
-            pass
+        max_job_count = self._get_max_job_count()
+        while idle_workers and len(self._jobs) < max_job_count:
+            if not self._start_next_job(idle_workers):
+                break
         works = [job.works[0] for job in self._jobs] + [batch.works[0] for batch in self._queue]
         self._has_pending_work = any(work.required_worker is None for work in works)
         if not works:
             self._virtual_clocks.clear()
+        release_time = self._release_time + _CONTENDED_RELEASE_SECONDS
+        if self._releases and (
+            not (self._is_contended and works) or self._has_passed(release_time)
+        ):
+            self._effects += self._releases
+            self._releases, self._release_time = [], now
         return self._effects
 
     def get_queue_age_seconds(self, now: float) -> float:
@@ -192,6 +211,9 @@ class Scheduler:
         self._charge_researchers(job, end_time - start_time - job.get_duration())
         if isinstance(job.outcome, tasks.Computed):
             end_time = max(end_time, job.first_finished.base_time + job.outcome.wall_seconds)
+            if job.padded_seconds <= _CONTENDED_JOB_SECONDS:
+                times = job.outcome.cpu_seconds, job.outcome.wall_seconds, self._now
+                self._contention.record_scan(job.first_finished.worker.replica, *times)
             delay_seconds = min(end_time - start_time - job.padded_seconds, self._hedge_seconds)
             seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
             self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
@@ -217,7 +239,7 @@ class Scheduler:
         for work, outcome in zip(works, outcomes, strict=False):
             if not work.has_ended:
                 work.has_ended = True
-                self._effects.append(Release(work, outcome))
+                (self._releases if work.slot else self._effects).append(Release(work, outcome))
 
     def _list_idle_workers(self) -> list[WorkerId]:
         for worker, attempt in list(self._busy_workers.items()):
@@ -269,6 +291,17 @@ class Scheduler:
             clock = self._virtual_clocks.get(work.researcher, 0.0)
             self._virtual_clocks[work.researcher] = max(work.arrival_time, clock) + seconds
 
+    def _get_max_job_count(self) -> float:
+        """Return how many jobs may be incomplete. Long jobs and other tasks come on top."""
+        if not self._is_contended:
+            return math.inf
+        durations = [job.get_duration() for job in self._jobs]
+        other_count = sum(not 0 < seconds <= _CONTENDED_JOB_SECONDS for seconds in durations)
+        other_count += sum(not batch.slot for batch in self._queue)
+        durations += [batch.slot.seconds for batch in self._queue if batch.slot]
+        backlog_seconds = sum(item for item in durations if item <= _CONTENDED_JOB_SECONDS)
+        return other_count + 1 + backlog_seconds // _CONTENDED_BACKLOG_SECONDS
+
     def _start_next_job(self, idle_workers: list[WorkerId]) -> bool:
         """Start or refuse the first batch that need not wait. Return False if there is none."""
         blocked_slots = set()
@@ -286,7 +319,7 @@ class Scheduler:
         if not batch.part_count:
             batch.part_count = 1
             if batch.slot:
-                self._form_batch(batch, batch.slot, len(workers))
+                self._form_batch(batch, batch.slot, 1 if self._is_contended else len(workers))
         if batch.is_needed():
             job = Job(batch, [*batch.works], _build_task(batch))
             self._jobs.append(job)
@@ -322,19 +355,20 @@ class Scheduler:
             message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
             self._release_works(batch.works, [DeadlineError(message)])
             return
+        max_seconds = _CONTENDED_JOB_SECONDS if self._is_contended else _MAX_JOB_SECONDS
         if batch.accepts_runs and slot.is_measured:
             max_run_count = min(slot.max_run_count, math.ceil(len(self._queue) / idle_count))
             for other in [item for item in self._queue if item.slot is slot]:
                 run_count = len(batch.works) + 1
                 seconds = slot.get_duration(run_count, max_part_count)
-                if run_count > max_run_count or seconds > min(_MAX_JOB_SECONDS, remaining_seconds):
+                if run_count > max_run_count or seconds > min(max_seconds, remaining_seconds):
                     break
                 if other.accepts_runs and not other.part_count:
                     batch.works += other.works
                     self._queue.remove(other)
         seconds = slot.get_duration(len(batch.works), 1)
         spare_count = min(idle_count // len(self._queue), int(seconds / _MIN_JOB_SECONDS))
-        part_count = max(spare_count, math.ceil(seconds / _MAX_JOB_SECONDS))
+        part_count = max(spare_count, math.ceil(seconds / max_seconds))
         batch.part_count = min(part_count, max_part_count)
 
     def _start_attempt(self, job: Job, worker: WorkerId, idle_workers: list[WorkerId]) -> None:

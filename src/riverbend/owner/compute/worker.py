@@ -206,6 +206,9 @@ class _Worker:
 if __name__ == "__main__":
     with contextlib.suppress(OSError):
         os.nice(_NICENESS)
+        if sys.platform == "linux":
+            # A worker that wakes then preempts no other process.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     # Executing a plan recurses as deeply as compiling it.
     sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
     gc.set_threshold(20_000)
