@@ -152,7 +152,3 @@ def compute_offsets(lengths: Vector) -> Vector:
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
     only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
     return kernels.scan_runs(SCAN_SUM, shifted, only_first)
-
-
-class UnsupportedError(Exception):
-    """Never raised. owner/compute/worker.py still imports it."""
