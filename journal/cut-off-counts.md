@@ -23,6 +23,9 @@ Four defaults gave wrong answers with narrow intervals.
 The estimate is interpolated in its bin, and was within 1% on log-normal costs. Each replicate takes one end of
 its bin. Alternating the ends would cancel in an interquartile range, so the choice is drawn per measure and cell.
 
+A range over 2^30 units is rounded first. OMOP's `value_as_number` spans 2 × 10^12, so its median would have been 0 with
+an interval of 0 to 0. Such a quantile now needs bounds, and any rounding widens the interval by half a unit.
+
 ## Samples
 
 One sample per aggregate turns 3 readmissions in 30 stays into 100%. One sample for all aggregates, as before, makes
@@ -36,6 +39,9 @@ A count of the dropped rows has no bounded sensitivity, so the counts are of pat
 keys, so the sampler, the ledger and the audit needed no change. With a tenth of epsilon 0.1 and 12 hospitals, one count
 has a margin of 969 patients, and the other values have 11% more noise. Fifty patients with 5,000 rows each are within that margin,
 so a count that is not detected is still shown, with its upper end.
+
+With the same bounds, the 41 examples took 16% more CPU time with the counts (63 to 72 ms in all, on 10 million rows, on a shared
+machine). Counting only among the patients with enough stored rows left 10%. A clamping count reads its column a second time.
 
 ## Join limit
 

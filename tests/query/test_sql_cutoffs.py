@@ -147,7 +147,7 @@ def test_the_cutoff_counts_get_a_tenth_of_epsilon_and_are_in_the_summary():
         for t, scales in zip(release.tables, all_scales, strict=True)
     ]
     assert spent == pytest.approx([0.9, 0.1])
-    assert "mean: the patients with a value outside the range 4 to" in describe_release(release)[-1]
+    assert "the patients with a value outside the range 4 to" in describe_release(release)[-1]
 
 
 @pytest.mark.parametrize(
@@ -230,7 +230,7 @@ def skewed_costs(tmp_path_factory):
         ("-total_cost", -1, 0),
         ("total_cost / 7", 1 / 7, 0),
         ("total_cost - 3000", 1, -3000),
-        ("total_cost * 1000", 1000, 0),
+        ("total_cost * 100", 100, 0),
     ],
 )
 @pytest.mark.parametrize("level", [0.05, 0.5, 0.99])
@@ -252,6 +252,14 @@ def test_both_executors_agree_on_the_bins_of_any_range(skewed_costs, bounds):
     low, high = table.intervals[0]["x"]
     assert low - 1e-6 <= np.clip(statistics.median(costs), *bounds) <= high + 1e-6
     assert counts["clamping", "x"] == sum(not bounds[0] <= cost <= bounds[1] for cost in costs)
+
+
+def test_a_range_that_needs_rounding_is_refused_or_widens_the_interval(skewed_costs):
+    sql = "SELECT median(if(total_cost < 5000, 7, total_cost * 100000)) AS x FROM visits"
+    with pytest.raises(InvalidRequestError, match=r"multiples of 1000; add under \[bounds\]"):
+        compile_sql(sql, 1)
+    table, _ = run_statistic(skewed_costs[1], sql, 1, bounds={"x": [0, 10**12]})
+    assert table.intervals == [{"x": (0, 500)}]
 
 
 def test_the_interval_of_a_difference_of_quantiles_includes_both_bins(tmp_path):

@@ -162,6 +162,7 @@ def _find_ranked_value(
     fractions = takes_end.astype(np.float64)
     fractions[:, 0] = _divide(targets[:, 0, 0] - counts_before, counts_after - counts_before)
     starts, ends = np.array(component.bin_starts)[bins], np.array(component.bin_ends)[bins]
+    starts, ends = starts - component.rounding_margin, ends + component.rounding_margin
     return np.asarray(starts + np.clip(fractions, 0, 1) * (ends - starts))
 
 

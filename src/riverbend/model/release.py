@@ -77,6 +77,8 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     divisor: int = 1
     # If positive, bins grow as model/bins.py defines. Otherwise each has the width `divisor`.
     octave_bins: int = 0
+    # For a histogram: whether its values are rounded to x, which widens each bin by one unit.
+    is_rounded: bool = False
     cutoff_cause: CutoffCause | None = None
     affected_columns: tuple[str, ...] = ()
 
@@ -91,6 +93,11 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     def bin_ends(self) -> list[int]:
         """The greatest x of each bin of a histogram."""
         return [*(start - 1 for start in self.bin_starts[1:]), self.upper]
+
+    @property
+    def rounding_margin(self) -> float:
+        """How far a histogram's value can lie outside its bin. Version 1 never has is_rounded."""
+        return 0.5 if self.is_rounded or self.scale < 0 else 0
 
     @property
     def bin_count(self) -> int:

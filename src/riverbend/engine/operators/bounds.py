@@ -47,12 +47,26 @@ def count_bounded_rows(rows: Rows, limit: int) -> int:
     return kernels.count_bits(kernels.mark_last_rows(rows.starts, limit))
 
 
-def count_excess_patients(rows: Rows, limit: int) -> int:
+def count_excess_patients(block: Block, rows: Rows, limit: int) -> int:
     """Return the number of patients with more than `limit` rows."""
-    starts = rows.starts
-    return kernels.count_bits(
-        kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
+    if find_origin(rows) is not block:
+        return _count_long_runs(rows.starts, limit)
+    # Only the last patients of the block have enough stored rows.
+    patient = block.first_patient + block.count_small_patients(limit)
+    first = block.segment.integers["offsets"][patient] - block.first_row
+    if first == block.length:
+        return 0
+    mask, starts = (
+        kernels.slice_vector(bits, first, block.length - first, 0)
+        for bits in (find_mask(rows, block), block.starts)
     )
+    first_rows = kernels.scan_bits(mask, starts, True)
+    return _count_long_runs(kernels.compress_vector(first_rows, mask), limit)
+
+
+def _count_long_runs(starts: Vector, limit: int) -> int:
+    last_rows = kernels.mark_last_rows(starts, limit)
+    return kernels.count_bits(kernels.combine_bits(AND_NOT, starts, last_rows))
 
 
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:

@@ -92,7 +92,7 @@ class Sample:
                 counts.append(excess_count)
             else:
                 may_exceed = self._source.max_row_count > limit
-                counts.append(count_excess_patients(rows, limit) if may_exceed else 0)
+                counts.append(count_excess_patients(block, rows, limit) if may_exceed else 0)
         return additions, counts
 
     def add_block(self, additions: Sequence[Addition], cutoff_counts: Sequence[int]) -> None:
@@ -143,7 +143,7 @@ class Sample:
         kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
         excess_count = 0
         if kept is not None:
-            excess_count = count_excess_patients(first_rows, limit)
+            excess_count = count_excess_patients(block, first_rows, limit)
             if any(total.conjuncts for total in totals):
                 rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
             first_rows = Subset(first_rows, kept)

@@ -79,6 +79,7 @@ class _ClampedValue(NamedTuple):
     upper: int
     scale: int
     is_double: bool
+    is_rounded: bool
     # The tests for a row that enters the aggregate, and for a value that is clamped if any can be.
     entry_condition: Expression | None
     clamping_condition: Expression | None
@@ -91,6 +92,7 @@ class CellTableBuilder:
         self.key_columns: list[Column] = []
         self._block = block
         self._compilation = block.compilation
+        self._is_version_1 = block.compilation.declarations.is_version_1
         self._key_expressions = [key.expression for key in group_keys]
         self._keys: list[Key] = []
         self._names: set[str] = set()
@@ -221,6 +223,8 @@ class CellTableBuilder:
         self, argument: Expression, call: AggregateCall, column_names: Sequence[str]
     ) -> _ClampedValue:
         node = call.argument_nodes[0]
+        name = node.name if isinstance(node, exp.Column) else format_node(node)
+        advice = f'add under [bounds]: "{name}" = [low, high]'
         domain = self._infer_domain(argument, call.condition)
         scale = _DOUBLE_SCALE if argument.type == DOUBLE else argument.type.scale
         if argument.type == DOUBLE and domain.is_integral:
@@ -236,10 +240,9 @@ class CellTableBuilder:
                 Fraction(end) / 10**argument.type.scale for end in (domain.low, domain.high)
             )
         else:
-            name = node.name if isinstance(node, exp.Column) else format_node(node)
             raise RefusalError(
                 "its argument has no known range, so one patient could change it without limit; "
-                f'add under [bounds]: "{name}" = [low, high]'
+                + advice
             )
         if low == high:
             low, high = min(low, Fraction(0)), max(high, Fraction(0)) + (low == 0)
@@ -248,6 +251,12 @@ class CellTableBuilder:
             raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
         while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
             scale -= 1
+        is_quantile = call.name.startswith("quantile")
+        if is_quantile and scale < 0 and bounds is None and not self._is_version_1:
+            raise RefusalError(
+                "its argument's range is so wide that values would be rounded to multiples of "
+                f"{10**-scale}; {advice}"
+            )
         unit = Fraction(10) ** -scale
         lower, upper = math.floor(low / unit), math.ceil(high / unit)
         value = _convert_units(argument, domain, scale)
@@ -257,9 +266,11 @@ class CellTableBuilder:
             tests.append(build.make_comparison("less", value, Constant(lower, value.type)))
         if domain.high > upper * argument_unit:
             tests.append(build.make_comparison("greater", value, Constant(upper, value.type)))
+        is_double = argument.type == DOUBLE and not domain.is_integral
         return _ClampedValue(
             *(value, lower, upper, scale),
-            is_double=argument.type == DOUBLE and not domain.is_integral,
+            is_double=is_double,
+            is_rounded=is_double or scale < argument.type.scale,
             entry_condition=build.make_condition(call.condition, self._test_presence(value, call)),
             clamping_condition=build.make_connective("or", tests) if tests else None,
         )
@@ -267,12 +278,14 @@ class CellTableBuilder:
     def _add_value_component(
         self, kind: Any, label: str, clamped: _ClampedValue, call: AggregateCall
     ) -> int:
-        width, divisor, octave_bins = clamped.upper - clamped.lower, 1, 0
+        width, divisor, octave_bins, is_rounded = clamped.upper - clamped.lower, 1, 0, False
         if kind == "histogram":
             divisor, octave_bins = self._choose_bins(clamped)
+            is_rounded = clamped.is_rounded and not self._is_version_1
         elif kind == "centered_square":
             divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
-        component = Component(kind, label, self._max_rows, *clamped[1:4], divisor, octave_bins)
+        bins = divisor, octave_bins, is_rounded
+        component = Component(kind, label, self._max_rows, *clamped[1:4], *bins)
         return self._add_component(component, Contribution(call.condition, clamped.value), clamped)
 
     def _choose_bins(self, clamped: _ClampedValue) -> tuple[int, int]:
@@ -280,7 +293,7 @@ class CellTableBuilder:
         width = clamped.upper - clamped.lower
         steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
         divisor = next(step for step in steps if width // step < MAX_BIN_COUNT)
-        if divisor == 1 or self._compilation.declarations.is_version_1:
+        if divisor == 1 or self._is_version_1:
             return divisor, 0
         affordable_count = min(MAX_BIN_COUNT, _HISTOGRAM_VALUE_BUDGET // self._cell_count)
         bin_count, min_width = max(affordable_count, width // divisor + 1), 1
@@ -294,7 +307,7 @@ class CellTableBuilder:
     ) -> int:
         """Add `component` unless one differs from it only in its label; return its index."""
         key = (contribution, msgspec.structs.replace(component, label=""))
-        if key not in self._components and not self._compilation.declarations.is_version_1:
+        if key not in self._components and not self._is_version_1:
             indexes, tests = (len(self._components),), []
             if component.kind == "patient_count":
                 tests += [CutoffTest("groups", indexes)] if self._may_drop_cells() else []
