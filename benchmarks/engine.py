@@ -31,8 +31,8 @@ from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
 from riverbend.model.statistic import Statistic, decode_parameters
-from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 
@@ -131,7 +131,12 @@ def compute_mix_mean(results: list[Result], get_value: Callable[[Result], float]
 def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
     """Print the table, and return whether every checked answer was right."""
     paths = sorted(options.requests.glob("*/*.toml")) or sorted(options.requests.glob("*.toml"))
-    paths = [path for path in paths if fnmatch.fnmatch(path.stem, options.only)]
+    paths = [
+        path
+        for path in paths
+        if fnmatch.fnmatch(path.stem, options.only)
+        and load_request_draft(path).datasets[0].endswith(f"/{snapshot.schema.name}")
+    ]
     if options.checks:
         create_cache_file(snapshot)
     kernels.select_instruction_set(options.instruction_set)
@@ -175,6 +180,7 @@ def main() -> int:
         help="a directory of request files, or of such directories",
     )
     parser.add_argument("--only", default="*", help="a shell-style pattern for the files' names")
+    parser.add_argument("--schema", default="visits", help="a shipped schema or a schema file")
     parser.add_argument("--rows", type=int, default=30_000_000)
     parser.add_argument("--seed", type=int, default=1, help="of the data and the parameters")
     parser.add_argument(
@@ -192,7 +198,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as name:
         print(describe_hardware(Path(name)))
         path = options.snapshot or Path(name) / create_synthetic_snapshot(
-            load_default_schema(),
+            load_schema(options.schema),
             options.rows,
             options.seed,
             Path(name),

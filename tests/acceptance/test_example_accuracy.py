@@ -2,6 +2,7 @@
 
 import datetime
 
+import duckdb
 import numpy as np
 import pyarrow
 import pytest
@@ -11,12 +12,14 @@ from riverbend.aggregator.cutoffs import combine_cutoff_counts
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.aggregator.simulation import assert_coverage, simulate_partials
-from tests.aggregator.test_examples import EXAMPLE_PATHS, choose_first_parameters
+from tests.aggregator.test_examples import choose_first_parameters
+from tests.examples import EXAMPLE_PATHS, OMOP_EXAMPLE_PATHS
 from tests.query.harness import NOISELESS_EPSILON, load_plain_database, normalize_value, run_plain
 
 SCHEMA = load_default_schema()
@@ -29,6 +32,17 @@ def shipped_data(tmp_path_factory):
     directory = tmp_path_factory.mktemp("shipped")
     snapshot = open_snapshot(directory / create_synthetic_snapshot(SCHEMA, 10**6, 3, directory))
     with load_plain_database(snapshot) as database:
+        yield snapshot, database
+
+
+@pytest.fixture(scope="module")
+def shipped_omop_data(tmp_path_factory):
+    directory, schema = tmp_path_factory.mktemp("omop"), load_schema("omop")
+    snapshot = open_snapshot(directory / create_synthetic_snapshot(schema, 10**6, 3, directory))
+    with duckdb.connect(config={"threads": 1}) as database:
+        for table in schema.tables:
+            batches = generate_batches(schema, 10**6, 3, table=table.table)
+            database.from_arrow(pyarrow.Table.from_batches(batches)).create(table.table)
         yield snapshot, database
 
 
@@ -62,14 +76,14 @@ class Comparison:
     def __init__(self, path, snapshot, database):
         self.draft = load_request_draft(path)
         statistic = self.draft.statistic
-        plan = compile_statistic(statistic, SCHEMA)
+        plan = compile_statistic(statistic, snapshot.schema)
         self.release = plan.release
         self._parameters = choose_first_parameters(statistic.parameters)
         self.values = prepare_statistic(plan, snapshot).execute(self._parameters).tolist()
         self.counts = combine_cutoff_counts(self.release, [self.values], NOISELESS_EPSILON)
         names, rows = run_plain(database, statistic.sql, self._parameters)
         self._expected_rows = [dict(zip(names, map(normalize_value, r), strict=True)) for r in rows]
-        assert rows
+        assert rows and any(self.values)
 
     def find_biased_columns(self, epsilon):
         """Return the columns with a value that is over 2% outside its interval at epsilon."""
@@ -88,9 +102,10 @@ class Comparison:
         return columns
 
 
-@with_each_example
-def test_an_example_needs_no_notice_on_the_shipped_data(path, shipped_data):
-    comparison = Comparison(path, *shipped_data)
+@pytest.mark.parametrize("path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem)
+def test_an_example_needs_no_notice_on_the_shipped_data(path, request):
+    fixture_name = "shipped_omop_data" if path in OMOP_EXAMPLE_PATHS else "shipped_data"
+    comparison = Comparison(path, *request.getfixturevalue(fixture_name))
     # These intervals are a hundredth of those of one hospital.
     assert not comparison.find_biased_columns(100 * comparison.draft.epsilon)
     partials = [comparison.values] * OWNER_COUNT

@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,8 +14,8 @@ from riverbend.model.statistic import encode_parameters
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from tests.examples import EXAMPLE_PATHS
 
-EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
 # A new process, since a process that has imported NumPy does not fork.
 SCRIPT = """
 import json, os, signal, sys

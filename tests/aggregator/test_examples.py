@@ -1,7 +1,6 @@
 """Every example's intervals cover its noise-free result about 95% of the time."""
 
 import random
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,8 +12,8 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import decode_parameters, encode_parameters
 from riverbend.query.compiler import compile_statistic
 from tests.aggregator.simulation import assert_coverage, simulate_partials
+from tests.examples import EXAMPLE_PATHS
 
-EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
 # Scales the test snapshot up to the size of a small consortium.
 DATA_MULTIPLIER = 100
 

@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 from riverbend.audit.verify import verify_export
 from tests.console.actions import click_button, click_link, download_file
 from tests.console.studies import approve_study, run_study, submit_study
+from tests.examples import EXAMPLE_PATHS
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script> {{ 7 * 7 }} & "quoted"'
@@ -145,7 +146,7 @@ def check_ledger(cluster, owner, result, check_page):
 
 def test_data_owner_decides_in_bulk(cluster, open_console, check_page):
     datasets = cluster.datasets[1:2]
-    paths = sorted(EXAMPLES.glob("*/*.toml"))[:7]
+    paths = EXAMPLE_PATHS[1:8]
     requests = [
         submit_study(cluster, name, **tomllib.loads(path.read_text()) | {"datasets": datasets})
         for path, name in zip(paths, cluster.researchers * 3, strict=False)

@@ -14,6 +14,7 @@ from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
 from tests.console.actions import click_button, click_link, search_list
 from tests.console.studies import approve_study, run_study, submit_study
+from tests.examples import EXAMPLE_PATHS
 
 ROOT = Path(__file__).parents[2]
 SOURCE = """title = "Visits from an age"
@@ -35,7 +36,7 @@ min_age = { type = "int", min = 0, max = 90 }
 
 def test_every_statistic_can_be_reopened_and_described():
     schema = load_default_schema()
-    paths = [*ROOT.glob("examples/*/*.toml"), *ROOT.glob("tests/acceptance/statistics/*/*.toml")]
+    paths = [*EXAMPLE_PATHS, *ROOT.glob("tests/acceptance/statistics/*/*.toml")]
     assert len(paths) > 60
     for path in paths:
         draft = load_request_draft(path)

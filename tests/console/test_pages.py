@@ -1,7 +1,6 @@
 """Pages of every example, and of states that last too briefly for a browser to catch."""
 
 import tomllib
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -9,8 +8,7 @@ from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.client.asynchronous import AsyncClient
 from tests.console.studies import approve_study, fetch_pages, run_study, submit_study
-
-EXAMPLES = Path(__file__).parents[2] / "examples"
+from tests.examples import EXAMPLE_PATHS
 
 
 def choose_parameters(request):
@@ -22,7 +20,7 @@ def test_every_example_is_shown_exported_and_verified(create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1, budget=100_000)
     ca_path, export_path = cluster.directory / "authority/ca.pem", tmp_path / "export.jsonl"
     results = []
-    for path in sorted(EXAMPLES.glob("*/*.toml")):
+    for path in EXAMPLE_PATHS:
         fields = tomllib.loads(path.read_text()) | {"datasets": cluster.datasets, "epsilon": 20}
         request = approve_study(cluster, submit_study(cluster, **fields))
         results.append(run_study(cluster, request, parameters=choose_parameters(request)))

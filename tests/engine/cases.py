@@ -10,11 +10,10 @@ from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from tests.examples import EXAMPLE_PATHS
 
 ROOT = Path(__file__).parents[2]
-REQUEST_PATHS = sorted(
-    [*ROOT.glob("examples/**/*.toml"), *ROOT.glob("benchmarks/engine_requests/*.toml")]
-)
+REQUEST_PATHS = sorted([*EXAMPLE_PATHS, *ROOT.glob("benchmarks/engine_requests/*.toml")])
 
 
 def load_case(path, seed=0):

@@ -14,10 +14,11 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from tests.examples import EXAMPLE_PATHS
 from tests.fuzz.mutation import Unsigned
 
 ROOT = Path(__file__).parents[2]
-PATHS = sorted([*(ROOT / "examples").rglob("*.toml"), *ROOT.glob("tests/acceptance/*/*/*.toml")])
+PATHS = sorted([*EXAMPLE_PATHS, *ROOT.glob("tests/acceptance/*/*/*.toml")])
 RUNNABLE_PATH = ROOT / "tests/acceptance/statistics/single_pass/stay_quartiles.toml"
 RUN_PARAMETERS = {"youngest": "18", "oldest": "90"}
 # The X25519 base point, which is a valid public key.

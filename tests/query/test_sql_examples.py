@@ -1,7 +1,6 @@
 """Every example is accepted as written, and equals plain DuckDB when no bound cuts anything."""
 
 from decimal import Decimal
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -11,6 +10,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import Bounds, decode_parameters
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from tests.examples import EXAMPLE_PATHS
 from tests.query.harness import (
     assert_same_rows,
     get_bin_width,
@@ -19,7 +19,6 @@ from tests.query.harness import (
     run_plain,
 )
 
-EXAMPLE_PATHS = sorted((Path(__file__).parents[2] / "examples").rglob("*.toml"))
 each_example = pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
 
 

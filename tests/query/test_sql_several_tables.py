@@ -128,3 +128,6 @@ def test_the_join_limit_multiplies_the_rows_of_both_tables(tmp_path):
     plan = compile_sql("SELECT count(*) FROM visits JOIN drugs USING (patient_id)", 100_000)
     values = assert_same_values(plan, clinic.write_tables(tables, tmp_path), {})
     assert values.tolist() == [60_000, 0, 1]
+    plan = compile_sql("""SELECT count(DISTINCT patient_id) FROM visits a JOIN visits b
+        USING (patient_id) JOIN drugs d USING (patient_id) WHERE d.refills >= 0""")
+    assert assert_same_values(plan, clinic.write_tables(tables, tmp_path), {}).tolist() == [1, 2]

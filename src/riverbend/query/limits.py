@@ -20,6 +20,8 @@ MAX_LIKE_WILDCARDS = 4
 # The most row pairs that one operator may examine for a patient with n rows is
 # MAX_WORK_FACTORS[d] * n**d, for one of d = 0, 1, 2.
 MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
+# With several tables, d may be up to this, with the last factor. Row limits then bound the work.
+MAX_WORK_DEGREE = 4
 # The most rows that one operator may hold for one patient. See Aggregation.row_limits.
 MAX_PATIENT_RELATION_ROWS = 2**24
 # The kernels split a block with more pairs of rows, or else test its pairs in slices of this many.

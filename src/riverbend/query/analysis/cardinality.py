@@ -99,6 +99,7 @@ class CardinalityAnalysis:
         self._single_row_tables = {
             index for index, table in enumerate(schema.list_tables()) if table.one_row_per_patient
         }
+        self._max_degree = limits.MAX_WORK_DEGREE if schema.tables else 2
         self._cache: dict[int, tuple[Relation, Cardinality]] = {}
 
     def get_cardinality(self, relation: Relation) -> Cardinality:
@@ -266,7 +267,7 @@ class CardinalityAnalysis:
         return fitting_count if fitting_count < len(row_counts) else row_count
 
     def check_patient_work(self, relation: Relation) -> None:
-        """Refuse `relation` if its work grows faster than the square of a patient's row count."""
+        """Refuse `relation` if its work grows too fast with a patient's row count."""
         for node in walk_relation(relation):
             work = self.get_cardinality(node).row_count
             if isinstance(node, Join) and (node.condition is not None or node.aggregates):
@@ -274,10 +275,10 @@ class CardinalityAnalysis:
             degree = 0
             while work >= ROW_COUNT:
                 degree, work = degree + 1, work // ROW_COUNT
-            if degree > 2 or work > limits.MAX_WORK_FACTORS[degree]:
+            if degree > self._max_degree or work > limits.MAX_WORK_FACTORS[min(degree, 2)]:
                 raise RefusalError(
                     f"for a patient with n rows it examines up to {work} * n^{degree} row "
-                    "combinations, which is over the limit; before joining a third table, reduce "
+                    "combinations, which is over the limit; before joining another table, reduce "
                     "one to a row per patient with GROUP BY or ROW_NUMBER() = 1, or use EXISTS"
                 )
 

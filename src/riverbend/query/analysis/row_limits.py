@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from riverbend.model.relations import Join, Relation, Scan, Values, get_inputs, walk_relation
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import (
+    ROW_COUNT,
     CardinalityAnalysis,
     evaluate_bound,
     holds_pairs,
@@ -58,7 +59,9 @@ class _LimitedRowCounts:
         pair_count = min(
             evaluate_bound(bound, self._stored_row_count), left_count * self.count_rows(join.right)
         )
-        if pair_count > self._max_row_product and (is_expanding or holds_pairs(join)):
+        # A join that holds no pairs needs a limit only for its time, if that is over quadratic.
+        needs_limit = is_expanding or holds_pairs(join) or bound >= ROW_COUNT**3
+        if pair_count > self._max_row_product and needs_limit:
             self.factors.append(get_inputs(join))
             pair_count = self._max_row_product
         self._pair_counts[id(join)] = pair_count

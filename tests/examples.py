@@ -1,0 +1,8 @@
+"""The request files in examples/, by the schema that they read."""
+
+from pathlib import Path
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[1] / "examples"
+OMOP_EXAMPLE_PATHS = sorted(EXAMPLES_DIRECTORY.glob("omop/*.toml"))
+# Those of the default schema.
+EXAMPLE_PATHS = sorted(set(EXAMPLES_DIRECTORY.rglob("*.toml")).difference(OMOP_EXAMPLE_PATHS))
