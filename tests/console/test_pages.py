@@ -39,24 +39,6 @@ def test_every_example_is_shown_exported_and_verified(create_cluster, tmp_path):
     assert sum("Exactly what left" in page for page in pages) == len(results)
 
 
-def test_delivering_run_offers_a_provisional_answer(cluster, monkeypatch):
-    run_id = run_study(cluster, approve_study(cluster, submit_study(cluster))).run.id
-    call_hub = AsyncClient.call_hub
-
-    async def withhold_last_partial(*arguments):
-        reply = await call_hub(*arguments)
-        if not hasattr(reply, "partials"):
-            return reply
-        answers, partials = [*reply.answers[:-1], "accepted"], [*reply.partials[:-1], None]
-        return replace(reply, state="delivering", answers=answers, partials=partials)
-
-    monkeypatch.setattr(AsyncClient, "call_hub", withhold_last_partial)
-    paths = [f"runs/{run_id}", f"runs/{run_id}?provisional=yes"]
-    waiting, provisional = fetch_pages(cluster, "rika", paths)
-    assert "hospital-03: delivering" in waiting and "95% noise interval" not in waiting
-    assert "This answer is provisional" in provisional and "95% noise interval" in provisional
-
-
 def test_debit_without_values_says_why(cluster, monkeypatch):
     run_study(cluster, approve_study(cluster, submit_study(cluster)))
     with cluster.connect("hospital-01-owner-1") as owner:

@@ -91,5 +91,5 @@ def _print_group(rows: list[dict[str, Any]], output_format: OutputFormat) -> Non
     print_rows(rows, [*columns, "certificate_expires_on"], output_format)
     if output_format == "table":
         for row in rows:
-            for problem in row["problems"]:
+            for problem in row["problems"] + row["warnings"]:
                 print_text(f"{row['name'] or row['address']}: {problem}")

@@ -221,6 +221,7 @@ class BaseClient:
         search is a part of the author's name or of the title, in any case, or an id's prefix.
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
+        author = author and author.lower()
         rows = await self.call_hub(
             hub_calls.ListRequests(state, author, decision, before, limit, search)
         )

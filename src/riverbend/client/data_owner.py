@@ -222,6 +222,7 @@ class DataOwnerClient(BaseClient):
     ) -> list[models.Debit]:
         """Return a dataset's debits in ledger order: all, or the last limit before a position."""
         request_id = request_id and await self.resolve_id("request", request_id)
+        researcher = researcher and researcher.lower()
         debits: list[models.Debit] = []
         while limit is None or len(debits) < limit:
             page_size = MAX_PAGE_SIZE if limit is None else min(limit - len(debits), MAX_PAGE_SIZE)

@@ -95,8 +95,9 @@ def assess_unconfirmed(
 def describe_outage(hospital: str) -> str:
     """Return the probable cause of a hospital's silence, and the remedy."""
     return (
-        f"{hospital} did not answer: it needs a majority of its replicas. Ask its operator to "
-        "start those that `riverbend group status` lists as unreachable."
+        f"{hospital} did not answer: it needs a majority of its replicas and, after a restore or "
+        "a reboot, the hub. Ask its operator to start whatever `riverbend group status` shows to "
+        "be down."
     )
 
 

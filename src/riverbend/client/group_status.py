@@ -31,6 +31,7 @@ def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, 
             **dict.fromkeys(("term", "applied_index", "version", "hub_silence_seconds")),
             "certificate_expires_on": None,
             "problems": [_UNREACHABLE_PROBLEM],
+            "warnings": [],
         }
         if status:
             expiry = datetime.datetime.fromtimestamp(status.certificate_expires_at, datetime.UTC)
@@ -44,6 +45,7 @@ def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, 
                 hub_silence_seconds=None if silence_seconds is None else round(silence_seconds, 1),
                 certificate_expires_on=expiry.date(),
                 problems=status.problems,
+                warnings=status.warnings,
             )
         rows.append(row)
     return rows

@@ -171,12 +171,14 @@ class OwnerApi:
         self, caller: Identity, _call: owner_calls.ListBudgets
     ) -> list[BudgetStatus]:
         datasets = await self._list_own_datasets(caller)
+        await self._wait_for_current_budgets()
         return [self._state.budgets.get_budget(dataset) for dataset in datasets]
 
     async def _get_decisions(
         self, caller: Identity, call: owner_calls.GetDecisions
     ) -> owner_calls.RecordedDecisions:
-        await self._begin_read(caller, call.dataset)
+        if call.dataset not in await self._list_own_datasets(caller):
+            raise PermissionDeniedError(f"{caller.name} is not a data owner of {call.dataset!r}")
         return self._state.governance.read_decisions(call.request_id, call.dataset)
 
     async def _get_integrated_request(
