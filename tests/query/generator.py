@@ -46,6 +46,7 @@ EXPECTED_REFUSALS = (
     "no known range",
     "keys cannot come from",
     "exceeds 1e15",
+    "rounded to multiples",
     "no value",
 )
 
