@@ -1,11 +1,13 @@
 """The per-patient bound: which rows, and which cells, a patient contributes (see query/plan.py)."""
 
+from collections.abc import Sequence
+
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.ordering import mark_key_changes, sort_rows
 from riverbend.engine.operators.rows import Rows, Subset, find_mask, find_origin, restrict_rows
-from riverbend.engine.scalars.operands import Operand
+from riverbend.engine.scalars.operands import Operand, Predicate, match_any
 from riverbend.engine.vectors import AND_NOT, find_bits, invert_bits, scatter_vector
 
 
@@ -40,33 +42,28 @@ def bound_rows(block: Block, rows: Rows, limit: int) -> Rows:
     return Subset(block, kernels.bound_patients(mask, offsets, block.first_row, seeds, limit))
 
 
-def count_bounded_rows(rows: Rows, limit: int) -> int:
-    """Return the length of bound_rows(...), which does not depend on which rows are kept."""
-    if limit == 1:
-        return rows.count_runs()
-    return kernels.count_bits(kernels.mark_last_rows(rows.starts, limit))
+def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
+    """Return the length of bound_rows(...), and the number of patients who lose a row."""
+    last_rows = kernels.mark_last_rows(rows.starts, limit)
+    long_runs = kernels.combine_bits(AND_NOT, rows.starts, last_rows)
+    return kernels.count_bits(last_rows), kernels.count_bits(long_runs)
 
 
-def count_excess_patients(block: Block, rows: Rows, limit: int) -> int:
-    """Return the number of patients with more than `limit` rows."""
-    if find_origin(rows) is not block:
-        return _count_long_runs(rows.starts, limit)
-    # Only the last patients of the block have enough stored rows.
-    patient = block.first_patient + block.count_small_patients(limit)
-    first = block.segment.integers["offsets"][patient] - block.first_row
-    if first == block.length:
+def count_bounded_patients(rows: Rows, bounded: Rows) -> int:
+    """Return how many patients lost a row in `bounded`, which selects from rows or their origin."""
+    if bounded is rows:
         return 0
-    mask, starts = (
-        kernels.slice_vector(bits, first, block.length - first, 0)
-        for bits in (find_mask(rows, block), block.starts)
-    )
-    first_rows = kernels.scan_bits(mask, starts, True)
-    return _count_long_runs(kernels.compress_vector(first_rows, mask), limit)
+    assert isinstance(bounded, Subset)
+    dropped = kernels.combine_bits(AND_NOT, find_mask(rows, bounded.parent), bounded.mask)
+    return Subset(bounded.parent, dropped).count_runs()
 
 
-def _count_long_runs(starts: Vector, limit: int) -> int:
-    last_rows = kernels.mark_last_rows(starts, limit)
-    return kernels.count_bits(kernels.combine_bits(AND_NOT, starts, last_rows))
+def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
+    """Return how many patients have a row that satisfies any of tests, which few rows do."""
+    origin, mask = find_origin(rows), None
+    if origin is not rows and all(origin.is_stored(test.source) for test in tests):
+        rows, mask = origin, find_mask(rows, origin)
+    return Subset(rows, match_any(tests).narrow(rows, mask or 0)).count_runs()
 
 
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:

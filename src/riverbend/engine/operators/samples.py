@@ -10,8 +10,9 @@ from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.bounds import (
     bound_rows,
+    count_bounded_patients,
     count_bounded_rows,
-    count_excess_patients,
+    count_matching_patients,
     drop_cells,
     find_kept_rows,
 )
@@ -31,6 +32,7 @@ from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import Operand, Predicate, list_conjuncts
 from riverbend.engine.vectors import invert_bits
+from riverbend.model.expressions import Operation
 from riverbend.query import plan
 
 # The index of a pass, and what it adds.
@@ -56,9 +58,7 @@ class Sample:
         self._cells = cells
         self._source = source
         self._conjuncts = list_conjuncts([binder.bind_condition(sample.condition)])
-        self._cutoff_conjuncts = [
-            list_conjuncts([binder.bind_condition(test.condition)]) for test in sample.cutoff_tests
-        ]
+        self._cutoff_tests = [_bind_alternatives(binder, test) for test in sample.cutoff_tests]
         contributions = (aggregation.contributions[index] for index in sample.component_indexes)
         inputs = (part for item in contributions for part in (item.condition, item.value))
         self._outputs, self._passes = binder.reuse_binding(
@@ -79,21 +79,18 @@ class Sample:
         if self._conjuncts:
             rows = filter_origin(rows, self._conjuncts)
         additions: list[Addition] = []
-        excess_count = 0
+        excess_counts = {"groups": 0, "rows": 0}
         if self._passes.patient_totals:
-            additions, excess_count = self._count_patients(block, rows)
+            additions, excess_counts["groups"] = self._count_patients(block, rows)
         if self._passes.row_passes:
-            additions += self._sum_rows(block, rows)
-        counts, limit = [], self._aggregation.max_rows
-        for test, conjuncts in zip(self._sample.cutoff_tests, self._cutoff_conjuncts, strict=True):
-            if test.cause == "clamping":
-                counts.append(filter_origin(rows, conjuncts).count_runs())
-            elif test.cause == "groups":
-                counts.append(excess_count)
-            else:
-                may_exceed = self._source.max_row_count > limit
-                counts.append(count_excess_patients(block, rows, limit) if may_exceed else 0)
-        return additions, counts
+            row_additions, excess_counts["rows"] = self._sum_rows(block, rows)
+            additions += row_additions
+        return additions, [
+            count_matching_patients(rows, predicates)
+            if test.cause == "clamping"
+            else excess_counts[test.cause]
+            for test, predicates in zip(self._sample.cutoff_tests, self._cutoff_tests, strict=True)
+        ]
 
     def add_block(self, additions: Sequence[Addition], cutoff_counts: Sequence[int]) -> None:
         """Add what evaluate_block returned. This cannot fail."""
@@ -102,13 +99,15 @@ class Sample:
         for index, count in enumerate(cutoff_counts):
             self.cutoff_counts[index] += count
 
-    def _sum_rows(self, block: Block, rows: Rows) -> list[Addition]:
+    def _sum_rows(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
+        """Return the counts and sums of rows, and the number of patients with too many rows."""
         limit, passes = self._aggregation.max_rows, self._passes
-        source_rows = rows
+        source_rows = bounded = rows
         if self._source.max_row_count > limit:
             if passes.only_counts_rows:
-                return [(passes.row_passes[0][0], count_bounded_rows(rows, limit))]
-            rows = bound_rows(block, rows, limit)
+                row_count, excess_count = count_bounded_rows(rows, limit)
+                return [(passes.row_passes[0][0], row_count)], excess_count
+            rows = bounded = bound_rows(block, rows, limit)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
         additions = []
@@ -118,7 +117,7 @@ class Sample:
                 select = filter_rows if item.shares_sources else filter_origin
                 subset = select(rows, item.conjuncts)
             additions.append((index, item.read_addends(subset)))
-        return additions
+        return additions, count_bounded_patients(source_rows, bounded)
 
     def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
         """Return those of the source's rows that satisfy the conjuncts of total."""
@@ -143,7 +142,7 @@ class Sample:
         kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
         excess_count = 0
         if kept is not None:
-            excess_count = count_excess_patients(block, first_rows, limit)
+            excess_count = count_bounded_patients(first_rows, Subset(first_rows, kept))
             if any(total.conjuncts for total in totals):
                 rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
             first_rows = Subset(first_rows, kept)
@@ -181,6 +180,14 @@ class Sample:
                 values[indexes, first_bin : first_bin + bins.shape[1]] = bins
             results[index] = values[:-1].ravel()
         return results
+
+
+def _bind_alternatives(binder: Binder, test: plan.CutoffTest) -> list[Predicate]:
+    """Bind each end of a range separately. With NULL's code, their union would not be a range."""
+    condition = test.condition
+    if isinstance(condition, Operation) and condition.operator == "or":
+        return list(map(binder.bind_condition, condition.arguments))
+    return [binder.bind_condition(condition)]
 
 
 def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
