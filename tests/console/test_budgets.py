@@ -74,6 +74,7 @@ def test_policy_is_set_in_the_console_and_limits_the_cost(
 
     click_link(owner, "set a cap")
     check_page(owner, "budget-policy", "Written by rika", "Spent by all who ran it", collaborator)
+    expect(owner.locator("main")).not_to_contain_text("is low:")
     with cluster.connect("hospital-01-owner-2") as colleague:
         colleague.set_policy(DATASET, researcher_cap=4)
         for label, value in (("Budget per year", "20"), ("Cap per request", "3"), ("Escrow", "0")):
@@ -187,6 +188,7 @@ def test_ledger_after_a_restore(create_cluster, open_console, check_page, tmp_pa
         ("ledger", "Lost in a restore"),
         (f"ledger/{position}", "stays charged"),
         ("budget", "999.9"),
+        ("budget", "The escrow allowance of hospital-01/visits is low"),
     ):
         owner.goto(path)
         check_page(owner, f"restored-{path.replace('/', '-')}", request.title, text)

@@ -10,7 +10,12 @@ from riverbend.aggregator.description import describe_release
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
-from riverbend.privacy.accountant import Accountant, compute_cost, convert_to_epsilon
+from riverbend.privacy.accountant import (
+    Accountant,
+    compute_cost,
+    convert_to_epsilon,
+    is_allowance_low,
+)
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_values
@@ -194,6 +199,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     escrow_allowance: Decimal
     # Held in escrow, or voided from it.
     escrow_used: Decimal
+    # Voided debits have used up at least half of the allowance.
+    is_escrow_low: bool
     request_cap: Decimal | None
     researcher_cap: Decimal | None
     # By researcher, in place of researcher_cap.
@@ -218,6 +225,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
     """Convert a budget's units."""
     policy = status.policy
     limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
+    voided_epsilon = convert_to_epsilon(policy.accountant, status.escrow_voided, policy.budget)
     return Budget(
         dataset=status.dataset,
         year=status.year,
@@ -228,6 +236,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         remaining=max(limit - spent, Decimal(0)),
         escrow_allowance=to_decimal(policy.get_escrow_allowance()),
         escrow_used=convert_cost(status, status.escrow_held + status.escrow_voided),
+        is_escrow_low=is_allowance_low(policy.get_escrow_allowance(), voided_epsilon),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
@@ -291,6 +300,7 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     """What was spent of a budget, by UTC day in ISO form, by researcher and by request id."""
 
     budget: Budget
+    debit_count: int
     by_day: dict[str, Decimal]
     by_researcher: dict[str, Decimal]
     by_request: dict[str, Decimal]
@@ -309,4 +319,4 @@ def build_spending(rows: owner_calls.SpendingRows) -> Spending:
         name: {key: convert_cost(rows.budget, cost) for key, cost in getattr(rows, name).items()}
         for name in ("by_day", "by_researcher", "by_request")
     }
-    return Spending(budget=build_budget(rows.budget), **totals)
+    return Spending(budget=build_budget(rows.budget), debit_count=rows.budget.debit_count, **totals)

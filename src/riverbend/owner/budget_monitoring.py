@@ -1,7 +1,7 @@
 """What a hospital's metrics and health endpoint say about its budgets."""
 
 from riverbend.model.epsilon import format_epsilon
-from riverbend.privacy.accountant import convert_to_epsilon
+from riverbend.privacy.accountant import convert_to_epsilon, is_allowance_low
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.monitoring import Metric, Sample
 
@@ -38,7 +38,7 @@ def list_escrow_warnings(budgets: list[BudgetStatus]) -> list[str]:
     for budget in budgets:
         amounts = _convert_amounts(budget)
         voided, allowance = amounts["escrow_voided"], amounts["escrow_allowance"]
-        if 0 < allowance <= 2 * voided:
+        if is_allowance_low(allowance, voided):
             warnings.append(
                 f"{budget.dataset} has used {format_epsilon(voided)} of its escrow allowance of "
                 f"{format_epsilon(allowance)}; runs that do not fit can outlast their deadline"

@@ -32,6 +32,11 @@ def compute_cap(accountant: Accountant, budget: int) -> int:
     return budget if accountant == "basic" else _compute_zcdp_cap(budget)
 
 
+def is_allowance_low(allowance: int, voided: int) -> bool:
+    """Tell whether voided debits have used up at least half of an escrow allowance."""
+    return 0 < allowance <= 2 * voided
+
+
 def convert_to_epsilon(accountant: Accountant, cost: int, budget: int) -> int:
     """Return cost's share of the cap as a share of budget, in units of 1e-9, for display.
 
