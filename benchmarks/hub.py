@@ -2,6 +2,9 @@
 
 The scripts make the calls of real owners and clients with messages of the real sizes, but compute,
 seal and verify nothing, so that a few cores can saturate the hub.
+
+For a hub on several machines, provision it with benchmarks.steps and start only its nodes. Then run
+this on each load machine, with --directory, its own --shard and the same --start-time.
 """
 
 import argparse
@@ -29,7 +32,7 @@ from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.model.request_file import MAX_RUNS
 from riverbend.system.configuration import HUB_GROUP
 
-_START_DELAY_SECONDS = 2.0
+_START_DELAY_SECONDS = 4.0
 
 
 def _build_parser() -> argparse.ArgumentParser:
@@ -42,19 +45,18 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, for owners")
     parser.add_argument("--new-connections", action="store_true", help="one for each run")
     parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
-    parser.add_argument(
-        "--group",
-        type=int,
-        nargs=2,
-        default=(0, 1),
-        metavar=("INDEX", "COUNT"),
-        help="submit only the runs of one group of a hub that is split by request id",
-    )
+    parser.add_argument("--directory", type=Path, help="of a hub that is running")
+    parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
+    parser.add_argument("--start-time", type=float, help="the Unix time of the first burst")
+    parser.add_argument("--interval", type=float, default=25, help="seconds, with --start-time")
     return parser
 
 
 @contextlib.contextmanager
 def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
+    if arguments.directory:
+        yield LocalCluster(arguments.directory)
+        return
     with contextlib.ExitStack() as stack:
         directory = Path(tempfile.mkdtemp(prefix="riverbend-benchmark-"))
         stack.callback(Watchdog(directory, is_temporary=True).cancel)
@@ -68,11 +70,14 @@ def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
 
 
 async def _integrate_examples(
-    cluster: LocalCluster, patterns: Sequence[str]
+    cluster: LocalCluster, hospitals: Sequence[str], patterns: Sequence[str]
 ) -> tuple[list[ApprovedStatistic], dict[str, int]]:
     """Return the statistics, and the number of values in a partial by request id."""
-    owners = [hub_scripts.ScriptedOwner(cluster.directory, name) for name in cluster.hospitals]
+    owners = [hub_scripts.ScriptedOwner(cluster.directory, name) for name in hospitals]
     await asyncio.gather(*(owner.publish_dataset(cluster.settings.schema) for owner in owners))
+    async with connect_user(cluster, "admin") as admin:
+        while len(await admin.list_datasets()) < len(cluster.datasets):
+            await asyncio.sleep(0.5)
     statistics, value_counts = [], {}
     paths = find_request_files(patterns)
     for index, path in enumerate(paths):
@@ -86,35 +91,49 @@ async def _integrate_examples(
         statistics.append(ApprovedStatistic(path.stem, category, request.id, team, parameters))
         value_counts[request.id] = request.document.release.value_count
     await asyncio.gather(*(owner.approve_requests(list(value_counts)) for owner in owners))
+    async with connect_user(cluster, "admin") as admin:
+        while await admin.list_requests(state="pending"):
+            await asyncio.gather(*(owner.record_outcomes() for owner in owners))
     for owner in owners:
         owner.close()
     return statistics, value_counts
 
 
 def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    statistics, value_counts = asyncio.run(_integrate_examples(cluster, arguments.statistics))
+    shard_index, shard_count = arguments.shard
+    hospitals = cluster.hospitals[shard_index::shard_count]
+    statistics, value_counts = asyncio.run(
+        _integrate_examples(cluster, hospitals, arguments.statistics)
+    )
     traffic = Traffic(
-        run_count=arguments.runs,
+        run_count=arguments.runs // shard_count,
         window_seconds=arguments.window,
         min_epsilon=min(arguments.epsilon),
         max_epsilon=max(arguments.epsilon),
         all_hospitals_share=arguments.all_hospitals_share,
     )
-    count, (group_index, group_count) = arguments.processes, arguments.group
+    count, row_counts = arguments.processes, get_row_counts(cluster)
+    bursts = [
+        plan_burst(traffic, statistics, row_counts, index * shard_count + shard_index)
+        for index in range(arguments.bursts)
+    ]
     names = cluster.get_node_names(HUB_GROUP)
     context = multiprocessing.get_context("spawn")
     with concurrent.futures.ProcessPoolExecutor(2 * count, context) as pool:
-        for burst_index in range(arguments.bursts):
-            runs = plan_burst(traffic, statistics, get_row_counts(cluster), burst_index)
-            runs = [run for run in runs if int(run.request_id, 16) % group_count == group_index]
+        for burst_index, runs in enumerate(bursts):
             start_time = time.time() + _START_DELAY_SECONDS
+            if arguments.start_time:
+                scheduled_time = arguments.start_time + burst_index * arguments.interval
+                if scheduled_time < start_time:
+                    sys.exit(f"burst {burst_index + 1} is late; raise --start-time or --interval")
+                start_time = scheduled_time
             submit = functools.partial(pool.submit, hub_scripts.run_script)
             answers = [
                 submit(
                     hub_scripts.answer_runs,
                     cluster.directory,
-                    cluster.hospitals[index::count],
-                    runs,
+                    hospitals[index::count],
+                    start_time + arguments.window,
                     value_counts,
                     arguments.round_trip,
                 )

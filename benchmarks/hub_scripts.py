@@ -1,8 +1,8 @@
 """The scripted owners and clients of benchmarks.hub."""
 
 import asyncio
-import collections
 import gc
+import itertools
 import os
 import resource
 import time
@@ -26,7 +26,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.ledger import Policy
+from riverbend.protocol.ledger import OutcomeEntry, Policy
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.transport.group import GroupClient
@@ -37,6 +37,8 @@ _TIMEOUT_SECONDS = 120.0
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
+# Owners stop once none in their process has had a run for this long after the last submission.
+_IDLE_SECONDS = 4.0
 
 
 def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
@@ -62,17 +64,33 @@ class ScriptedOwner:
         self._budgets = [hub_calls.BudgetStatus(self._dataset, 2027, Policy())]
         self._answers: list[hub_calls.Answer] = []
         self._has_answers = asyncio.Event()
+        self._session, self._report_numbers = 0, itertools.count(1)
+        self.report_count = 0
+        self.last_run_time = 0.0
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
 
-    async def _open_session(self) -> int:
-        return (await self._call_hub(hub_calls.OpenSession(os.urandom(16)))).number
+    async def _open_session(self) -> None:
+        self._session = (await self._call_hub(hub_calls.OpenSession(os.urandom(16)))).number
+        self._report_numbers = itertools.count(1)
+
+    async def _send_report(self, **fields: Any) -> None:
+        number = next(self._report_numbers)
+        await self._call_hub(
+            hub_calls.Report(
+                self._session, budgets=self._budgets, number=number, is_complete=True, **fields
+            )
+        )
+
+    async def _pull_work(self, run_sequence: int, outcome_sequence: int) -> hub_calls.Work:
+        pull = hub_calls.PullWork(run_sequence, outcome_sequence, 0, 0.6, self._session)
+        return await self._call_hub(pull)
 
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""
-        session, schemas = await self._open_session(), {self._dataset: schema}
-        await self._call_hub(hub_calls.Report(session, schemas=schemas, budgets=self._budgets))
+        await self._open_session()
+        await self._send_report(schemas={self._dataset: schema})
 
     async def approve_requests(self, request_ids: Sequence[str]) -> None:
         """Report an approval of each request. Only real owners check its signatures."""
@@ -82,17 +100,21 @@ class ScriptedOwner:
             decision = self._wrap_payload(encode(fields))
             endorsement = EndorsementDocument(position=1, data_owner="script", decision=decision)
             endorsements.append(self._wrap_payload(encode(endorsement)))
-        session = await self._open_session()
-        await self._call_hub(hub_calls.Report(session, endorsements=endorsements))
+        await self._send_report(endorsements=endorsements)
+
+    async def record_outcomes(self) -> None:
+        """Report the outcomes that the hub has for this hospital."""
+        outcomes: list[OutcomeEntry] = (await self._pull_work(0, 0)).outcomes
+        await self._send_report(outcomes=outcomes)
 
     def _wrap_payload(self, payload: bytes) -> Signed:
         return Signed(payload, self._credentials.certificate, bytes(64))
 
     async def _pull_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
-        run_sequence = integration_sequence = 0
+        run_sequence = outcome_sequence = 0
         while True:
-            work = await self._call_hub(hub_calls.PullWork(run_sequence, integration_sequence, 0))
-            integration_sequence = work.last_integration_sequence
+            work = await self._pull_work(run_sequence, outcome_sequence)
+            outcome_sequence = work.last_outcome_sequence
             for open_run in work.runs:
                 run_sequence = open_run.sequence
                 run = decode(open_run.run.payload, RunDocument)
@@ -100,29 +122,22 @@ class ScriptedOwner:
                 partial = _build_partial(run_id, self._name, value_counts[run.request_id])
                 self._answers.append(hub_calls.Answer(run_id, "", partial))
                 self._has_answers.set()
+                self.last_run_time = time.time()
             await asyncio.sleep(round_trip_seconds)
 
-    async def answer_runs(
-        self, run_count: int, value_counts: Mapping[str, int], round_trip_seconds: float
-    ) -> int:
-        """Answer run_count runs, and return the number of reports."""
-        session, position, report_count = await self._open_session(), 0, 0
+    async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
+        """Answer runs until cancelled."""
+        await self._open_session()
         async with asyncio.TaskGroup() as tasks:
-            pulls = tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
-            while position < run_count:
+            tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
+            while True:
                 await self._has_answers.wait()
                 await asyncio.sleep(round_trip_seconds)
                 self._has_answers.clear()
                 answers, self._answers = self._answers, []
-                position, report_count = position + len(answers), report_count + 1
+                self.report_count += 1
                 receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
-                report = hub_calls.Report(
-                    session, receipt, position, answers=answers, budgets=self._budgets
-                )
-                await self._call_hub(report)
-            pulls.cancel()
-        self.close()
-        return report_count
+                await self._send_report(receipt=receipt, answers=answers)
 
     def close(self) -> None:
         """Close the connections."""
@@ -136,20 +151,21 @@ def _build_partial(run_id: str, owner: str, value_count: int) -> bytes:
 async def answer_runs(
     directory: Path,
     hospitals: Sequence[str],
-    runs: Sequence[PlannedRun],
+    end_time: float,
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
 ) -> int:
-    """Play the given hospitals until they have answered runs. Return the number of reports."""
-    run_counts = collections.Counter(get_owner(name) for run in runs for name in run.datasets)
-    scripts = [
-        ScriptedOwner(directory, name).answer_runs(
-            run_counts[name], value_counts, round_trip_seconds
-        )
-        for name in hospitals
-    ]
-    # Without a timeout, a failed submission would leave its owners waiting.
-    return sum(await asyncio.wait_for(asyncio.gather(*scripts), _TIMEOUT_SECONDS))
+    """Play hospitals until idle after the Unix time end_time. Return the number of reports."""
+    owners = [ScriptedOwner(directory, name) for name in hospitals]
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
+        while time.time() < max([end_time, *(o.last_run_time for o in owners)]) + _IDLE_SECONDS:
+            await asyncio.sleep(0.2)
+        for task in tasks:
+            task.cancel()
+    for owner in owners:
+        owner.close()
+    return sum(owner.report_count for owner in owners)
 
 
 def _sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:

@@ -31,11 +31,18 @@ _GROWTH_PRESET = {
     "epsilon": [Decimal("0.002"), Decimal("0.002")],
     "all_hospitals_share": 0.01,
 }
+_THOUSAND_PRESET = _GROWTH_PRESET | {
+    "rows": 10_000_000,
+    "hospitals": 1_000,
+    "runs": 25_000,
+    "all_hospitals_share": 0.002,
+}
 _PRESETS = {
     "burst": _BURST_PRESET,
     "mixed": _BURST_PRESET | {"integrated_requests": 5_000},
     "large-results": _BURST_PRESET | {"rows": 12_000_000, "hospitals": 12, "runs": 200},
     "growth": _GROWTH_PRESET,
+    "thousand": _THOUSAND_PRESET,
 }
 
 

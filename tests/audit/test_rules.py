@@ -26,7 +26,7 @@ class Forgery:
         for line in map(json.loads, history.ledger_path.read_text().splitlines()):
             if line.get("type") == "certificate":
                 codec.read_certificate(line)
-            elif "position" in line:
+            elif "position" in line and line.get("type") != "outcome":
                 records.append(read_record(codec, line))
         entries = [record.entry for record, _ in records]
         index = next(i for i, entry in enumerate(entries) if isinstance(entry, ledger.HoldEntry))

@@ -47,7 +47,7 @@ class Tap:
             run_ids = self._run_ids_by_call.pop(call_id, None)
             if run_ids and kind == FrameKind.REPLY:
                 for run_id, outcome in zip(run_ids, decode(body, list[Outcome]), strict=True):
-                    if outcome in (Outcome.OPEN, Outcome.UNDECIDED):
+                    if outcome in (Outcome.OPEN, Outcome.UNDECIDED, Outcome.UNDELIVERED):
                         continue
                     verdict = history.HubVerdict(
                         owner=self._owner,

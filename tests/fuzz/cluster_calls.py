@@ -83,7 +83,7 @@ class CallGenerator:
             hub_calls.OpenSession(rng.randbytes(16)),
             hub_calls.ListReceipts(100),
             hub_calls.PullWork(0, 0, 0, 0.01),
-            hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, 1, self._run_ids[-1]),
+            hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),
             *[report] * 5,
         ]

@@ -1,5 +1,4 @@
 import collections
-import contextlib
 import itertools
 from types import SimpleNamespace
 
@@ -7,9 +6,9 @@ import pytest
 
 from riverbend import OverloadedError
 from riverbend.hub.admission import (
-    MAX_HELD_RUN_COUNT,
     UNTIMED_RUN_COUNT,
     AdmissionControl,
+    Overload,
     Undecided,
 )
 
@@ -18,7 +17,7 @@ class Hub:
     """One owner's queue, and the admission control that watches it."""
 
     def __init__(self):
-        self.inbox, self.now = {}, 0.0
+        self.inbox, self.now = {}, 1.0
         self._sequences = itertools.count(1)
         runs = SimpleNamespace(
             running=self.inbox,
@@ -27,7 +26,7 @@ class Hub:
         )
         self._state = SimpleNamespace(runs=runs, answer_counts=collections.Counter())
         config = SimpleNamespace(max_open_runs_per_owner=2000, max_open_runs_per_researcher=1000)
-        self._control = AdmissionControl(config, self._state)
+        self._control = AdmissionControl(config, self._state, lambda: self.now, lambda: 1)
 
     def add_runs(self, count):
         for sequence in itertools.islice(self._sequences, count):
@@ -39,14 +38,14 @@ class Hub:
         for key in list(self.inbox)[:count]:
             del self.inbox[key]
 
-    def assess_run(self, deadline_seconds=30, datasets=("a/visits", "b/visits"), held_seconds=10):
+    def assess_run(self, deadline_seconds=30, owners=("a", "b")):
         run = SimpleNamespace(
-            researcher="rika", datasets=datasets, deadline_milliseconds=1000 * deadline_seconds
+            researcher="rika", owners=owners, deadline_milliseconds=1000 * deadline_seconds
         )
-        return self._control.assess_run(run, self.now, held_seconds)
-
-    def hold_run(self):
-        return self._control.hold_run(SimpleNamespace(datasets=["a/visits"]))
+        obstacle = self._control.reserve_capacity(run)
+        if obstacle is None:
+            self._control.release_capacity([run])
+        return self._control.build_refusal(obstacle) if isinstance(obstacle, Overload) else obstacle
 
 
 @pytest.fixture
@@ -66,13 +65,13 @@ def test_a_burst_is_admitted_whatever_the_speed():
 
 
 def test_a_slow_owner_refuses_only_the_runs_that_it_would_make_late(hub):
-    hub.answer_runs(50, 1)
+    hub.answer_runs(25, 0.5)
     assert isinstance(hub.assess_run(), Undecided)
-    hub.answer_runs(50, 1)
+    hub.answer_runs(75, 1.5)
     refusal = hub.assess_run()
     assert isinstance(refusal, OverloadedError)
     assert "a needs about 18 s for its 900 open runs" in str(refusal)
-    assert hub.assess_run(deadline_seconds=40) is hub.assess_run(datasets=["b/visits"]) is None
+    assert hub.assess_run(deadline_seconds=40) is hub.assess_run(owners=["b"]) is None
     hub.answer_runs(round(50 * refusal.retry_after_seconds), refusal.retry_after_seconds)
     assert hub.assess_run() is None
 
@@ -87,23 +86,21 @@ def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):
     assert "2000 open runs, the limit" in str(hub.assess_run())
 
 
-def test_a_run_is_held_through_an_owners_slow_start(hub):
-    hub.answer_runs(10, 3)
-    assert isinstance(hub.assess_run(held_seconds=3), Undecided)
-    hub.answer_runs(400, 4)
-    assert hub.assess_run(held_seconds=7) is None
+def test_a_run_waits_through_an_owners_first_second(hub):
+    hub.answer_runs(2, 0.9)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(90, 0.1)
+    assert hub.assess_run() is None
 
 
-def test_too_many_held_runs_are_refused_at_once(hub):
-    hub.answer_runs(10, 2)
-    with contextlib.ExitStack() as stack:
-        for _ in range(MAX_HELD_RUN_COUNT):
-            assert isinstance(hub.assess_run(held_seconds=0), Undecided)
-            stack.enter_context(hub.hold_run())
-        assert isinstance(hub.assess_run(held_seconds=0), OverloadedError)
-    assert isinstance(hub.assess_run(held_seconds=0), OverloadedError)
-    hub.answer_runs(10, 5)
-    assert isinstance(hub.assess_run(held_seconds=0), Undecided)
+def test_refused_runs_that_return_at_their_retry_times_just_fit(hub):
+    hub.answer_runs(100, 2)
+    retry_times = [hub.now + hub.assess_run().retry_after_seconds for _ in range(200)]
+    for retry_time in retry_times:
+        hub.answer_runs(round(50 * (retry_time - hub.now)), retry_time - hub.now)
+        assert hub.assess_run() is None
+        hub.add_runs(1)
+        assert len(hub.inbox) > UNTIMED_RUN_COUNT - 10
 
 
 def test_a_silent_owner_causes_no_refusal(hub):

@@ -1,89 +1,19 @@
-import itertools
-import sqlite3
-from types import SimpleNamespace
-
 import pytest
 
-from riverbend import ConflictError, NotFoundError, PermissionDeniedError
-from riverbend.hub import commands
+from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
+from riverbend.hub.blobs.format import Extent
 from riverbend.hub.catalog import Catalog
-from riverbend.hub.state import HubState
-from riverbend.protocol.documents import (
-    DecisionDocument,
-    EndorsementDocument,
-    RunDocument,
-    compute_request_id,
-)
-from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Answer, ListRuns, Outcome, Report
+from riverbend.hub.state import commands
+from riverbend.hub.state.run import Run
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import Answer, ListRuns, Outcome
 from riverbend.protocol.schema import load_default_schema
-from tests.owner.state_harness import build_request, wrap_document
-
-DATASETS = ("a/visits", "b/visits")
-
-
-class HubHarness:
-    def __init__(self):
-        self.database = sqlite3.connect(":memory:")
-        self.reopen()
-        self.indexes = itertools.count(1)
-        self.sessions = {}
-        for owner in "ab":
-            self.open_session(owner)
-            self.report(owner, schemas={f"{owner}/visits": load_default_schema()})
-        request = wrap_document(build_request(DATASETS, max_runs=2))
-        self.request_id = compute_request_id(request.payload)
-        self.apply(commands.AddRequest(request, 0))
-
-    def reopen(self):
-        self.state = HubState()
-        self.state.open(self.database)
-
-    def apply(self, command):
-        return self.state.apply(next(self.indexes), encode(command))
-
-    def open_session(self, owner):
-        nonce = encode(next(self.indexes))
-        self.sessions[owner] = self.apply(commands.OpenSession(owner, nonce)).number
-
-    def report(self, owner, session=None, **fields):
-        report = Report(session or self.sessions[owner], **fields)
-        return self.apply(commands.ApplyReport(owner, report))
-
-    def decide(self, owner, kind, dataset=None):
-        dataset = dataset or f"{owner}/visits"
-        decision = DecisionDocument(request_id=self.request_id, dataset=dataset, kind=kind)
-        endorsement = EndorsementDocument(
-            position=1, data_owner="x", decision=wrap_document(decision)
-        )
-        self.report(owner, endorsements=[wrap_document(endorsement)])
-        return self.database.execute("SELECT state FROM requests").fetchone()[0]
-
-    def admit_run(self, key="key", epsilon=1):
-        run = RunDocument(
-            researcher="rika",
-            request_id=self.request_id,
-            idempotency_key=key,
-            parameters={},
-            datasets=DATASETS,
-            epsilon=epsilon,
-            deadline_milliseconds=1000,
-            partial_key=bytes(32),
-        )
-        return self.apply(commands.AdmitRun(wrap_document(run), 0))
-
-    def answer(self, owner, run, **fields):
-        return self.report(owner, answers=[Answer(run.id, **fields)])[0]
-
-    def get_status(self, run):
-        return self.state.runs.get_status(self.state.runs.find_run(run.id))
+from tests.hub.harness import STORE, HubHarness
 
 
 @pytest.fixture
 def hub():
-    harness = HubHarness()
-    assert [harness.decide(owner, "approve") for owner in "ab"] == ["pending", "integrated"]
-    return harness
+    return HubHarness().integrate()
 
 
 def test_a_rejection_before_the_last_approval_is_final():
@@ -96,7 +26,7 @@ def test_a_rejection_before_the_last_approval_is_final():
 def test_one_owner_cannot_approve_twice_or_for_another():
     hub = HubHarness()
     hub.decide("a", "approve")
-    assert hub.decide("a", "approve") == hub.decide("a", "approve", "b/visits") == "pending"
+    assert hub.decide("a", "approve") == hub.decide("a", "approve", "b") == "pending"
     schemas = {"b/visits": load_default_schema()}
     assert isinstance(hub.report("a", schemas=schemas), PermissionDeniedError)
 
@@ -104,7 +34,8 @@ def test_one_owner_cannot_approve_twice_or_for_another():
 def test_a_late_rejection_revokes(hub):
     assert hub.decide("a", "reject") == "integrated"
     assert hub.admit_run().answers == ["revoked", "pending"]
-    assert isinstance(hub.apply(commands.WithdrawRequest(hub.request_id)), ConflictError)
+    hub.apply(commands.StartWithdrawal(hub.request_id))
+    assert hub.get_request_state() == "integrated"
 
 
 def test_admission_is_idempotent_and_counted(hub):
@@ -117,13 +48,12 @@ def test_admission_is_idempotent_and_counted(hub):
 def test_the_first_answer_is_final_also_after_a_restart(hub):
     run = hub.admit_run()
     assert hub.answer("a", run, partial=b"first") == Outcome.ACCEPTED
-    assert hub.get_status(run).partials == []
     hub.reopen()
     assert hub.answer("a", run, partial=b"second") == Outcome.ACCEPTED
     assert hub.answer("a", run, decline_reason="restored") == Outcome.ACCEPTED
-    hub.apply(commands.CloseRun(run.id))
+    hub.close_run(run)
     assert hub.answer("b", run, partial=b"late") == Outcome.REFUSED
-    status = hub.get_status(run)
+    status = hub.get_run(run)
     assert (status.state, status.answers) == ("incomplete", ["delivered", "deadline"])
     assert status.partials == [b"first", None]
 
@@ -132,10 +62,10 @@ def test_a_strict_claim_outlives_the_deadline(hub):
     run = hub.admit_run()
     assert hub.answer("a", run) == Outcome.ACCEPTED
     assert hub.answer("b", run, decline_reason="delivered") == Outcome.REFUSED
-    hub.apply(commands.CloseRun(run.id))
-    assert hub.get_status(run).state == "delivering"
+    hub.close_run(run)
+    assert hub.get_run(run).state == "delivering"
     hub.answer("a", run, partial=b"value")
-    assert hub.get_status(run).partials == [b"value", None]
+    assert hub.get_run(run).partials == [b"value", None]
 
 
 def test_a_strict_claim_whose_value_is_gone_ends_the_run_and_stays_charged(hub):
@@ -143,19 +73,19 @@ def test_a_strict_claim_whose_value_is_gone_ends_the_run_and_stays_charged(hub):
     assert hub.answer("a", run) == hub.answer("b", run) == Outcome.ACCEPTED
     for _ in range(2):
         assert hub.answer("a", run, decline_reason="restored") == Outcome.ACCEPTED
-    assert hub.get_status(run).state == "delivering"
-    hub.apply(commands.SetOwnerRemoved("b", True))
-    assert (hub.get_status(run).state, hub.get_status(run).answers) == ("failed", 2 * ["lost"])
+    assert hub.get_run(run).state == "delivering"
+    hub.apply(commands.SetOwnerMembership("b", True))
+    assert (hub.get_run(run).state, hub.get_run(run).answers) == ("failed", ["lost", "removed"])
 
 
 def test_a_query_changes_nothing(hub):
     run = hub.admit_run()
     assert hub.answer("a", run, is_query=True) == Outcome.OPEN
-    assert hub.get_status(run).answers == ["pending", "pending"]
+    assert hub.get_run(run).answers == ["pending", "pending"]
     hub.answer("a", run)
     assert hub.answer("a", run, is_query=True) == Outcome.OPEN
     hub.answer("a", run, partial=b"value")
-    hub.apply(commands.CloseRun(run.id))
+    hub.close_run(run)
     outcomes = [hub.answer(owner, run, is_query=True) for owner in "ab"]
     assert outcomes == [Outcome.ACCEPTED, Outcome.REFUSED]
 
@@ -163,20 +93,20 @@ def test_a_query_changes_nothing(hub):
 def test_a_removed_hospital_learns_that_its_undelivered_claim_is_refused(hub):
     run = hub.admit_run()
     assert hub.answer("a", run) == Outcome.ACCEPTED
-    hub.apply(commands.SetOwnerRemoved("a", True, refuses_deliveries=True))
+    hub.apply(commands.SetOwnerMembership("a", True))
     query, delivery = Answer(run.id, is_query=True), Answer(run.id, partial=b"value")
-    assert hub.apply(commands.ApplyReport("a", Report(0, answers=[query]))) == [Outcome.REFUSED]
-    refusal = hub.apply(commands.ApplyReport("a", Report(0, answers=[delivery])))
+    assert hub.report("a", session=0, answers=[query]) == [Outcome.REFUSED]
+    refusal = hub.report("a", session=0, answers=[delivery])
     assert isinstance(refusal, ConflictError)
-    assert hub.get_status(run).answers == ["removed", "pending"]
+    assert hub.get_run(run).answers == ["removed", "pending"]
 
 
 def test_an_older_session_changes_nothing(hub):
     run, old_session = hub.admit_run(), hub.sessions["a"]
     hub.open_session("a")
-    result = hub.report("a", old_session, answers=[Answer(run.id, partial=b"value")])
+    result = hub.report("a", session=old_session, answers=[Answer(run.id, partial=b"value")])
     assert isinstance(result, ConflictError)
-    assert hub.get_status(run).answers == ["pending", "pending"]
+    assert hub.get_run(run).answers == ["pending", "pending"]
 
 
 def test_runs_are_paged_only_from_a_run_of_the_caller(hub):
@@ -184,10 +114,63 @@ def test_runs_are_paged_only_from_a_run_of_the_caller(hub):
 
     def list_run_ids(name, before):
         call = ListRuns(None, None, before, 10)
-        return [row.id for row in Catalog(hub.state).list_runs(SimpleNamespace(name=name), call)]
+        return [decode(record, Run).id for _, record in Catalog(hub.state).list_runs(name, call)]
 
     assert list_run_ids("rika", None) == [second.id, first.id]
     assert list_run_ids("rika", second.id) == [first.id]
     for name, before in (("rika", "0" * 64), ("other", second.id)):
         with pytest.raises(NotFoundError, match="has no run"):
             list_run_ids(name, before)
+
+
+def test_a_report_that_overtakes_another_is_refused(hub):
+    run, number = hub.admit_run(), hub.state.owners.records["a"].report_number
+    answers = [Answer(run.id, partial=b"value")]
+    assert isinstance(hub.report("a", number=number + 2, answers=answers), UnavailableError)
+    hub.report("a", number=number + 1)
+    assert hub.report("a", number=number + 2, answers=answers) == [Outcome.ACCEPTED]
+
+
+def build_blob(blob_id):
+    return commands.StoredBlob(blob_id, 100, [STORE.name], {STORE.name: 1}, 1)
+
+
+def build_group(hub, run):
+    """Return the reports of both owners, whose partials are in blob 7."""
+    reports = [hub.build_report(owner, answers=[Answer(run.id)]) for owner in "ab"]
+    for offset, report in enumerate(reports):
+        report.partials[0] = Extent(7, offset, 1)
+    return encode(commands.ReportGroup(build_blob(7), reports))
+
+
+def test_a_refused_envelope_is_marked_for_erasure_and_a_repeated_batch_erases_nothing(hub):
+    run = hub.admit_run()
+    hub.answer("b", run, decline_reason="failed")
+    batch = commands.ApplyBatch(STORE, 1000, report_groups=[build_group(hub, run)])
+    assert hub.apply(batch).report_groups == [[[Outcome.ACCEPTED], [Outcome.REFUSED]]]
+    assert isinstance(hub.apply(batch), UnavailableError)
+    assert hub.state.blobs.list_erasures() == [Extent(7, 1, 1)]
+
+
+def test_a_blob_is_not_referenced_after_its_store_has_a_new_incarnation(hub):
+    run = hub.admit_run()
+    group = build_group(hub, run)
+    hub.apply(commands.OpenStore(STORE, 1, 2))
+    assert isinstance(hub.apply_batch(report_groups=[group]).report_groups[0], UnavailableError)
+    assert hub.get_run(run).answers == ["pending", "pending"]
+
+
+def test_an_archived_run_keeps_its_id_and_its_verdicts_and_releases_its_blob(hub):
+    run = hub.admit_run()
+    hub.answer("b", run, decline_reason="failed")
+    hub.apply_batch(report_groups=[build_group(hub, run)])
+    runs = [commands.ArchivedRun(run.sequence, Extent(8, 0, 1), ["b"])]
+    archive = commands.CommitArchive(STORE, 0, build_blob(8), runs, 0, [], [(7, 1)])
+    assert hub.apply(archive) is None
+    assert isinstance(hub.apply(archive), ConflictError)
+    hub.reopen()
+    assert [row[0] for row in hub.state.blobs.list_blobs("")] == [8]
+    outcomes = [hub.answer(owner, run, partial=b"value") for owner in "ab"]
+    assert outcomes == [Outcome.ACCEPTED, Outcome.REFUSED]
+    assert hub.admit_run() is None
+    assert hub.state.requests.load_quota(hub.request_id).run_count == 1

@@ -21,6 +21,7 @@ class SimulatedConnection:
         self.progress_notice_time = -1.0
         self._client, self._server, self._identity = client, server, identity
         self._simulation = client.simulation
+        self._gateway_end = server.accept_connection(self, identity)
         self._futures = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
@@ -104,7 +105,10 @@ class SimulatedConnection:
 
     def _dispatch_call(self, call_id, body):
         try:
-            self._server.node.service.dispatch(self._identity, self, call_id, body)
+            if end := self._gateway_end:
+                end.on_message(end, call_id, body)
+            else:
+                self._server.node.service.dispatch(self._identity, self, call_id, body)
         except RiverbendError as error:
             self.reply_error(call_id, error)
 

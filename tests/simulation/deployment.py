@@ -13,6 +13,7 @@ from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.group import SimulatedGroup
+from tests.simulation.hub_children import GatewayEnd
 from tests.simulation.promise_checker import PromiseChecker
 
 _NEW_YEAR_TIME = datetime.datetime(2031, 1, 1, tzinfo=datetime.UTC).timestamp()
@@ -39,6 +40,8 @@ class NodeProcess(Process):
         self.replica = group.replicas[name]
         super().__init__(deployment, name, self.replica.schedule)
         self.connections = []
+        # The on_open callback of each of a hub node's gateways.
+        self.gateways = []
         self.is_listening = False
         self.pass_crash_point = self.replica.pass_crash_point
         self._group_name = group.name
@@ -48,7 +51,8 @@ class NodeProcess(Process):
             group=group.name,
             members=list(group.checker.members),
             hub_addresses=list(deployment.groups[HUB_GROUP].replicas),
-            worker_count=1,
+            worker_count=2 if group.name == HUB_GROUP else 1,
+            archive_run_count=deployment.archive_run_count,
             max_open_runs_per_researcher=deployment.max_open_run_count,
             **dict.fromkeys(("ca_certificate", "certificate", "private_key"), ""),
             **dict.fromkeys(("data_directory", "witness_directory"), ""),
@@ -76,6 +80,19 @@ class NodeProcess(Process):
             self._checker.observe_owner_apply(self._group_name, index, command, result, state)
         return result
 
+    def begin_epoch(self):
+        if self._group_name == HUB_GROUP:
+            self.activate()
+            self.node.state.begin_epoch()
+
+    def accept_connection(self, connection, identity):
+        """Return the end of connection at one of the gateways, or None if there are none."""
+        if not self.gateways:
+            return None
+        end = GatewayEnd(connection, identity)
+        self.simulation.random.choice(self.gateways)(end)
+        return end
+
     def observe_call(self, body):
         self.pass_crash_point("before a call")
         self._checker.observe_owner_call(self._group_name, self.replica, body)
@@ -88,7 +105,13 @@ class NodeProcess(Process):
     def _start_serving(self):
         self.activate()
         self.node.start_task(self.node.start_serving())
-        self.is_listening = True
+        self.is_listening = self._group_name != HUB_GROUP
+        self._watch_blob_repair()
+
+    def _watch_blob_repair(self):
+        if self.replica.has_lost_blobs:
+            self.replica.has_lost_blobs = self.node._maintenance_api.missing_count != 0
+            self.call_later(0.02, self._watch_blob_repair)
 
     def _notify(self, callback_name):
         self.activate()
@@ -113,15 +136,16 @@ class Backup(NamedTuple):
 class Deployment:
     """Draws its shape from the simulation's seed."""
 
-    def __init__(self, simulation):
+    def __init__(self, simulation, create_checker=PromiseChecker):
         choose = simulation.random.choice
         self.simulation = simulation
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
         self.compute_seconds = choose([0.003, 0.03, 0.2])
         self.max_open_run_count = choose([4, 1000, 1000])
+        self.archive_run_count = choose([1, 5, 1000])
         self.clock_offsets = collections.defaultdict(float)
         self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])
-        self.checker = PromiseChecker(self)
+        self.checker = create_checker(self)
         self.client_process = Process(self, "clients", simulation.schedule)
         self.groups = {}
         self._processes = {}
@@ -174,14 +198,18 @@ class Deployment:
         )
 
     def restore_backup(self, owner, backup):
-        """Replace every machine of a hospital with one that has its disk from backup."""
+        """Replace every machine of a group with one that has its disk from backup."""
         old_group = self.groups[owner]
         for replica in old_group.replicas.values():
             replica.lose_power()
-        self.checker.observe_restore(owner)
+        if owner == HUB_GROUP:
+            self.checker.observe_hub_loss()
+        else:
+            self.checker.observe_restore(owner)
         group = self._create_group(owner, len(old_group.replicas), old_group.snapshot_interval)
         group.checker.committed = list(backup.committed)
         for name, replica in group.replicas.items():
             replica.disk = backup.disks[name].copy()
             replica.has_lost_disk = name in backup.lost_disk_names
+            replica.has_lost_blobs = owner == HUB_GROUP
         group.start()

@@ -18,9 +18,11 @@ class Disk:
     # The serialized SQLite database at snapshot.
     database_image: bytes = b""
     is_damaged: bool = False
+    # A hub node's blob files, by id.
+    blobs: dict[int, bytes] = dataclasses.field(default_factory=dict)
 
     def copy(self):
-        return dataclasses.replace(self, batches=list(self.batches))
+        return dataclasses.replace(self, batches=list(self.batches), blobs=dict(self.blobs))
 
     def sync(self):
         if self.unsynced_batch:

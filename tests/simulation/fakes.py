@@ -17,6 +17,7 @@ from riverbend.model.schema import Column, Schema
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import Member
 from riverbend.transport.identity import Identity, RevocationList
+from tests.simulation import hub_children
 from tests.simulation.fake_workers import FakeWorkerTemplate
 
 SCHEMA = Schema("visits", "patient_id", (Column("patient_id", "identifier"),))
@@ -112,16 +113,6 @@ class FakeSnapshotStore:
         return True
 
 
-class FakeChildTemplate:
-    """No gateway runs: connections reach the node's Service directly."""
-
-    def __init__(self, *arguments):
-        pass
-
-    async def start_child(self, *arguments):
-        await get_process().create_future()
-
-
 class _FailureHandler(logging.Handler):
     """Ends the simulation with any exception that production code logs."""
 
@@ -156,10 +147,17 @@ def install_fakes(simulation):
         time_ns=lambda: int(get_process().get_unix_time() * 1e9),
     )
     replacements = {
-        "hub.node.ChildTemplate": FakeChildTemplate,
+        "hub.node.ChildTemplate": hub_children.FakeChildTemplate,
+        "hub.node.BlobFiles": hub_children.FakeBlobFiles,
+        "hub.child.BlobFiles": hub_children.FakeBlobFiles,
+        "hub.child.listen": hub_children.listen_as_gateway,
+        "hub.blobs.store.asyncio.to_thread": hub_children.run_in_thread,
+        "hub.blobs.store.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        "hub.proposals.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        "hub.gateway.server.check_signature": lambda *_: None,
         "hub.node.bind_socket": lambda *_: None,
         "client.changes.os": SimpleNamespace(urandom=simulation.random.randbytes),
-        "hub.owner_api.time": clock,
+        "hub.gateway.pulls.time": clock,
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,
         "node.base.time": clock,

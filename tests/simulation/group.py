@@ -51,7 +51,10 @@ class SimulatedGroup:
 
     def can_lose_disk(self, replica, min_member_count):
         """Return whether fewer than a majority would then have unrecovered disks."""
-        lost_count = sum(item.has_lost_disk or item is replica for item in self.replicas.values())
+        lost_count = sum(
+            item.has_lost_disk or item.has_lost_blobs or item is replica
+            for item in self.replicas.values()
+        )
         return lost_count < get_majority(min_member_count)
 
     def is_converged(self):

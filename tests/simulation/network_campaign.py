@@ -23,8 +23,14 @@ RARE_PATHS = (
     "answer request_cap",
     "answer researcher_cap",
     "answer revoked",
+    "archive refused",
+    "archive",
+    "archived run submitted again",
     "basic hold",
     "batch of runs",
+    "blob collected",
+    "blob of an earlier incarnation",
+    "blob repaired",
     "budget set before recovery",
     "call or reply duplicated",
     "call or reply lost",
@@ -34,6 +40,7 @@ RARE_PATHS = (
     "candidate dropped: restored",
     "candidate dropped: revoked",
     "change timed out",
+    "claim on an archived run refused",
     "clock jump",
     "complete result",
     "crash before a call",
@@ -45,7 +52,9 @@ RARE_PATHS = (
     "escrow debit voided",
     "escrow hold",
     "failed result",
+    "gateway paused",
     "incomplete result",
+    "item erased",
     "old disk",
     "one-way partition",
     "owner restored",
@@ -59,8 +68,10 @@ RARE_PATHS = (
     "recovered PolicyEntry",
     "recovered YearEntry",
     "rejection after integration",
+    "report fenced after its blob was synced",
     "report fenced",
     "report of a deposed leader",
+    "report overtakes another",
     "request rejected",
     "request withdrawn",
     "run refused with ConflictError",
@@ -71,7 +82,6 @@ RARE_PATHS = (
     "snapshot install",
     "strict debit voided",
     "strict hold",
-    "subscription",
     "unsent escrow envelope",
     "unsynced write lost",
     "verdict after the new year",
@@ -83,7 +93,7 @@ RARE_PATHS = (
 )
 
 
-def _wait_until(simulation, is_done, description):
+def wait_until(simulation, is_done, description):
     """Poll is_done, which is too slow to evaluate after every event."""
     deadline = simulation.now + PROGRESS_TIMEOUT_SECONDS
     while not is_done():
@@ -95,21 +105,22 @@ def _check_convergence(deployment, workload):
     simulation, checker = deployment.simulation, deployment.checker
     groups = deployment.groups.values()
     for group in groups:
-        _wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
-    _wait_until(simulation, workload.is_idle, "the replies to earlier calls")
-    _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
-    _wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
+        wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
+    wait_until(simulation, workload.is_idle, "the replies to earlier calls")
+    wait_until(simulation, checker.has_only_final_runs, "the end of every run")
+    wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
     run_count = None
     # A delayed submission or proposal can add a run or a hold at any time.
     while run_count != len(checker.answers) or not checker.has_no_held_debit():
         run_count = len(checker.answers)
-        _wait_until(simulation, checker.has_only_final_runs, "the end of every run")
-        _wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
-        _wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
+        wait_until(simulation, checker.has_only_final_runs, "the end of every run")
+        wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
+        wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
         for group in groups:
             group.wait_until_converged()
-    _wait_until(simulation, checker.has_no_unpaid_refund, "the refund of every unsent envelope")
+    wait_until(simulation, checker.has_no_unpaid_refund, "the refund of every unsent envelope")
     checker.check_final_state()
+    wait_until(simulation, checker.has_no_refused_envelope, "the erasure of refused envelopes")
 
 
 def run_seed(seed):
@@ -122,7 +133,7 @@ def run_seed(seed):
     ):
         workload, faults = NetworkWorkload(deployment), NetworkFaultInjector(deployment)
         deployment.start()
-        _wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
+        wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
         faults.start()
         workload.start_task(workload.generate_load())
         simulation.run_for(FAULT_DURATION_SECONDS)

@@ -2,7 +2,7 @@
 
 import itertools
 
-from riverbend.hub.commands import SetOwnerRemoved
+from riverbend.hub.state.commands import SetOwnerMembership
 from riverbend.protocol.encoding import encode
 from tests.simulation.faults import FaultInjector, randomize_network
 
@@ -157,7 +157,7 @@ class NetworkFaultInjector:
 
     def _remove_owner(self, owner, is_removed=True):
         if self._is_running and (leader := self._deployment.groups["hub"].find_leader()):
-            command = SetOwnerRemoved(owner, is_removed, refuses_deliveries=True)
+            command = SetOwnerMembership(owner, is_removed)
             leader.propose(encode(command), lambda *_: None, timeout_seconds=0.05)
             if is_removed:
                 delay_seconds = self._draw_outage_seconds()

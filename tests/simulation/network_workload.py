@@ -204,7 +204,9 @@ class NetworkWorkload:
         await self._call(data_owner, owner, call)
         if kind != "approve":
             self._checker.acknowledged_blocks.add((request_id, owner))
-        status = await self._read_request(request_id)
+        self._check_decision(await self._read_request(request_id), dataset, kind)
+
+    def _check_decision(self, status, dataset, kind):
         state = status.decisions[dataset].state
         is_reflected = state != "pending" or status.state in ("rejected", "withdrawn")
         assert is_reflected, "a status omits an acknowledged decision"

@@ -9,13 +9,14 @@ import hashlib
 import math
 
 from riverbend.aggregator.verification import verify_partial
-from riverbend.hub import commands as hub_commands
+from riverbend.hub.state import commands as hub_commands
 from riverbend.owner.state import commands as owner_commands
 from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.owner_calls import get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
+from tests.simulation import blob_checker
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.envelope_checker import EnvelopeChecker
 from tests.simulation.fakes import FakeVerifier
@@ -53,11 +54,17 @@ class PromiseChecker:
         self._path_counts = deployment.simulation.path_counts
         self._applied_indexes = collections.Counter()
         self._deadlines = {}
+        # A removal can end an accepted strict claim before its settlement is committed.
+        self._accepted_pairs = set()
+        self._tentative_outcomes, self._decided_outcomes = {}, set()
         # (run id, owner) of each acceptance. A removal can still refuse its delivery.
         self._accepted_keys = set()
         self._unfinished_ids = {}
         self._receipted_hashes = set()
         self._sent_commitments = set()
+        # By (owner, session, report number).
+        self._sent_receipts = {}
+        self._report_numbers = {}
         # (record hash, budget) of each committed change of a budget, by owner.
         self._budget_changes = collections.defaultdict(list)
         # The hash of the record with which each such change started, by the hash of its own.
@@ -85,19 +92,48 @@ class PromiseChecker:
             return
         self._applied_indexes["hub"] = index
         command = decode_union(encoded_command, hub_commands.HubCommand)
-        if isinstance(command, hub_commands.AdmitRun) and not isinstance(result, RiverbendError):
-            self._observe_admission(decode(command.run.payload, RunDocument))
-        elif isinstance(command, hub_commands.OpenSession):
+        if isinstance(command, hub_commands.ApplyBatch) and not isinstance(result, RiverbendError):
+            for admission, entry in zip(command.admissions, result.admissions, strict=True):
+                if not isinstance(entry, RiverbendError):
+                    self._path_counts["archived run submitted again"] += not entry.run
+                    payload = decode(admission.signed, Signed).payload
+                    self._observe_admission(decode(payload, RunDocument))
+        elif isinstance(command, hub_commands.StartSession):
             self.on_session_opened(command.owner)
-        elif isinstance(command, hub_commands.ApplyReport):
-            if isinstance(result, ConflictError):
-                self._path_counts["report fenced"] += 1
-            elif command.report.receipt:
-                self._observe_receipt(command.owner, command.report.receipt)
+        elif isinstance(command, hub_commands.CommitArchive):
+            self._path_counts["archive refused" if result else "archive"] += 1
+        for logged, outcomes in blob_checker.list_report_results(command, result):
+            self._observe_applied_report(logged, outcomes, state)
+        assert not isinstance(command, hub_commands.DropBlob) or not result, "a blob was lost"
+        blob_checker.check_blob_copies(self._deployment.groups["hub"], state)
+        tentative_outcomes = dict(state.store.execute("SELECT * FROM tentative_outcomes"))
+        for request_id, outcome in tentative_outcomes.items() - self._tentative_outcomes.items():
+            self._check_outcome(request_id, outcome)
+            self._decided_outcomes.add((request_id, outcome))
+        self._tentative_outcomes = tentative_outcomes
         for request_id, request_state in state.store.execute("SELECT id, state FROM requests"):
             self._observe_request_state(request_id, request_state)
         for run_id in list(self._unfinished_ids):
-            self._observe_run(state.runs.find_run(run_id))
+            self._observe_run(state.runs.find_entry(run_id).run)
+
+    def _observe_applied_report(self, logged, outcomes, state):
+        owner, report = logged.owner, logged.report
+        if isinstance(outcomes, ConflictError):
+            self._path_counts["report fenced"] += 1
+            self._path_counts["report fenced after its blob was synced"] += any(logged.partials)
+        elif isinstance(outcomes, RiverbendError):
+            self._path_counts["report overtakes another"] += "is not applied" in str(outcomes)
+            self._path_counts["blob of an earlier incarnation"] += "collected" in str(outcomes)
+        else:
+            last_number = self._report_numbers.get((owner, report.session), 0)
+            assert report.number <= last_number + 1, "the hub's receipts have a gap"
+            self._report_numbers[owner, report.session] = max(report.number, last_number)
+            if receipt := self._sent_receipts.get((owner, report.session, report.number)):
+                self._observe_receipt(owner, receipt)
+            for answer, outcome in zip(report.answers, outcomes, strict=True):
+                is_archived = state.runs.find_entry(answer.run_id).archived_record
+                if is_archived and outcome == hub_calls.Outcome.REFUSED:
+                    self._path_counts["claim on an archived run refused"] += 1
 
     def _observe_admission(self, run):
         run_id = run.compute_id()
@@ -124,6 +160,11 @@ class PromiseChecker:
             return
         assert previous_state == "pending", f"outcome {previous_state} became {state}"
         self._path_counts[f"request {state}"] += 1
+        if (request_id, state) not in self._decided_outcomes:
+            self._check_outcome(request_id, state)
+
+    def _check_outcome(self, request_id, state):
+        """Check an outcome at the moment that the log decides it."""
         for dataset in self.drafts[request_id].datasets if state == "integrated" else ():
             assert (request_id, dataset) in self.signed_approvals, "integrated without an approval"
             is_blocked = (request_id, get_owner(dataset)) in self.acknowledged_blocks
@@ -131,8 +172,7 @@ class PromiseChecker:
 
     def _observe_run(self, run):
         answers, now = self.answers[run.id], self._simulation.now
-        for dataset, answer in zip(run.document.datasets, run.answers, strict=True):
-            owner = get_owner(dataset)
+        for owner, answer in zip(run.owners, run.answers, strict=True):
             previous_answer, answers[owner] = answers[owner], answer
             if answer == previous_answer:
                 continue
@@ -148,8 +188,9 @@ class PromiseChecker:
                 assert now < self._deadlines[run.id] + 1, "a run outlasted its deadline by 1 s"
             if answer == "deadline" and self.are_clocks_accurate:
                 seconds = now - self.first_submission_times[run.id]
-                assert seconds * 1000 >= run.document.deadline_milliseconds, "a run closed early"
+                assert seconds * 1000 >= run.deadline_milliseconds, "a run closed early"
             if answer in _ACCEPTED_ANSWERS:
+                self._accepted_pairs.add((run.id, owner))
                 self._accepted_keys.add((run.id, owner))
                 self.on_transition(owner)
         if run.state in hub_calls.FINAL_RUN_STATES:
@@ -369,7 +410,9 @@ class PromiseChecker:
             return
         if replica is not self._deployment.groups[owner].find_leader():
             self._path_counts["report of a deposed leader"] += 1
-        for answer in decode(body, hub_calls.Report).answers:
+        report = decode(body, hub_calls.Report)
+        self._sent_receipts[owner, report.session, report.number] = report.receipt
+        for answer in report.answers:
             if answer.decline_reason:
                 continue
             debit = self.ledgers[owner].debits.get(answer.run_id)
@@ -468,3 +511,9 @@ class PromiseChecker:
     def has_no_held_debit(self):
         debits = (debit for model in self.ledgers.values() for debit in model.debits.values())
         return all(debit.state != "held" for debit in debits)
+
+    def has_no_refused_envelope(self):
+        """Tell whether the hub's disks hold only envelopes that were released."""
+        commitments = self._sent_commitments - set(self._released_values.values())
+        plaintexts = [self._plaintexts[commitment] for commitment in commitments]
+        return not blob_checker.has_envelope(self._deployment.groups["hub"], plaintexts)

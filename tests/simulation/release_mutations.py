@@ -1,10 +1,11 @@
 """Deliberate bugs in the release protocol. mutations.py has those of consensus."""
 
-from riverbend.hub import requests
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.runs import RunTable
-from riverbend.hub.state import HubState
-from riverbend.hub.user_api import UserApi
+from riverbend.hub.request_api import RequestApi
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.requests import RequestTable
+from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.owner import api
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.recovery import Recovery
@@ -71,7 +72,7 @@ RELEASE_BUGS = {
     ),
     "local read at the hub": (
         "a status omits",
-        (UserApi, "_get_request_status", "await self._read_barrier()", "pass"),
+        (RequestApi, "_get_request_status", "await self._read_barrier()", "pass"),
     ),
     "local read at an owner": (
         "a read omits|not a listed data owner",
@@ -87,7 +88,8 @@ RELEASE_BUGS = {
     ),
     "ignoring the session fence": (
         "precedes the recovery|has no debit|noised again",
-        (HubState, "_apply_report", "self._sessions.get(owner) != report.session or", ""),
+        (OwnerTable, "get_session", "record.session != session or", ""),
+        (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
     ),
     "sending a strict partial with its claim": (
         "before its settlement",
@@ -160,18 +162,28 @@ RELEASE_BUGS = {
     ),
     "rejecting an integrated request": (
         "outcome .* became rejected",
-        (requests, "apply_decision", ' if request_state == "pending" else request_state', ""),
+        (
+            RequestTable,
+            "record_decision",
+            "self._on_change(decision.request_id)",
+            "state == 'revoked' and self.set_outcome(decision.request_id, 'rejected')",
+        ),
     ),
     "integrating without the last approval": (
         "integrated without an approval|omits an acknowledged decision",
-        (requests, "apply_decision", "missing_approval_count == 1", "missing_approval_count <= 2"),
+        (
+            RequestTable,
+            "derive_outcome",
+            "approval_count = dataset",
+            "approval_count + 1 >= dataset",
+        ),
     ),
     "accepting a late claim": (
         "settled without the hub's acceptance",
-        (RunTable, "_apply_answer", "run.answers[index] in _CHARGED_STATES else", "True else"),
+        (VerdictRule, "record_answer", "previous in CHARGED_ANSWERS", "True"),
     ),
     "closing runs late": (
         "outlasted its deadline",
-        (Deadlines, "track_run", "deadline_milliseconds / 1000", "deadline_milliseconds / 500"),
+        (Deadlines, "track_run", "+ _get_duration_seconds", "+ 2 * _get_duration_seconds"),
     ),
 }

@@ -28,6 +28,8 @@ class SimulatedReplica:
         self.witness = None
         # Whether the disk has been replaced and the replica has not recovered since.
         self.has_lost_disk = False
+        # The same for a hub replica's blobs, which it repairs after it has recovered.
+        self.has_lost_blobs = False
         self.sync_seconds = 0.002
         self.node = self.state_machine = self.database = None
         self.on_start = self.on_crash = None
@@ -138,6 +140,7 @@ class SimulatedReplica:
         self.crash()
         self.disk = disk.copy() if disk else Disk()
         self.has_lost_disk = True
+        self.has_lost_blobs = self._group.name == "hub"
 
     def arm_crash(self, effect_count, on_crash_point):
         """Crash after effect_count more effects, and then call on_crash_point."""

@@ -19,6 +19,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.IntegrationEntry: "integration",
     ledger.HoldEntry: "debit",
     ledger.SettlementEntry: "settlement",
+    ledger.OutcomeEntry: "outcome",
     ledger.SupersessionEntry: "supersession",
     ledger.UnsentEntry: "unsent",
     ledger.EarlierRunsEntry: "earlier_runs",

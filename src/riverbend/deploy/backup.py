@@ -1,6 +1,6 @@
-"""Backup and restore of one replica's log and state. Datasets are not included.
+"""Backup and restore of one replica's log, state and blobs. Datasets are not included.
 
-A backup is a tar file of `backup.json` and the files of the consensus directory. A restored
+A backup is a tar file of `backup.json`, the consensus directory's files and the blobs. A restored
 replica is just a replica with an old disk, so it takes no part in a majority until it catches up.
 """
 
@@ -30,13 +30,14 @@ from riverbend.system.files import hash_file, sync_path, try_lock_file
 _DESCRIPTION_NAME = "backup.json"
 # The state comes before the log, so that the copied log reaches at least as far as the state.
 _FILE_PATTERNS = ("manifest", "state-[0-9]*.sqlite", "state-[0-9]*.sqlite-wal", "log-*.segment")
+_BLOB_PATTERN = "*.blob"
 _COPY_ATTEMPT_COUNT = 5
 
 
 class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
     """The content of backup.json."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     name: str
     group: str
     created_at: datetime.datetime
@@ -67,9 +68,13 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     for _ in range(_COPY_ATTEMPT_COUNT):
         with tempfile.TemporaryDirectory(prefix=".backup-", dir=backup_path.parent) as staging:
             copy = Path(staging, "consensus")
+            copy.mkdir(mode=0o700)
+            # The log may reference blobs that are archived and deleted, or written, meanwhile.
+            _copy_blobs(config.blob_directory, copy)
             # A checkpoint or a compaction during the copy makes it fail here, and it is repeated.
             last_index = _verify_copy(copy) if _copy_files(source, copy) else None
             if last_index is not None:
+                _copy_blobs(config.blob_directory, copy)
                 description = BackupDescription(
                     name=config.name,
                     group=config.group,
@@ -107,6 +112,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
         if target.exists():
             replaced_path = Path(tempfile.mkdtemp(prefix="replaced-", dir=data_directory))
             target.rename(replaced_path)
+        _install_blobs(copy, config.blob_directory, replaced_path)
         copy.rename(target)
         sync_path(data_directory)
     return description, replaced_path
@@ -120,8 +126,26 @@ def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
         yield
 
 
+def _copy_blobs(source: Path, destination: Path) -> None:
+    for path in source.glob(_BLOB_PATTERN):
+        if not (destination / path.name).exists():
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copyfile(path, destination / path.name)
+
+
+def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | None) -> None:
+    """Add the blobs of source. The replaced state keeps links to the blobs that it references."""
+    for path in blob_directory.glob(_BLOB_PATTERN):
+        if replaced_path:
+            (replaced_path / path.name).hardlink_to(path)
+    if paths := list(source.glob(_BLOB_PATTERN)):
+        blob_directory.mkdir(mode=0o700, exist_ok=True)
+        for path in paths:
+            path.replace(blob_directory / path.name)
+        sync_path(blob_directory)
+
+
 def _copy_files(source: Path, destination: Path) -> bool:
-    destination.mkdir(mode=0o700)
     try:
         for pattern in _FILE_PATTERNS:
             for path in sorted(source.glob(pattern)):

@@ -1,19 +1,17 @@
 """Admission control: a run is refused unless its owners can be expected to answer in time.
 
 A fixed limit cannot promise that, since hospitals differ in speed and statistics in cost. So an
-owner with a long queue is timed, on this replica's own clock. Owners seem up to 20 times too slow
-in a burst's first seconds, so a run is first held, unless too many are. See journal/scale.md.
+owner with a long queue is timed, on this replica's own clock. Owners seem far too slow in the first
+second of a burst, so a run waits for that second. After it, every refusal is immediate.
 """
 
 import collections
-import contextlib
-import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from riverbend.hub.runs import Run
-from riverbend.hub.state import HubState
-from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.hub.state.commands import Admission
+from riverbend.hub.state.machine import HubState
+from riverbend.node.counts import decrement_count
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
@@ -23,17 +21,15 @@ UNTIMED_RUN_COUNT = 900
 _DEADLINE_SHARE = 0.5
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
-_MIN_MEASUREMENT_SECONDS = 1.5
+_MIN_MEASUREMENT_SECONDS = 1.0
+# Fewer answers than this tell nothing of an owner's speed until _SILENCE_SECONDS have passed.
+_MIN_ANSWER_COUNT = 30
 # A measurement covers the last one to two periods of this length.
-_PERIOD_SECONDS = 4.0
+_PERIOD_SECONDS = 2.0
+_SAMPLE_INTERVAL_SECONDS = 0.05
 # An owner without an answer for this long is down. Runs then exclude it, which beats a refusal.
 _SILENCE_SECONDS = 3.0
-# A run is held for this share of its deadline before it is refused, and for this long at most.
-_HOLD_SHARE = 0.25
-_MAX_HOLD_SECONDS = 10.0
-# With this many runs held for one owner at one replica, they are refused without that delay.
-MAX_HELD_RUN_COUNT = 300
-_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1, 60
+_MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
 @dataclass(slots=True)
@@ -43,102 +39,146 @@ class _Measurement:
     period_start: tuple[float, int]
     # The newest run in the owner's queue when it was last seen.
     last_sequence: int = 0
-    # When MAX_HELD_RUN_COUNT was last reached.
-    overflow_time: float = -math.inf
+    duration_seconds: float = 0.0
+    answers_per_second: float = 0.0
+    # When the owner will have room for the runs that were refused so far, if they return.
+    retry_time: float = 0.0
 
 
 class Undecided:
-    """The run must be held, and assessed again shortly."""
+    """The run must be assessed again shortly."""
+
+
+@dataclass(frozen=True, slots=True)
+class Overload:
+    """Why a run does not fit. excess_count runs of the measured owner must end before it does."""
+
+    cause: str
+    measurement: _Measurement | None = None
+    excess_count: float = 0.0
 
 
 class AdmissionControl:
     """Judges new runs by the applied state, and by this replica's unapplied admissions."""
 
-    def __init__(self, config: NodeConfig, state: HubState) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        state: HubState,
+        get_time: Callable[[], float],
+        count_machines: Callable[[], int],
+    ) -> None:
+        self.refusal_count = 0
         self._config = config
         self._state = state
+        self._get_time = get_time
+        self._count_machines = count_machines
         self._measurements: dict[str, _Measurement] = {}
-        # Proposed but not yet applied admissions: by researcher, and in all under None.
-        self.proposal_counts: collections.Counter[str | None] = collections.Counter()
-        self._held_counts: collections.Counter[str] = collections.Counter()
+        self._sample_time = 0.0
+        # Proposed but not yet applied admissions.
+        self._reserved_count = 0
+        self._researcher_counts: collections.Counter[str] = collections.Counter()
+        self._owner_counts: collections.Counter[str] = collections.Counter()
 
-    @contextlib.contextmanager
-    def hold_run(self, run: RunDocument) -> Iterator[None]:
-        """Count run as held while the block waits to assess it again."""
-        owners = list(map(get_owner, run.datasets))
-        self._held_counts.update(owners)
-        try:
-            yield
-        finally:
-            self._held_counts.subtract(owners)
+    def reserve_capacity(
+        self, run: Admission, *, is_forced: bool = False
+    ) -> Overload | Undecided | None:
+        """Count run as open until release_capacity and return None, or return the obstacle."""
+        if not is_forced and (obstacle := self._find_obstacle(run)):
+            return obstacle
+        self._reserved_count += 1
+        self._researcher_counts[run.researcher] += 1
+        self._owner_counts.update(run.owners)
+        return None
 
-    def assess_run(
-        self, run: RunDocument, now: float, held_seconds: float
-    ) -> OverloadedError | Undecided | None:
-        """Return None if run may be admitted at the monotonic time now."""
+    def release_capacity(self, runs: Iterable[Admission]) -> None:
+        """Undo reserve_capacity, once the admissions are applied or have failed."""
+        for run in runs:
+            self._reserved_count -= 1
+            decrement_count(self._researcher_counts, run.researcher)
+            for owner in run.owners:
+                self._owner_counts[owner] -= 1
+
+    def build_refusal(self, overload: Overload) -> OverloadedError:
+        """Return the error for one refused run, whose retry follows those of earlier ones."""
+        self.refusal_count += 1
+        retry_seconds, measurement = _DEFAULT_RETRY_SECONDS, overload.measurement
+        if measurement and (rate := measurement.answers_per_second):
+            now = self._get_time()
+            retry_time = max(
+                # Each of the hub's machines refuses about as many runs as this one.
+                measurement.retry_time + self._count_machines() / rate,
+                now + max(overload.excess_count / rate, _MIN_RETRY_SECONDS),
+            )
+            measurement.retry_time = min(retry_time, now + _MAX_RETRY_SECONDS)
+            retry_seconds = round(measurement.retry_time - now, 1)
+        message = f"{overload.cause}; submit the run again in {retry_seconds:g} s"
+        return OverloadedError(message, retry_seconds)
+
+    def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
         config, runs = self._config, self._state.runs
-        own_count = runs.running_counts[run.researcher] + self.proposal_counts[run.researcher]
+        own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
-            return _build_refusal(f"{run.researcher} has {own_count} open runs, the limit")
-        capacity = config.max_open_runs_per_owner - self.proposal_counts[None]
-        if len(runs.running) < min(capacity, _TIMED_RUN_COUNT):
+            return Overload(f"{run.researcher} has {own_count} open runs, the limit")
+        free_count = min(config.max_open_runs_per_owner, UNTIMED_RUN_COUNT)
+        if len(runs.running) + self._reserved_count < min(free_count, _TIMED_RUN_COUNT):
             return None
-        refusal = undecided = None
-        for owner in map(get_owner, run.datasets):
-            verdict = self._assess_owner(owner, run, now, held_seconds)
-            if len(runs.inboxes[owner]) >= capacity:
-                limit = config.max_open_runs_per_owner
-                refusal = _build_refusal(f"{owner} has {limit} open runs, the limit")
-            elif isinstance(verdict, Undecided):
-                undecided = verdict
-            elif verdict:
-                refusal = verdict
-        return refusal or undecided
+        self._sample_owners()
+        obstacles = [
+            self._assess_owner(owner, open_count, run.deadline_milliseconds / 1000)
+            for owner in run.owners
+            if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
+        ]
+        overload = next((item for item in obstacles if isinstance(item, Overload)), None)
+        return overload or next(filter(None, obstacles), None)
 
     def _assess_owner(
-        self, owner: str, run: RunDocument, now: float, held_seconds: float
-    ) -> OverloadedError | Undecided | None:
-        inbox, deadline_seconds = self._state.runs.inboxes[owner], run.deadline_milliseconds / 1000
-        if len(inbox) < _TIMED_RUN_COUNT:
-            self._measurements.pop(owner, None)
-            return None
-        duration_seconds, answer_count = self._measure_answers(owner, inbox, now)
-        if len(inbox) < UNTIMED_RUN_COUNT:
-            return None
-        if answer_count == 0:
-            return Undecided() if duration_seconds < _SILENCE_SECONDS else None
-        # Answers come in batches, so the rate of a shorter measurement could be far too high.
-        queue_seconds = len(inbox) * max(duration_seconds, _MIN_MEASUREMENT_SECONDS) / answer_count
-        max_queue_seconds = deadline_seconds * _DEADLINE_SHARE
-        if queue_seconds <= max_queue_seconds:
-            return None
-        measurement = self._measurements[owner]
-        if self._held_counts[owner] >= MAX_HELD_RUN_COUNT:
-            measurement.overflow_time = now
-        may_hold = held_seconds < min(deadline_seconds * _HOLD_SHARE, _MAX_HOLD_SECONDS)
-        may_hold &= now - measurement.overflow_time > _PERIOD_SECONDS
-        if may_hold or duration_seconds < _MIN_MEASUREMENT_SECONDS:
+        self, owner: str, open_count: int, deadline_seconds: float
+    ) -> Overload | Undecided | None:
+        measurement, limit = self._measurements.get(owner), self._config.max_open_runs_per_owner
+        if open_count >= limit:
+            cause = f"{owner} has {limit} open runs, the limit"
+            return Overload(cause, measurement, open_count + 1 - limit)
+        if measurement is None:
             return Undecided()
-        # By then the queue is half as long as it may be.
-        retry_seconds = min(queue_seconds - max_queue_seconds / 2, _MAX_RETRY_SECONDS)
-        return _build_refusal(
-            f"{owner} needs about {queue_seconds:.0f} s for its {len(inbox)} open runs, more than "
-            f"half of the deadline",
-            max(round(retry_seconds), _MIN_RETRY_SECONDS),
+        rate = measurement.answers_per_second
+        if rate == 0:
+            return Undecided() if measurement.duration_seconds < _SILENCE_SECONDS else None
+        excess_count = open_count + 1 - rate * deadline_seconds * _DEADLINE_SHARE
+        if excess_count <= 0:
+            return None
+        min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
+        if measurement.duration_seconds < min_seconds:
+            return Undecided()
+        cause = (
+            f"{owner} needs about {open_count / rate:.0f} s for its {open_count} open runs, more "
+            "than half of the deadline"
         )
+        return Overload(cause, measurement, min(excess_count, open_count + 1 - UNTIMED_RUN_COUNT))
 
-    def _measure_answers(self, owner: str, inbox: dict[str, Run], now: float) -> tuple[float, int]:
-        """Return a recent duration in which the owner had runs to answer, and its answer count."""
-        sample = (now, self._state.answer_counts[owner])
+    def _sample_owners(self) -> None:
+        now = self._get_time()
+        if now - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
+            self._sample_time = now
+            self._measurements = {
+                owner: self._measure_owner(owner, now)
+                for owner, inbox in self._state.runs.inboxes.items()
+                if len(inbox) >= _TIMED_RUN_COUNT
+            }
+
+    def _measure_owner(self, owner: str, now: float) -> _Measurement:
+        inbox, sample = self._state.runs.inboxes[owner], (now, self._state.answer_counts[owner])
         measurement = self._measurements.get(owner)
         if measurement is None or next(iter(inbox.values())).sequence > measurement.last_sequence:
             # The queue may have been empty in between.
-            measurement = self._measurements[owner] = _Measurement(sample, sample)
+            measurement = _Measurement(sample, sample)
         elif now - measurement.period_start[0] >= _PERIOD_SECONDS:
-            measurement.start, measurement.period_start = measurement.period_start, sample
+            is_silent = sample[1] == measurement.start[1]
+            measurement.start = measurement.start if is_silent else measurement.period_start
+            measurement.period_start = sample
         measurement.last_sequence = next(reversed(inbox.values())).sequence
-        return now - measurement.start[0], sample[1] - measurement.start[1]
-
-
-def _build_refusal(cause: str, retry_seconds: int = _MIN_RETRY_SECONDS) -> OverloadedError:
-    return OverloadedError(f"{cause}; submit the run again in {retry_seconds} s", retry_seconds)
+        measurement.duration_seconds = now - measurement.start[0]
+        # Answers come in batches, so the rate of a shorter measurement could be far too high.
+        duration_seconds = max(measurement.duration_seconds, _MIN_MEASUREMENT_SECONDS / 2)
+        measurement.answers_per_second = (sample[1] - measurement.start[1]) / duration_seconds
+        return measurement

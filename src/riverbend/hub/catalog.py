@@ -1,18 +1,14 @@
 """Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
 
-import functools
-
 import msgspec
 
-from riverbend.hub.state import HubState
+from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
-
-_MAX_INTEGRATION_HINTS = 256
 
 
 def _build_visibility_filter(caller: Identity) -> str:
@@ -29,15 +25,6 @@ class Catalog:
 
     def __init__(self, state: HubState) -> None:
         self._state = state
-        # Requests are immutable, and a burst reads the same few many times.
-        self.load_document = functools.lru_cache(maxsize=512)(self._load_document)
-        self.load_run_limits = functools.lru_cache(maxsize=512)(self._load_run_limits)
-
-    def find_request_state(self, request_id: str) -> hub_calls.RequestState | None:
-        """Return the state of a request, or None if this replica has not applied it."""
-        query = "SELECT state FROM requests WHERE id = ?"
-        row = self._state.store.execute(query, (request_id,)).fetchone()
-        return row[0] if row else None
 
     def find_request(self, caller: Identity, request_id: str) -> int:
         """Return the sequence of a request that the caller may see."""
@@ -54,15 +41,13 @@ class Catalog:
             )
         return int(row[0])
 
-    def _load_document(self, request_id: str) -> Signed:
+    def load_document(self, request_id: str) -> Signed:
+        """Return the signed document of an existing request."""
         (document,) = self._state.store.execute(
             "SELECT document FROM requests JOIN request_documents USING (sequence) WHERE id = ?",
             (request_id,),
         ).fetchone()
         return decode(document, Signed)
-
-    def _load_run_limits(self, request_id: str) -> RunLimits:
-        return RunLimits(decode(self.load_document(request_id).payload, RequestDocument))
 
     def get_request_status(self, sequence: int) -> hub_calls.RequestStatus:
         """Return the state and decisions of a request."""
@@ -82,17 +67,6 @@ class Catalog:
         query = "SELECT endorsement FROM endorsements WHERE request = ? ORDER BY owner"
         return [decode(row[0], Signed) for row in self._state.store.execute(query, (sequence,))]
 
-    def list_integrations(self, owner: str, after_sequence: int) -> list[str]:
-        """Return the ids of an owner's newest integrated requests after a sequence number."""
-        if after_sequence >= self._state.last_integration_sequence:
-            return []
-        rows = self._state.store.execute(
-            "SELECT request_id FROM integrations WHERE owner = ? AND sequence > ?"
-            " ORDER BY sequence DESC LIMIT ?",
-            (owner, after_sequence, _MAX_INTEGRATION_HINTS),
-        ).fetchall()
-        return [request_id for (request_id,) in reversed(rows)]
-
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
@@ -106,39 +80,35 @@ class Catalog:
             f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
             " AND (:state IS NULL OR requests.state = :state)"
             " AND (:author IS NULL OR author = :author)"
+            " AND (:decision IS NULL OR own.state = :decision)"
             " AND (:search IS NULL OR instr(lower(author || char(10) || title), lower(:search))"
             " OR instr(id, lower(:search)) = 1)"
-            " AND (:decision IS NULL OR own.state = :decision)"
             " ORDER BY sequence DESC LIMIT :limit",
             msgspec.structs.asdict(call)
             | {"last": before, "name": caller.name, "group": caller.group},
         )
         return [hub_calls.RequestRow(*row) for row in rows]
 
-    def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
-        """Answer ListRuns."""
-        before = self._find_own_run(caller, call.before) if call.before else 2**62
+    def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
+        """Answer FindOwnRuns."""
+        before = self._find_own_run(researcher, call.before) if call.before else 2**62
         rows = self._state.store.execute(
-            "SELECT runs.id, title, COALESCE(closed_runs.state, 'running'), admitted_at, document"
-            " FROM runs LEFT JOIN closed_runs USING (sequence)"
-            " JOIN requests ON requests.id = request_id WHERE researcher = :name"
-            " AND runs.sequence < :last"
-            " AND (:request_id IS NULL OR request_id = :request_id)"
+            "SELECT title, record, blob_id, offset, length FROM runs"
+            " LEFT JOIN run_records USING (sequence) LEFT JOIN final_runs USING (sequence)"
+            " JOIN requests ON requests.sequence = request WHERE researcher = :name"
+            " AND runs.sequence < :last AND runs.id NOT IN lost_runs"
+            " AND (:request_id IS NULL OR requests.id = :request_id)"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
             " ORDER BY runs.sequence DESC LIMIT :limit",
-            msgspec.structs.asdict(call) | {"last": before, "name": caller.name},
+            msgspec.structs.asdict(call) | {"last": before, "name": researcher},
         )
-        return [
-            hub_calls.RunRow(run_id, title, state, admitted_at, decode(document, Signed).payload)
-            for run_id, title, state, admitted_at, document in rows
-        ]
+        return [(title, record or Extent(*location)) for title, record, *location in rows]
 
-    def _find_own_run(self, caller: Identity, run_id: str) -> int:
-        query = "SELECT sequence FROM runs WHERE id = ? AND researcher = ?"
-        row = self._state.store.execute(query, (run_id, caller.name)).fetchone()
-        if row is None:
-            raise NotFoundError(f"{caller.name} has no run with the id {quote_value(run_id)}")
-        return int(row[0])
+    def _find_own_run(self, researcher: str, run_id: str) -> int:
+        entry = self._state.runs.find_entry(run_id)
+        if entry is None or entry.researcher != researcher:
+            raise NotFoundError(f"{researcher} has no run with the id {quote_value(run_id)}")
+        return entry.sequence
 
     def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         """Answer ResolveId."""

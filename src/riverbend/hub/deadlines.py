@@ -1,75 +1,114 @@
-"""Closing runs at their deadlines.
+"""Tells when runs must expire and close.
 
 Each replica times a run on its own monotonic clock from the moment that it applies the admission,
-which is never before the admission itself, and any replica may propose the closure. So neither
+which is never before the admission itself, and any replica may propose the expiry. So neither
 clock skew nor a failover closes a run early or keeps it open.
 """
 
 import asyncio
-import contextlib
+import heapq
+import math
+from collections.abc import Callable
 
-from riverbend.hub.commands import CloseRun
-from riverbend.hub.runs import Run
-from riverbend.node.base import Node, get_unix_milliseconds
-from riverbend.system.errors import UnavailableError
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Run, Stage
 
-# A follower gives the leader this long to close a run first.
+# A follower gives the leader this long to act first.
 _FOLLOWER_DELAY_SECONDS = 0.2
-_RETRY_SECONDS = 0.1
+# An expired run closes after this long, even if no witness has reported its exclusions.
+_WITNESS_TIMEOUT_SECONDS = 0.25
+_CHECK_INTERVAL_SECONDS = 0.05
+
+
+def _get_duration_seconds(run: Run) -> float:
+    return (run.deadline_milliseconds - run.waited_milliseconds) / 1000
 
 
 class Deadlines:
-    """The timers of the running runs."""
+    """The expiry times of the running runs. on_due is called while list_due_runs returns any."""
 
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(
+        self,
+        state: HubState,
+        is_leader: Callable[[], bool],
+        get_unix_milliseconds: Callable[[], int],
+    ) -> None:
+        self.on_due: Callable[[], None] = lambda: None
+        self.expiry_times: dict[str, float] = {}
+        self._state = state
+        self._is_leader = is_leader
+        self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
-        self._expiry_times: dict[str, float] = {}
-        self._timers: dict[str, asyncio.TimerHandle] = {}
+        # A heap of (time, run id), which also has runs that have ended.
+        self._check_times: list[tuple[float, str]] = []
+        # For each run whose check time has passed: when this replica first saw it announced.
+        self._overdue_runs: dict[str, float] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
 
-    def track_run(self, run: Run) -> None:
-        """Start or stop the timer of a run, as its state requires."""
-        if run.state != "running":
-            self._expiry_times.pop(run.id, None)
-            if timer := self._timers.pop(run.id, None):
-                timer.cancel()
-        elif run.id not in self._timers:
-            duration_seconds = run.document.deadline_milliseconds / 1000
-            duration_seconds -= run.waited_milliseconds / 1000
-            self._expiry_times[run.id] = self._loop.time() + duration_seconds
-            delay_seconds = duration_seconds
-            if not self._node.replica.is_active:
-                # A starting replica has only the wall clock to tell how old the run is. It acts
-                # on that only as leader, which is when every replica may have restarted.
-                age_seconds = (get_unix_milliseconds() - run.admitted_at) / 1000
-                delay_seconds -= min(max(age_seconds, 0), duration_seconds)
-            self._schedule_check(run.id, delay_seconds)
+    def track_run(self, run: Run, is_replayed: bool) -> None:
+        """Start timing a running run. is_replayed is True if it may have opened long ago."""
+        check_time = self._loop.time() + _get_duration_seconds(run)
+        self.expiry_times[run.id] = check_time
+        if is_replayed:
+            # Only the wall clock tells how old the run is. A replica acts on that only as leader,
+            # which is when every replica may have restarted.
+            age_seconds = (self._get_unix_milliseconds() - run.admitted_at) / 1000
+            check_time -= min(max(age_seconds, 0), _get_duration_seconds(run))
+        heapq.heappush(self._check_times, (check_time, run.id))
+        self._schedule_check(check_time)
 
-    def track_runs(self, runs: dict[str, Run]) -> None:
-        """Track exactly the given runs."""
-        for run_id in self._timers.keys() - runs.keys():
-            self._timers.pop(run_id).cancel()
-            del self._expiry_times[run_id]
-        for run in runs.values():
-            self.track_run(run)
+    def track_runs(self) -> None:
+        """Track exactly the running runs, after the state has been opened."""
+        running = self._state.runs.running
+        self.expiry_times = {key: item for key, item in self.expiry_times.items() if key in running}
+        for run in running.values():
+            if run.id not in self.expiry_times:
+                self.track_run(run, is_replayed=True)
 
-    def get_remaining_seconds(self, run_id: str) -> float | None:
-        """Return the time until a run's deadline, or None if it is not running."""
-        expiry_time = self._expiry_times.get(run_id)
-        return None if expiry_time is None else expiry_time - self._loop.time()
+    def trust_wall_clock(self) -> None:
+        """Note that no replica has timed the running runs from their admission."""
+        now = self._loop.time()
+        for check_time, run_id in (*self._check_times, *((now, key) for key in self._overdue_runs)):
+            if run_id in self.expiry_times:
+                self.expiry_times[run_id] = min(self.expiry_times[run_id], check_time)
 
-    def _schedule_check(self, run_id: str, delay_seconds: float) -> None:
-        self._timers[run_id] = self._loop.call_later(delay_seconds, self._check_run, run_id)
+    def list_due_runs(self, delay_seconds: float = 0.0) -> tuple[list[str], list[str]]:
+        """Return the ids of the runs that have been due for delay_seconds: to expire, to close."""
+        now, check_times = self._loop.time(), self._check_times
+        while check_times and (
+            check_times[0][0] <= now or check_times[0][1] not in self.expiry_times
+        ):
+            self._overdue_runs[heapq.heappop(check_times)[1]] = math.inf
+        expired_ids, closed_ids = [], []
+        for run_id, announced_at in list(self._overdue_runs.items()):
+            run = self._state.runs.running.get(run_id)
+            if run is None:
+                del self._overdue_runs[run_id]
+            elif run.stage == Stage.ANNOUNCED:
+                self._overdue_runs[run_id] = min(announced_at, now)
+                if now - announced_at >= _WITNESS_TIMEOUT_SECONDS + delay_seconds:
+                    closed_ids.append(run_id)
+            elif run.stage == Stage.EXPIRED:
+                self._overdue_runs[run_id] = math.inf
+                if self._state.verdicts.can_announce_expiry(run):
+                    expired_ids.append(run_id)
+            elif self._is_leader() or now - self.expiry_times[run_id] >= delay_seconds:
+                expired_ids.append(run_id)
+        return expired_ids, closed_ids
 
-    def _check_run(self, run_id: str) -> None:
-        overdue_seconds = self._loop.time() - self._expiry_times[run_id]
-        if self._node.replica.is_leader or overdue_seconds >= _FOLLOWER_DELAY_SECONDS:
-            self._node.start_task(self._close_run(run_id))
-        else:
-            self._schedule_check(run_id, _RETRY_SECONDS)
+    def _schedule_check(self, time: float) -> None:
+        if time < self._timer_time:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._timer_time = self._loop.call_at(time, self._check_runs), time
 
-    async def _close_run(self, run_id: str) -> None:
-        with contextlib.suppress(UnavailableError):
-            await self._node.commit_command(CloseRun(run_id))
-        if run_id in self._timers:
-            self._schedule_check(run_id, _RETRY_SECONDS)
+    def _check_runs(self) -> None:
+        self._timer, self._timer_time = None, math.inf
+        if any(self.list_due_runs(0.0 if self._is_leader() else _FOLLOWER_DELAY_SECONDS)):
+            self.on_due()
+        if self._overdue_runs:
+            self._schedule_check(self._loop.time() + _CHECK_INTERVAL_SECONDS)
+        if self._check_times:
+            # The event loop rounds timers to milliseconds, and may fire them that much early.
+            self._schedule_check(self._check_times[0][0] + 0.001)

@@ -1,120 +1,126 @@
-"""One hub replica: the state machine, its API and its gateways."""
+"""One hub machine's main process: the replica, and the supervisor of its children."""
 
 import asyncio
+import functools
 import logging
-import math
 import socket
 from typing import Any
 
-from riverbend.hub import gateway_messages
-from riverbend.hub.catalog import Catalog
+from riverbend.consensus.replica import FATAL_EXIT_CODE
+from riverbend.hub import messages
+from riverbend.hub.admission import AdmissionControl
+from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.owner_api import OwnerApi
-from riverbend.hub.runs import Run
-from riverbend.hub.state import HubState
-from riverbend.hub.user_api import UserApi
-from riverbend.node.base import Node, create_gauge
+from riverbend.hub.feed import FeedPublisher
+from riverbend.hub.gateway_api import GatewayApi
+from riverbend.hub.maintenance_api import MaintenanceApi
+from riverbend.hub.proposals import BatchProposer
+from riverbend.hub.request_api import RequestApi
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Run
+from riverbend.node.base import Node, create_gauge, get_unix_milliseconds
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.node.histogram import DurationHistogram
+from riverbend.node.service import Service
 from riverbend.node.store import Command
-from riverbend.node.waiters import Waiters
+from riverbend.protocol import calls
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
+from riverbend.system.errors import UnavailableError
 from riverbend.system.monitoring import Metric, Sample
+from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket
 
 _logger = logging.getLogger(__name__)
 _MAX_DEFAULT_GATEWAY_COUNT = 8
-_PROGRESS_INTERVAL_SECONDS = 0.2
+_OPENING_RETRY_SECONDS = 0.05
 
 
 class HubNode(Node):
-    """Every replica serves every call, so the leader's own work is ordering the log."""
+    """Every machine serves every call, so the leader's own work is ordering the log."""
 
     def __init__(self, config_path: str, config: NodeConfig) -> None:
-        self.state = HubState()
-        super().__init__(config_path, config, self.state)
-        self.catalog = Catalog(self.state)
-        self.deadlines = Deadlines(self)
-        # Keyed by request id, by run id, and by ("inbox", owner).
-        self.waiters = Waiters()
-        # The API address of the leader that this replica knows, or "".
-        self.leader_address = ""
-        self._owners_with_new_runs: dict[str, int] = {}
-        self._progress_time = -math.inf
-        self._user_api = UserApi(self)
-        self._owner_api = OwnerApi(self)
-        self._gateways: set[Connection] = set()
-        self._template = ChildTemplate("riverbend.hub.gateway", config_path)
+        self.state = state = HubState()
+        super().__init__(config_path, config, state)
+        replica, commit = self.replica, self.commit_command
+        self._loop = asyncio.get_running_loop()
+        self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
+        self._feed = FeedPublisher(state, self._deadlines)
+        self._proposer = BatchProposer(config.name, state, self._deadlines, commit)
+        self._admission = AdmissionControl(
+            config, state, self._loop.time, lambda: len(replica.members)
+        )
+        self._maintenance_api = MaintenanceApi(
+            replica, state, self._proposer, commit, config.archive_run_count
+        )
+        request_api = RequestApi(replica, state, commit, self.commit_revocations)
+        request_api.register_calls(self.service)
+        self._template = ChildTemplate("riverbend.hub.child", config_path)
+        self._maintenance_child: Connection | None = None
+        self._opening: asyncio.Task[None] | None = None
         self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")
-        self.state.on_run_change = self._handle_run_change
-        self.state.on_request_change = self.waiters.notify_key
-        self.replica.on_restored = self._track_deadlines
-        self.replica.on_role_change = self._update_leader_address
+        state.on_run_change = self._handle_run_change
+        state.on_request_change = request_api.waiters.notify_key
+        state.on_owner_change = self._feed.record_owner_change
+        state.on_epoch = self._handle_epoch
+        replica.on_restored = self._handle_restored
+        replica.on_members_change = self._publish_settings
+        replica.on_role_change = self._handle_role_change
 
     async def start_serving(self) -> None:
-        """Bind the API address, and share it among the gateways."""
-        self._track_deadlines()
+        """Bind the API address, and start the gateways that share it."""
+        self._deadlines.track_runs()
+        self._publish_settings()
+        BlobFiles(self.config.blob_directory).prepare_directory()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         default_count = min(max(count_cores() - 1, 1), _MAX_DEFAULT_GATEWAY_COUNT)
-        self._gateway_tasks = [
-            self.start_task(self._supervise_gateway(listener))
-            for _ in range(self.config.worker_count or default_count)
+        listeners = [[listener]] * (self.config.worker_count or default_count)
+        self._child_tasks = [
+            self.start_task(self._supervise_child(item)) for item in [*listeners, []]
         ]
+        self.start_task(self._follow_commits())
 
     def stop_serving(self) -> None:
-        """End the gateways, which closes every client's connection."""
-        for task in self._gateway_tasks:
+        """End the children, which closes every client's connection."""
+        for task in self._child_tasks:
             task.cancel()
-        for gateway in list(self._gateways):
-            gateway.close()
+        self._feed.close_children()
         self._template.stop()
 
     def reload_children(self) -> None:
-        """Make the gateways read their certificate again."""
-        self._notify_gateways(gateway_messages.ReloadCertificate())
+        """Make the children read their certificate again."""
+        self._feed.send_message(messages.ReloadCertificate())
 
     def handle_applied(self) -> None:
-        """Wake the owners' pulls, once for all the runs of a batch."""
-        previous_revocations = self.credentials.revocations
+        """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
-        if self.credentials.revocations is not previous_revocations:
-            self._notify_gateways(gateway_messages.SetRevocations(self.credentials.revocations))
-        for owner in self._owners_with_new_runs:
-            self.waiters.notify_key(("inbox", owner))
-        self._owners_with_new_runs.clear()
+        self._publish_settings()
+        self._feed.publish_changes()
 
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
         result = await super().commit_command(command)
-        self.announce_progress()
+        self._feed.announce_progress()
         return result
 
-    def announce_progress(self) -> None:
-        """Tell the gateways that a proposal or a read barrier of this replica has completed."""
-        now = asyncio.get_running_loop().time()
-        if now - self._progress_time >= _PROGRESS_INTERVAL_SECONDS:
-            self._progress_time = now
-            self._notify_gateways(gateway_messages.AnnounceProgress())
-
-    def _notify_gateways(self, message: gateway_messages.NodeMessage) -> None:
-        for gateway in self._gateways:
-            gateway.send(encode(message))
-
-    def _update_leader_address(self) -> None:
-        status = self.replica.get_status()
-        addresses = {member.name: str(member.address) for member in status.members}
-        self.leader_address = addresses.get(status.leader or "", "")
+    def get_problems(self) -> list[str]:
+        """Add the blobs that this machine has yet to fetch."""
+        if problems := super().get_problems():
+            return problems
+        missing_count = self._maintenance_api.missing_count
+        if missing_count is None:
+            return ["the blob store has not been compared with the state yet"]
+        return [f"the blob store lacks {missing_count} blobs"] if missing_count else []
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""
-        runs = self.state.runs
+        runs, owners = self.state.runs, self.state.owners
         inbox_sizes = [Sample(len(inbox), {"owner": name}) for name, inbox in runs.inboxes.items()]
+        sync_states = [Sample(owners.is_synced(name), {"owner": name}) for name in owners.records]
         oldest_run = next(iter(runs.running.values()), None)
-        overloads = [Sample(self._user_api.overload_count)]
+        overloads = [Sample(self._admission.refusal_count)]
         return [
             *super().collect_metrics(),
             create_gauge("open_runs", "Runs that await an answer", len(runs.running)),
@@ -123,37 +129,111 @@ class HubNode(Node):
                 "The age of the oldest open run",
                 self._get_age_seconds(oldest_run) if oldest_run else 0,
             ),
+            create_gauge(
+                "missing_blobs",
+                "Blobs that this machine has failed to fetch",
+                self._maintenance_api.missing_count or 0,
+            ),
             Metric("owner_open_runs", "Runs that await one owner's answer", "gauge", inbox_sizes),
+            Metric(
+                "owner_is_synced", "1 once an owner reports in this epoch", "gauge", sync_states
+            ),
             Metric("overload_refusals", "Runs refused for overload", "counter", overloads),
             self._run_durations.collect_metric(),
         ]
 
     def _get_age_seconds(self, run: Run) -> float:
-        remaining_seconds = self.deadlines.get_remaining_seconds(run.id) or 0.0
-        return run.document.deadline_milliseconds / 1000 - remaining_seconds
+        remaining_seconds = self._deadlines.expiry_times[run.id] - self._loop.time()
+        return run.deadline_milliseconds / 1000 - remaining_seconds
 
-    def _track_deadlines(self) -> None:
-        self.deadlines.track_runs(self.state.runs.running)
+    async def _follow_commits(self) -> None:
+        with self.replica.subscribe_to_commits():
+            await self._loop.create_future()
+
+    def _publish_settings(self) -> None:
+        members, incarnation = self.replica.members, self._proposer.get_incarnation()
+        addresses = {member.name: str(member.address) for member in members}
+        voter_count = sum(not member.is_learner for member in members)
+        self._feed.publish_setting(messages.SetRevocations(self.credentials.revocations))
+        self._feed.publish_setting(messages.StoreMap(addresses, voter_count, incarnation))
+        is_opening = self._opening and not self._opening.done()
+        if not incarnation and not is_opening and self.replica.is_active:
+            self._opening = self.start_task(self._open_store())
+
+    async def _open_store(self) -> None:
+        while self.replica.is_active and not self._proposer.get_incarnation():
+            try:
+                await self._proposer.open_store()
+            except UnavailableError:
+                await asyncio.sleep(_OPENING_RETRY_SECONDS)
+
+    def _handle_role_change(self) -> None:
+        status = self.replica.get_status()
+        addresses = {member.name: str(member.address) for member in status.members}
+        self._feed.leader_address = addresses.get(status.leader or "", "")
+        self._publish_settings()
+
+    def _handle_restored(self) -> None:
+        self._deadlines.track_runs()
+        self._proposer.end_session()
+        self._feed.record_reset()
+        self.handle_applied()
+
+    def _handle_epoch(self) -> None:
+        self._deadlines.track_runs()
+        self._deadlines.trust_wall_clock()
+        self._proposer.end_session()
+        self._feed.record_reset()
 
     def _handle_run_change(self, run: Run) -> None:
         if run.state == "running":
-            self._owners_with_new_runs |= run.owner_indexes
-        elif self.deadlines.get_remaining_seconds(run.id) is not None:
+            self._deadlines.track_run(run, is_replayed=not self._proposer.get_incarnation())
+        elif run.id in self._deadlines.expiry_times:
             self._run_durations.record_duration(self._get_age_seconds(run))
-        if run.state in FINAL_RUN_STATES:
-            self.waiters.notify_key(run.id)
-        self.deadlines.track_run(run)
+            del self._deadlines.expiry_times[run.id]
+        self._feed.record_run_change(run)
 
-    async def _supervise_gateway(self, listener: socket.socket) -> None:
+    async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
+        self._check_operator(caller)
+        remaining = [member for member in self.replica.members if member.name != call.name]
+        copy_count = sum(not member.is_learner for member in remaining) // 2 + 1
+        if self._maintenance_child is None:
+            raise UnavailableError(f"{self.config.name} is starting")
+        check = messages.CheckRemoval([member.name for member in remaining], copy_count)
+        await self._maintenance_child.call(encode(check))
+        await super()._remove_member(caller, call)
+
+    async def _supervise_child(self, listeners: list[socket.socket]) -> None:
         while True:
-            gateway = await self._template.start_child([listener], self._dispatch_call)
-            self._gateways.add(gateway)
-            gateway.send(encode(gateway_messages.SetRevocations(self.credentials.revocations)))
-            await gateway.wait_until_closed()
-            self._gateways.discard(gateway)
-            _logger.error("a gateway exited; starting another")
+            service = Service(self.credentials)
+            dispatch_call = functools.partial(self._dispatch_call, service)
+            child = await self._template.start_child(listeners, dispatch_call)
+            self._register_child(child, service, is_gateway=bool(listeners))
+            await child.wait_until_closed()
+            self._feed.remove_child(child)
+            _logger.error("a child process exited; starting another")
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
-    def _dispatch_call(self, gateway: Connection, call_id: int, body: bytes) -> None:
-        forwarded = decode(body, gateway_messages.ForwardedCall)
-        self.service.dispatch(forwarded.caller, gateway, call_id, forwarded.body)
+    def _register_child(self, child: Connection, service: Service, is_gateway: bool) -> None:
+        """The child makes no call until it has received its first StoreMap."""
+        service.register(messages.ReportDiskFailure, ["hub"], self._handle_disk_failure)
+        if is_gateway:
+            parts = (self.replica, self.state, self._feed, self._proposer, self._admission)
+            GatewayApi(child, *parts, self.commit_command).register_calls(service)
+        else:
+            self._maintenance_api.register_calls(service)
+            self._maintenance_child = child
+        self._feed.add_child(child, is_gateway)
+
+    async def _handle_disk_failure(self, _: Identity, call: messages.ReportDiskFailure) -> None:
+        _logger.critical("the blob store cannot continue: %s", call.reason)
+        self._request_exit(FATAL_EXIT_CODE)
+
+    def _dispatch_call(
+        self, service: Service, child: Connection, call_id: int, body: bytes
+    ) -> None:
+        forwarded = decode(body, messages.ForwardedCall)
+        if forwarded.caller:
+            self.service.dispatch(forwarded.caller, child, call_id, forwarded.body)
+        else:
+            service.dispatch(self.credentials.identity, child, call_id, forwarded.body)

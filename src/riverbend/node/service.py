@@ -6,7 +6,7 @@ import functools
 import logging
 import operator
 from collections.abc import Awaitable, Callable, Collection
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from riverbend.node.counts import decrement_count
 from riverbend.protocol.calls import Call
@@ -24,6 +24,13 @@ MAX_CALLS_PER_MEMBER = 8192
 CallType = TypeVar("CallType", bound=Call[Any])
 _Handler = Callable[[Identity, Any], Awaitable[object]]
 _logger = logging.getLogger(__name__)
+
+
+class LargeReply(NamedTuple):
+    """A handler's reply that is built only once the connection has room for byte_count."""
+
+    byte_count: int
+    build_reply: Callable[[], Awaitable[object]]
 
 
 def limit_connection(connection: Connection) -> None:
@@ -92,7 +99,12 @@ class Service:
         call_id: int,
     ) -> None:
         try:
-            connection.reply(call_id, encode(await handler(caller, call)))
+            reply = await handler(caller, call)
+            if isinstance(reply, LargeReply):
+                async with connection.reserve_bytes(reply.byte_count):
+                    connection.reply(call_id, encode(await reply.build_reply()))
+            else:
+                connection.reply(call_id, encode(reply))
         except RiverbendError as error:
             connection.reply_error(call_id, error)
         except asyncio.CancelledError:

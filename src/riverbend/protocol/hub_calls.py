@@ -12,7 +12,7 @@ import msgspec
 from riverbend.model.schema import Schema
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.ledger import Policy
+from riverbend.protocol.ledger import OutcomeEntry, Policy
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
@@ -28,6 +28,8 @@ RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
+# The decline of an owner whose debit for the run has its verdict already.
+ANSWERED_REASON = "already_answered"
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -212,6 +214,10 @@ class Session(msgspec.Struct, frozen=True):
     receipt_sequence: Count
     # The runs that await the owner's answer.
     open_run_ids: list[Name] = []
+    # True until the owner has sent a complete report since the hub may have lost its log.
+    needs_sync: bool = False
+    # With needs_sync: the runs that have accepted the owner's claim and lack its partial.
+    undelivered_run_ids: list[Name] = []
 
 
 class OpenSession(Call[Session], frozen=True):
@@ -238,9 +244,9 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """The reply to PullWork. waited_seconds is the time that the call spent at the hub."""
 
     runs: list[OpenRun]
-    # Recently integrated requests. A hint only: a run also causes its integration to be fetched.
-    integrated_request_ids: list[Name]
-    last_integration_sequence: Count
+    # For the owner to commit and report, oldest first.
+    outcomes: list[OutcomeEntry]
+    last_outcome_sequence: Count
     waited_seconds: float
     # Unix time.
     clock: float
@@ -248,25 +254,26 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     revocation_list: bytes | None
     # The replica that the owner should use, if any.
     preferred_address: str = ""
+    # The sequence that runs follow. Above the owner's cursor, it shows that a reply is missing.
+    previous_sequence: Count = 0
 
 
 class PullWork(Call[Work], frozen=True):
     """Wait for the owner's open runs after a sequence number. A new session starts from 0.
 
-    A hub that has lost the session, its confirmed receipt or the last run raises ConflictError.
+    A session that has ended gets ConflictError. One that needs a sync gets no runs until then.
     """
 
     run_sequence: Count
-    integration_sequence: Count
+    outcome_sequence: Count
     revocation_number: Count
     # Without runs, the reply comes after this long at the latest.
     wait_seconds: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_WAIT_SECONDS)] = (
         DEFAULT_PULL_WAIT_SECONDS
     )
     session: Count = 0
-    confirmed_position: Count = 0
-    # The id of the run at run_sequence.
-    last_run_id: Name | None = None
+    # True continues after the runs that the gateway has sent already, if there are any.
+    is_pipelined: bool = False
 
 
 class Integration(msgspec.Struct, frozen=True):
@@ -307,6 +314,8 @@ class Outcome(enum.IntEnum):
     OPEN = 4
     # The hub cannot tell yet. The owner sends no envelope, and asks again.
     UNDECIDED = 5
+    # For a query: an UNDECIDED claim has been accepted, and the run awaits its envelope.
+    UNDELIVERED = 6
 
 
 class Report(Call[list[Outcome]], frozen=True):
@@ -323,8 +332,12 @@ class Report(Call[list[Outcome]], frozen=True):
     answers: list[Answer] = []
     schemas: dict[Name, Schema] = {}
     budgets: list[BudgetStatus] = []
-    # The position of this session's last receipt that the hub has confirmed, or 0. A hub that has
-    # lost that receipt raises ConflictError.
-    confirmed_position: Count = 0
     # Counts a session's reports from 1.
     number: Count = 0
+    # The outcomes among the receipt's records.
+    outcomes: list[OutcomeEntry] = []
+    # Whether each debit of the receipt or of Session.undelivered_run_ids that the owner has stopped
+    # claiming was accepted, by run id. The hub knows all of these unless it has lost its log.
+    verdicts: dict[Name, bool] = {}
+    # True if the session has now told every record and every debit that awaits the hub.
+    is_complete: bool = False

@@ -167,6 +167,18 @@ class SettlementEntry(_Entry, frozen=True):
     voided: list[Name]
 
 
+RequestOutcome = Literal["integrated", "rejected", "withdrawn"]
+
+
+class OutcomeEntry(_Entry, frozen=True):
+    """The hub decided a request, or let a run expire. A restored hub learns it back from here."""
+
+    subject_id: Name
+    outcome: Literal[RequestOutcome, "expired"]
+    # The owners that an expired run excludes.
+    excluded_owners: tuple[Name, ...] = ()
+
+
 class SupersessionEntry(_Entry, frozen=True):
     """The held debit of run_id is void, because a receipt has another. That debit follows."""
 
@@ -206,6 +218,7 @@ LedgerEntry = (
     | IntegrationEntry
     | HoldEntry
     | SettlementEntry
+    | OutcomeEntry
     | SupersessionEntry
     | UnsentEntry
     | EarlierRunsEntry
@@ -219,6 +232,7 @@ REPORTED_ENTRY_TYPES = (
     YearEntry,
     DecisionEntry,
     HoldEntry,
+    OutcomeEntry,
     EarlierRunsEntry,
 )
 

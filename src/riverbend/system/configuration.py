@@ -5,7 +5,7 @@ Relative paths in either file are resolved against the file's own directory.
 
 import os
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -64,8 +64,10 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     metrics_address: str = ""
     # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
     # It refuses earlier if an owner's measured speed would make the run late.
-    max_open_runs_per_owner: int = 2000
+    max_open_runs_per_owner: int = 20_000
     max_open_runs_per_researcher: int = 1000
+    # The hub moves final runs from its state into an archive once it has this many.
+    archive_run_count: Annotated[int, msgspec.Meta(ge=1)] = 1000
 
     @property
     def consensus_directory(self) -> Path:
@@ -81,6 +83,11 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     def verification_directory(self) -> Path:
         """The directory that records which snapshots have been hashed since the boot."""
         return Path(self.data_directory, "verified")
+
+    @property
+    def blob_directory(self) -> Path:
+        """The directory of a hub node's partials, receipts and archives."""
+        return Path(self.data_directory, "blobs")
 
     @property
     def lock_path(self) -> Path:

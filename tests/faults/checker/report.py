@@ -85,6 +85,8 @@ class Report:
             claims = [answer.commitment for answer in answers if not answer.decline_reason]
             counts["Claim sent"] += len(claims)
             counts["Claim repeated"] += len(claims) - len(set(claims))
+            # An owner repeats the claim of an envelope that may have arrived as a query.
+            counts["Claim repeated"] += bool(claims and claims[0] and "" in claims)
         counts["RunRead 1 s after the deadline, hub undisturbed"] = len(
             list(runs.list_late_reads(self.index))
         )

@@ -17,10 +17,11 @@ _MAX_RECORD_BYTES = 2 * 2**20
 
 
 class Receipt(NamedTuple):
-    """A signed ReceiptDocument, and the endorsements of the decisions in it."""
+    """A signed ReceiptDocument, with the endorsed decisions and the outcomes in it."""
 
     signed: Signed | None
     endorsements: list[Signed]
+    outcomes: list[ledger.OutcomeEntry]
     # True if a user's call waits for the hub to confirm one of its records.
     is_awaited: bool = False
 
@@ -47,6 +48,8 @@ class ReceiptBuilder:
         self._recovered_id = state.restoration.get_recovered_id()
         self._budgets: dict[str, BudgetStatus] = {}
         self._schemas: dict[str, Schema] = {}
+        # The runs whose verdict the hub may have lost.
+        self.watched_run_ids: list[str] = []
         # Whether the last receipt left records for the next.
         self.is_truncated = False
         # Whether the last receipt ends with an allowance. No envelope may leave under one that a
@@ -55,7 +58,7 @@ class ReceiptBuilder:
 
     def build_receipt(self) -> Receipt:
         """Return the receipt of the records after position, and advance position."""
-        records, endorsements = [], []
+        records, endorsements, outcomes = [], [], []
         byte_count, is_awaited, self.changes_allowance = 0, False, False
         open_debits = self._state.debits.outbox.debits
         rows = self._state.ledger.list_reported_records(self.position, _MAX_RECORDS)
@@ -68,11 +71,15 @@ class ReceiptBuilder:
                 self.changes_allowance = isinstance(entry, ledger.PolicyEntry | ledger.YearEntry)
                 if isinstance(entry, ledger.DecisionEntry):
                     endorsements.append(self._endorse_decision(entry))
+                elif isinstance(entry, ledger.OutcomeEntry):
+                    outcomes.append(entry)
+                elif isinstance(entry, ledger.HoldEntry):
+                    self.watched_run_ids.append(entry.run_id)
             if byte_count > _MAX_RECORD_BYTES or self.changes_allowance:
                 break
         self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
         if not records:
-            return Receipt(None, [])
+            return Receipt(None, [], [])
         # New ids must not reach the hub before the entry that binds earlier runs to the old ones.
         if not self.is_truncated:
             self.inputs_ids = self._compute_inputs_ids()
@@ -83,7 +90,19 @@ class ReceiptBuilder:
             recovered_id=self._recovered_id,
             inputs_ids=self.inputs_ids,
         )
-        return Receipt(self._sign("receipt", encode(document)), endorsements, is_awaited)
+        return Receipt(self._sign("receipt", encode(document)), endorsements, outcomes, is_awaited)
+
+    def collect_verdicts(self) -> dict[str, bool]:
+        """Return Report.verdicts for the watched runs whose debit has left the outbox."""
+        if not self.watched_run_ids:
+            return {}
+        debits = self._state.debits
+        open_ids = {debit.entry.run_id for debit in debits.outbox.debits.values()}
+        states = {
+            key: debits.find_state(key) for key in self.watched_run_ids if key not in open_ids
+        }
+        self.watched_run_ids = [key for key in self.watched_run_ids if key in open_ids]
+        return {run_id: state == "settled" for run_id, state in states.items() if state}
 
     def list_dataset_changes(self) -> tuple[dict[str, Schema], list[BudgetStatus]]:
         """Return the schemas and budgets that have changed since the last call."""

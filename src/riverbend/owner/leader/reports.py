@@ -51,8 +51,9 @@ class ReportBuilder:
         self._allowance_number = self._inputs_number = 0
         # The hub has every reported record up to this position.
         self._receipted_position = receipts.position
-        # The position of this session's last receipt that the hub has answered, or 0.
-        self.confirmed_position = 0
+        self._has_sent_complete_report = False
+        # The debits that were claimed until then.
+        self._told_positions: set[int] = set()
         self._declines: dict[str, str] = {}
         self._claimed_positions: set[int] = set()
         self._query_times: dict[int, float] = {}
@@ -72,11 +73,14 @@ class ReportBuilder:
             self._allowance_number = number
         if receipts.inputs_ids != earlier_inputs_ids:
             self._inputs_number = number
-        claims = self._build_claims()
+        claims, verdicts = self._build_claims(), receipts.collect_verdicts()
+        is_complete = not self._has_sent_complete_report and self._is_complete()
+        self._has_sent_complete_report |= is_complete
         declines = [Answer(*item) for item in self._declines.items()]
         self._declines.clear()
         schemas, budgets = receipts.list_dataset_changes()
-        if self._number and not (receipt.signed or claims or declines or schemas or budgets):
+        contents = (receipt.signed, claims, declines, schemas, budgets, verdicts, is_complete)
+        if self._number and not any(contents):
             return None
         self._number = number
         report = Report(
@@ -87,8 +91,10 @@ class ReportBuilder:
             answers=declines,
             schemas=schemas,
             budgets=budgets,
-            confirmed_position=self.confirmed_position,
             number=number,
+            outcomes=receipt.outcomes,
+            verdicts=verdicts,
+            is_complete=is_complete,
         )
         return PendingReport(report, claims, receipt.is_awaited or number == 1)
 
@@ -111,8 +117,6 @@ class ReportBuilder:
         report, is_urgent = pending.report, pending.is_awaited
         self._confirmed_number = max(self._confirmed_number, report.number)
         self._receipted_position = max(self._receipted_position, report.receipt_position)
-        if report.receipt:
-            self.confirmed_position = max(self.confirmed_position, report.receipt_position)
         self._claimed_positions.difference_update(pending.claims)
         verdicts: list[Verdict] = []
         for (position, claim), outcome in zip(pending.claims.items(), outcomes, strict=False):
@@ -120,7 +124,10 @@ class ReportBuilder:
             if debit is None:
                 continue
             is_last_message = bool(claim.partial or claim.decline_reason or claim.is_query)
-            if outcome in (Outcome.OPEN, Outcome.ACCEPTED) and not debit.entry.is_escrow:
+            if outcome == Outcome.UNDELIVERED:
+                outcome = Outcome.OPEN
+                self._open_runs.record_acceptance(claim.run_id)
+            elif outcome in (Outcome.OPEN, Outcome.ACCEPTED) and not debit.entry.is_escrow:
                 self._open_runs.record_acceptance(claim.run_id)
             # An OPEN verdict is committed only to take over another process's envelope.
             is_own = debit.sender in (self._sender.id, ANY_SENDER)
@@ -130,6 +137,12 @@ class ReportBuilder:
                 verdicts.append((position, outcome, is_last_message))
                 is_urgent |= outcome != Outcome.ACCEPTED or not claim.partial
         self._settlements.add_verdicts(verdicts, report.receipt_position, is_urgent)
+
+    def _is_complete(self) -> bool:
+        """Tell whether the reports so far cover every record, and every debit in the outbox."""
+        self._told_positions |= self._claimed_positions
+        open_positions = self._state.debits.outbox.debits.keys()
+        return not self._receipts.is_truncated and open_positions <= self._told_positions
 
     def _build_claims(self) -> dict[int, Answer]:
         claims: dict[int, Answer] = {}

@@ -20,6 +20,7 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.release import build_query
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
 
@@ -36,7 +37,7 @@ _PULL_TIMEOUT_SECONDS = 4.0
 _PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.5, 0.4
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
 _ENVELOPE_MARGIN_SECONDS = 0.05
-_MAX_OUTSTANDING_REPORT_COUNT = 1
+_MAX_OUTSTANDING_REPORT_COUNT = 3
 
 
 async def serve_as_leader(node: "OwnerNode") -> None:
@@ -88,11 +89,19 @@ class HubSession:
             raise
         # Whatever an earlier session reported was committed before this barrier.
         await node.replica.read_barrier()
+        if session.needs_sync:
+            await node.commit_command(commands.FenceOutcomes(get_unix_milliseconds()))
+        self._outcome_fence = state.outcomes.fence
         recovery = Recovery(state.restoration, node.credentials, self.call_hub, node.commit_command)
         position, inputs_ids = await recovery.confirm_ledger(session, epoch)
         receipts = ReceiptBuilder(
             state, node.credentials.sign, ENGINE_VERSION, position, inputs_ids
         )
+        if session.needs_sync:
+            claimed_ids = [debit.entry.run_id for debit in state.debits.outbox.debits.values()]
+            receipts.watched_run_ids = (
+                session.open_run_ids + session.undelivered_run_ids + claimed_ids
+            )
         self._reports = ReportBuilder(
             state, session.number, receipts, self._open_runs, node.settlements, self._loop.time
         )
@@ -132,18 +141,15 @@ class HubSession:
 
     async def _pull_work(self) -> None:
         node = self.node
-        run_sequence = integration_sequence = 0
-        last_run_id = None
+        run_sequence = outcome_sequence = 0
 
         async def send_pull() -> tuple[float, hub_calls.Work]:
             pull = hub_calls.PullWork(
                 run_sequence,
-                integration_sequence,
+                outcome_sequence,
                 node.state.store.revocations.number,
                 _PULL_WAIT_SECONDS,
                 self._reports.session,
-                self._reports.confirmed_position,
-                last_run_id,
             )
             hedge_seconds = _PULL_WAIT_SECONDS + _PULL_HEDGE_SECONDS
             return self._loop.time(), await node.hub.call(
@@ -162,17 +168,24 @@ class HubSession:
                 await node.commit_revocations(work.revocation_list)
             self._check_year(work.clock)
             for open_run in work.runs:
-                run_sequence, last_run_id = open_run.sequence, self._add_run(open_run, answered_at)
-            integration_sequence = work.last_integration_sequence
-            self._scheduler.prefetch_integrations(work.integrated_request_ids)
+                run_sequence = open_run.sequence
+                self._add_run(open_run, answered_at)
+            outcome_sequence = work.last_outcome_sequence
+            if work.outcomes:
+                self.start_task(self._record_outcomes(work.outcomes))
             self._resume_work()
 
-    def _add_run(self, open_run: hub_calls.OpenRun, answered_at: float) -> str | None:
+    async def _record_outcomes(self, entries: list[OutcomeEntry]) -> None:
+        request_ids = [entry.subject_id for entry in entries if entry.outcome == "integrated"]
+        self._scheduler.prefetch_integrations(request_ids)
+        command = commands.RecordOutcomes(get_unix_milliseconds(), self._outcome_fence, entries)
+        await self.node.commit_command(command)
+
+    def _add_run(self, open_run: hub_calls.OpenRun, answered_at: float) -> None:
         deadline = answered_at + open_run.remaining_seconds
         if run_id := self._scheduler.add_run(open_run.run, deadline):
             margin_seconds = min(_ENVELOPE_MARGIN_SECONDS, open_run.remaining_seconds / 20)
             self._open_runs.record_deadline(run_id, deadline - margin_seconds)
-        return run_id
 
     def _check_year(self, hub_clock: float) -> None:
         open_year, hub_year = self.node.state.budgets.year, get_utc_year(hub_clock)

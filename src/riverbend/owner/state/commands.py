@@ -17,6 +17,7 @@ from riverbend.protocol.ledger import (
     DatasetEntry,
     EarlierRunsEntry,
     IntegrationEntry,
+    OutcomeEntry,
     SaltedDatasetEntry,
 )
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
@@ -164,6 +165,17 @@ class Settle(RecordedCommand, frozen=True):
     unsent_positions: list[Count] = []
 
 
+class FenceOutcomes(RecordedCommand, frozen=True):
+    """Refuse every RecordOutcomes of an earlier session."""
+
+
+class RecordOutcomes(RecordedCommand, frozen=True):
+    """Append the hub's outcomes, unless a FenceOutcomes has replaced fence."""
+
+    fence: Count
+    entries: list[OutcomeEntry]
+
+
 class RecoverRecords(RecordedCommand, frozen=True):
     """Restore the encoded ledger records of receipts that this ledger lacks."""
 
@@ -203,6 +215,8 @@ OwnerCommand = (
     | Integrate
     | Hold
     | Settle
+    | FenceOutcomes
+    | RecordOutcomes
     | RecoverRecords
     | FinishRecovery
     | ConfirmLedger

@@ -14,6 +14,7 @@ from riverbend.owner.state import (
     outbox,
     restoration,
 )
+from riverbend.owner.state.outcomes import Outcomes
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
@@ -40,6 +41,7 @@ class OwnerState:
         self.release = ReleaseRule(*parts)
         self.changes = changes.Changes(self.store, self.ledger, self.governance, self.budgets)
         self.restoration = restoration.Restoration(self.store, *parts, self.changes)
+        self.outcomes = Outcomes(self.store, self.ledger)
         # The hub has committed every reported record up to this position.
         self.reported_position = self.store.get_setting("reported_position")
         query = "SELECT value FROM settings WHERE name = 'noise_secret'"
@@ -76,6 +78,10 @@ class OwnerState:
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.RaiseSlot():
                 self.slots.raise_slot(self.budgets.year, command)
+            case commands.FenceOutcomes():
+                self.outcomes.advance_fence()
+            case commands.RecordOutcomes():
+                self.outcomes.record_outcomes(command)
             case commands.OpenYear():
                 self.budgets.open_year(command.year)
             case commands.RecoverRecords():

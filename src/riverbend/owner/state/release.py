@@ -19,7 +19,13 @@ from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.outbox import OpenDebit
 from riverbend.privacy.accountant import compute_cap, compute_cost
-from riverbend.protocol.hub_calls import RESTORED_REASON, Answer, BudgetStatus, Outcome
+from riverbend.protocol.hub_calls import (
+    ANSWERED_REASON,
+    RESTORED_REASON,
+    Answer,
+    BudgetStatus,
+    Outcome,
+)
 from riverbend.protocol.ledger import HoldEntry, SettlementEntry, UnsentEntry
 
 # Results of hold_debit. Any other result is the reason for declining the run.
@@ -65,7 +71,7 @@ class ReleaseRule:
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why the run cannot be debited now, or None if it can."""
         if state := self._debits.find_state(run.run_id):
-            return HELD if state == "held" else "already_answered"
+            return HELD if state == "held" else ANSWERED_REASON
         request = self._governance.get_request_record(run.request_id, run.dataset)
         if request.block_position:
             return "revoked"

@@ -1,0 +1,50 @@
+# A hub that loses its log
+
+## Problem
+
+When every disk of the hub returned to a backup, the hub decided again. Hospital A had approved and then rejected, and B's
+approval had come too late. After the restore B reconnected first, and `rejected` became `integrated`. In the same way
+`integrated` became `rejected`, `withdrawn` became `integrated`, and a complete run became `failed` with its hospitals charged.
+No vouch was needed, because restored disks without witnesses are exactly what a power loss leaves.
+
+## Outcomes
+
+| Option | Verdict |
+|---|---|
+| Freeze every pending request after a restart without a witness | Each power loss would end them all. A request that the backup lacks can also be submitted again, with the same id. |
+| Replay the decisions in their original order | Only the lost log had the order between hospitals, and no hospital knew of a withdrawal. |
+| Hospitals send all outcomes after each restart | Up to 110,000 a year, each time. |
+| **An outcome is a reported ledger entry** | Chosen. A session already resumes after the hub's last receipt, so exactly the lost entries are sent, and a restored hospital recovers them too. |
+
+An outcome is shown only after a hospital has reported it. That adds a round trip and a commit on each side to a last
+approval, and nothing to a run. The epoch has to begin inside `apply`: a command that a replica proposes after it has noticed
+the epoch can be overtaken by a report. An epoch also forgets tentative outcomes, since a backup can hold an uncommitted
+withdrawal that its own history replaced.
+
+The first version recorded decisions while a request was in doubt, and only postponed the outcome. A power loss under load then
+showed a request as `withdrawn` with decisions that implied another outcome. Decisions are now deferred whole.
+
+## Runs
+
+Recovering results was rejected. A hospital keeps a settled debit's values but not its envelope, which is bound to a run
+document that the hub has lost, so it would have to seal a second one. Refusing is enough to keep the promise.
+
+## Lost verdicts
+
+Take a hospital that sent an envelope and heard nothing. In one history the hub accepted it and showed the result. In the other
+the report was lost, and the hub showed the exclusion. After a restore the hub's and that hospital's disks are equal in both.
+
+| Rule for such a debit | Breaks |
+|---|---|
+| Charge it, as 0.1 did | "Owners that miss the deadline are not charged" |
+| Void it against the escrow allowance | "Each released partial has exactly one debit" |
+| Show a result only after its hospitals have settled | A round trip in every run, and a paused hospital stalls it |
+| **Let other hospitals commit the exclusion, and charge only without one** | Chosen. It costs only runs that reach their deadline. |
+
+A run must also end when no other hospital answers, so it closes after 0.25 s without a witness. That exclusion can still turn
+into a charge, which is the safe direction.
+
+## Checks
+
+`tests/simulation/hub_loss_campaign.py` restores the hub from a backup of all disks or of one, in a third of the seeds together
+with hospitals. Its checker ignores the hub's log, and compares what clients were shown with later replies and with the ledgers.

@@ -1,0 +1,1 @@
+"""Partials, receipts and archives, which are stored outside the log."""

@@ -1,0 +1,30 @@
+"""The calls between the blob stores of the hub's machines."""
+
+from riverbend.hub.blobs.format import Extent
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Count
+
+
+class WriteBlob(Call[Count], frozen=True):
+    """Store a blob durably. The reply is the store's incarnation from before the write."""
+
+    blob_id: Count
+    content: bytes
+
+
+class ReadBlob(Call[bytes | None], frozen=True):
+    """Fetch a whole blob. The reply is None if the store lacks it."""
+
+    blob_id: Count
+
+
+class ReadItems(Call[list[bytes | None]], frozen=True):
+    """Fetch the content of each item that the store has intact."""
+
+    extents: list[Extent]
+
+
+class ListMissingBlobs(Call[list[Count]], frozen=True):
+    """Return those of blob_ids that the store lacks."""
+
+    blob_ids: list[Count]

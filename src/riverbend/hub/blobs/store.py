@@ -1,0 +1,273 @@
+"""Writes each blob to a quorum of the hub's machines, and reads items from whichever has them.
+
+A blob is sent to as many machines as the hub has voters: this one and its successors by name. It
+may be referenced once a majority of that number have synced it, so it survives the loss of as many
+disks as the log does.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import zlib
+from collections.abc import Callable, Sequence
+
+from riverbend.hub.batching import Batcher
+from riverbend.hub.blobs import calls
+from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.format import BlobBuilder, Extent, Item
+from riverbend.hub.messages import StoreMap
+from riverbend.hub.state.commands import StoredBlob
+from riverbend.node.service import Service
+from riverbend.protocol.calls import Call, Reply
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.transport.endpoint import Endpoint, discard_outcome
+from riverbend.transport.identity import Credentials, Identity
+
+_CALL_TIMEOUT_SECONDS = 15.0
+# A machine that has left its calls unanswered for this long is used only if no other will do.
+_SUSPICION_SECONDS = 0.3
+_PROBE_INTERVAL_SECONDS = 0.1
+_READ_HEDGE_SECONDS = 0.1
+_READ_PERIOD_SECONDS = 0.003
+# The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
+_ORIGIN_MASK = 0xFF
+
+
+def _hash_name(name: str) -> int:
+    return zlib.crc32(name.encode()) & _ORIGIN_MASK
+
+
+class PeerStore:
+    """Another machine's store."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self._loop = asyncio.get_running_loop()
+        # The start of the first call since the last reply.
+        self._unanswered_time: float | None = None
+        self._probe: asyncio.Task[None] | None = None
+
+    async def call(self, call: Call[Reply]) -> Reply:
+        """Make one attempt at call. Every failure raises UnavailableError."""
+        if self._unanswered_time is None:
+            self._unanswered_time = self._loop.time()
+        try:
+            reply = await self.endpoint.call(call, _CALL_TIMEOUT_SECONDS)
+        except RiverbendError as error:
+            self._unanswered_time = self._loop.time() - _SUSPICION_SECONDS
+            raise UnavailableError(str(error)) from None
+        self._unanswered_time = None
+        return reply
+
+    def check_suspicion(self) -> bool:
+        """Return whether the store has failed or is silent, and if so probe it."""
+        if self._unanswered_time is None:
+            return False
+        if self._loop.time() - self._unanswered_time < _SUSPICION_SECONDS:
+            return False
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._send_probe())
+        return True
+
+    async def _send_probe(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self.call(calls.ReadItems([]))
+        await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+
+
+class BlobStore:
+    """One process's access to this machine's store and to its peers."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        files: BlobFiles,
+        on_disk_failure: Callable[[OSError], None],
+    ) -> None:
+        self.files = files
+        self.peers: dict[str, PeerStore] = {}
+        self._on_disk_failure = on_disk_failure
+        self._config = config
+        self._credentials = credentials
+        self._map = StoreMap({}, 1, 0)
+        self._readers: dict[int, Batcher[list[Extent], list[bytes]]] = {}
+        self._writes: set[asyncio.Task[int]] = set()
+
+    def set_map(self, store_map: StoreMap) -> None:
+        """Adopt the hub's current machines, and this store's incarnation."""
+        self._map = store_map
+        for name, peer in list(self.peers.items()):
+            if store_map.addresses.get(name) != peer.endpoint.address:
+                self.peers.pop(name).endpoint.close()
+        for name, address in store_map.addresses.items():
+            if name != self._config.name and name not in self.peers:
+                endpoint = Endpoint(address, self._credentials, HUB_GROUP, self._config.peer_proxy)
+                # The first write would otherwise wait for a handshake.
+                endpoint.start_dial()
+                self.peers[name] = PeerStore(endpoint)
+
+    def register_calls(self, service: Service) -> None:
+        """Serve this machine's store to its peers."""
+
+        async def write_blob(_caller: Identity, call: calls.WriteBlob) -> int:
+            return await self._write_copy(self._config.name, call)
+
+        async def read_blob(_caller: Identity, call: calls.ReadBlob) -> bytes | None:
+            return await asyncio.to_thread(self.files.read_blob, call.blob_id)
+
+        async def read_items(_caller: Identity, call: calls.ReadItems) -> list[bytes | None]:
+            return list(map(self.files.read_item, call.extents))
+
+        async def list_missing_blobs(_caller: Identity, call: calls.ListMissingBlobs) -> list[int]:
+            return sorted(set(call.blob_ids) - await asyncio.to_thread(self.files.list_blob_ids))
+
+        service.register(calls.WriteBlob, ["hub"], write_blob)
+        service.register(calls.ReadBlob, ["hub"], read_blob)
+        service.register(calls.ReadItems, ["hub"], read_items)
+        service.register(calls.ListMissingBlobs, ["hub"], list_missing_blobs)
+
+    def list_peer_names(self, blob_id: int) -> list[str]:
+        """Return the peers, starting with the responsive ones that most likely have blob_id."""
+        names = sorted(self._map.addresses)
+        origin = blob_id & _ORIGIN_MASK
+        start = next((index for index, name in enumerate(names) if _hash_name(name) == origin), 0)
+        ring = [name for name in names[start:] + names[:start] if name in self.peers]
+        return sorted(ring, key=lambda name: self.peers[name].check_suspicion())
+
+    def create_builder(self) -> BlobBuilder:
+        """Return the builder of a blob with a new id."""
+        random_bits = int.from_bytes(os.urandom(8)) >> 2
+        return BlobBuilder(random_bits & ~_ORIGIN_MASK | _hash_name(self._config.name))
+
+    async def write_blob(self, builder: BlobBuilder) -> StoredBlob:
+        """Return once a quorum has synced the blob. The other writes continue."""
+        call = calls.WriteBlob(builder.blob_id, builder.build_content())
+        quorum_count = self._map.voter_count // 2 + 1
+        candidates = [self._config.name, *self.list_peer_names(call.blob_id)]
+        store_names = candidates[: self._map.voter_count]
+        writes: dict[asyncio.Task[int], str] = {}
+
+        def start_write(name: str) -> None:
+            candidates.remove(name)
+            write = asyncio.create_task(self._write_copy(name, call))
+            write.add_done_callback(self._finish_write)
+            self._writes.add(write)
+            writes[write] = name
+
+        for name in store_names:
+            if name not in self.peers or not self.peers[name].check_suspicion():
+                start_write(name)
+        incarnations: dict[str, int] = {}
+        cause: object = "too few stores are known"
+        while len(incarnations) < quorum_count:
+            while len(incarnations) + len(writes) < quorum_count:
+                if not candidates:
+                    raise UnavailableError(f"no {quorum_count} blob stores accept a write: {cause}")
+                start_write(candidates[0])
+            timeout_seconds = _SUSPICION_SECONDS if candidates else None
+            done, _ = await asyncio.wait(
+                writes, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                start_write(candidates[0])
+            for write in done:
+                name = writes.pop(write)
+                if write.exception():
+                    cause = write.exception()
+                else:
+                    incarnations[name] = write.result()
+        store_names = sorted({*store_names, *incarnations})
+        return StoredBlob(call.blob_id, len(call.content), store_names, incarnations, quorum_count)
+
+    def _finish_write(self, write: "asyncio.Task[int]") -> None:
+        self._writes.discard(write)
+        discard_outcome(write)
+
+    async def _write_copy(self, name: str, call: calls.WriteBlob) -> int:
+        if name != self._config.name:
+            if name not in self.peers:
+                raise UnavailableError(f"{name} has left the hub")
+            return await self.peers[name].call(call)
+        # A collection that lists this file commits a later incarnation before it deletes it.
+        incarnation = self._map.incarnation
+        if not incarnation:
+            raise UnavailableError(f"the blob store of {name} is not open yet")
+        try:
+            await asyncio.to_thread(self.files.write_blob, call.blob_id, call.content)
+        except OSError as error:
+            self._on_disk_failure(error)
+            raise UnavailableError(f"{name} cannot write a blob: {error}") from None
+        return incarnation
+
+    async def read_items(self, items: Sequence[Item | None]) -> list[bytes | None]:
+        """Return the content of each item that is not None, or raise UnavailableError."""
+        contents: list[bytes | None] = []
+        remote_extents: dict[int, dict[int, Extent]] = {}
+        for index, item in enumerate(items):
+            if not isinstance(item, Extent):
+                contents.append(item)
+                continue
+            contents.append(content := self.files.read_item(item))
+            if content is None:
+                remote_extents.setdefault(item.blob_id & _ORIGIN_MASK, {})[index] = item
+        reads = [
+            (extents, self._get_reader(origin).submit_input(list(extents.values())))
+            for origin, extents in remote_extents.items()
+        ]
+        for extents, read in reads:
+            for index, content in zip(extents, await read, strict=True):
+                contents[index] = content
+        return contents
+
+    async def read_contents(self, items: Sequence[Item]) -> list[bytes]:
+        """Return the content of each item, or raise UnavailableError."""
+        return [content or b"" for content in await self.read_items(items)]
+
+    def _get_reader(self, origin: int) -> Batcher[list[Extent], list[bytes]]:
+        if origin not in self._readers:
+            read_batch = functools.partial(self._read_batch, origin)
+            self._readers[origin] = Batcher(read_batch, _READ_PERIOD_SECONDS)
+        return self._readers[origin]
+
+    async def _read_batch(
+        self, origin: int, batch: list[list[Extent]]
+    ) -> list[list[bytes] | RiverbendError]:
+        contents = await self._fetch_items(origin, [item for extents in batch for item in extents])
+        return [
+            [contents[extent] for extent in extents]
+            if all(extent in contents for extent in extents)
+            else UnavailableError("no reachable hub machine has a blob that the reply needs")
+            for extents in batch
+        ]
+
+    async def _fetch_items(self, origin: int, missing: list[Extent]) -> dict[Extent, bytes]:
+        """Ask one peer after another, without waiting long for any."""
+        names = self.list_peer_names(origin)
+        contents: dict[Extent, bytes] = {}
+        attempts: dict[asyncio.Task[list[bytes | None]], list[Extent]] = {}
+        try:
+            while missing and (names or attempts):
+                if names and (peer := self.peers.get(names.pop(0))):
+                    attempts[asyncio.create_task(peer.call(calls.ReadItems(missing)))] = missing
+                if not attempts:
+                    continue
+                done, _ = await asyncio.wait(
+                    attempts,
+                    timeout=_READ_HEDGE_SECONDS * 4 ** (len(attempts) - 1) if names else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for attempt in done:
+                    extents = attempts.pop(attempt)
+                    replies = [] if attempt.exception() else attempt.result()
+                    for extent, content in zip(extents, replies, strict=False):
+                        if content is not None:
+                            contents[extent] = content
+                missing = [extent for extent in missing if extent not in contents]
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+                attempt.add_done_callback(discard_outcome)
+        return contents

@@ -1,0 +1,82 @@
+"""The children of a hub replica: its gateways, and the process that maintains its blob store."""
+
+import asyncio
+import gc
+import os
+import socket
+
+from riverbend.hub import messages
+from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.maintenance import StoreMaintenance, check_removal
+from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.server import Gateway
+from riverbend.hub.link import ReplicaLink
+from riverbend.node.children import run_template
+from riverbend.node.service import Service
+from riverbend.system.configuration import NodeConfig
+from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import listen
+
+
+class HubChild:
+    """A gateway if it is given a listener, and otherwise the maintenance process."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        node: Connection,
+        listeners: list[socket.socket],
+    ) -> None:
+        self._credentials = credentials
+        self._link = link = ReplicaLink(node, credentials)
+        files = BlobFiles(config.blob_directory)
+        store = BlobStore(config, credentials, files, link.report_disk_failure)
+        link.handlers[messages.StoreMap].append(store.set_map)
+        self._service = Service(credentials)
+        self._service.register(
+            messages.CheckRemoval, ["hub"], lambda _, call: check_removal(link, store, call)
+        )
+        node.on_message = self._handle_node_message
+        self._has_settings = asyncio.Event()
+        link.handlers[messages.StoreMap].append(lambda _: self._has_settings.set())
+        self.task = asyncio.create_task(self._serve(store, listeners))
+
+    async def _serve(self, store: BlobStore, listeners: list[socket.socket]) -> None:
+        await self._has_settings.wait()
+        if listeners:
+            gateway = Gateway(self._credentials, self._link, store)
+            self._server = await listen(listeners[0], self._credentials, gateway.accept_connection)
+        else:
+            await StoreMaintenance(self._link, store).run_passes()
+
+    def _handle_node_message(self, node: Connection, call_id: int, body: bytes) -> None:
+        if call_id:
+            self._service.dispatch(self._credentials.identity, node, call_id, body)
+        else:
+            self._link.handle_message(body)
+
+
+def _exit_on_failure(task: "asyncio.Task[None]") -> None:
+    if not task.cancelled() and task.exception():
+        task.print_stack()
+        os._exit(1)
+
+
+def _start_child(
+    config: NodeConfig, credentials: Credentials, node: Connection, sockets: list[socket.socket]
+) -> HubChild:
+    gc.set_threshold(20_000)
+    child = HubChild(config, credentials, node, sockets)
+    child.task.add_done_callback(_exit_on_failure)
+    return child
+
+
+def main() -> None:
+    """Run the template."""
+    run_template(_start_child)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,170 @@
+"""Answers the owners' pulls from the feed."""
+
+import asyncio
+import itertools
+import time
+from dataclasses import dataclass, field
+from typing import cast
+
+import msgspec
+
+from riverbend.hub import messages
+from riverbend.hub.link import ReplicaLink
+from riverbend.node.waiters import Waiters
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import Signed, decode_union
+from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.transport.identity import Credentials, Identity
+
+_MAX_RUNS_PER_PULL = 512
+# A stream that has had no pull for this long is dropped: its owner uses another gateway.
+_IDLE_STREAM_SECONDS = 3.0
+_OPENED_RUNS = list[messages.OpenedRun]
+
+
+@dataclass(slots=True)
+class _Stream:
+    """A copy of one owner's inbox, from its acknowledged cursor onward."""
+
+    session: int = 0
+    # By sequence, in order. It may include runs that have ended, whose expiry has then passed.
+    runs: dict[int, messages.OpenedRun] = field(default_factory=dict)
+    notices: list[tuple[int, OutcomeEntry]] = field(default_factory=list)
+    acknowledged_sequence: int = 0
+    sent_sequence: int = 0
+    # True if the inbox must be read from the replica again.
+    is_stale: bool = True
+    is_synced: bool = False
+    pull_count: int = 0
+    last_pull_time: float = 0.0
+    # Only the oldest outstanding pull waits for runs.
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class PullStreams:
+    """One stream for each owner that pulls from this gateway."""
+
+    def __init__(self, link: ReplicaLink, credentials: Credentials) -> None:
+        self._link = link
+        self._credentials = credentials
+        self._loop = asyncio.get_running_loop()
+        self._streams: dict[str, _Stream] = {}
+        self._waiters = Waiters()
+        self._preferred_address = ""
+        link.handlers[messages.Feed].append(self._handle_feed)
+
+    def _handle_feed(self, feed: messages.Feed) -> None:
+        self._preferred_address = feed.owner_address
+        streams = self._streams
+        if not streams:
+            return
+        owners = set(streams)
+        changed_owners = owners.intersection(owners if feed.is_reset else feed.changed_owners)
+        for owner in changed_owners:
+            streams[owner].is_stale = True
+        for run in decode_union(feed.opened_runs, _OPENED_RUNS):
+            for owner in owners.intersection(run.pending_owners):
+                streams[owner].runs[run.sequence] = run
+                changed_owners.add(owner)
+        idle_time = self._loop.time() - _IDLE_STREAM_SECONDS
+        for owner in sorted(changed_owners):
+            if streams[owner].pull_count:
+                self._waiters.notify_key(owner)
+            elif streams[owner].last_pull_time < idle_time:
+                del streams[owner]
+
+    async def pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
+        """Answer PullWork."""
+        owner, started_at = caller.group, self._loop.time()
+        if owner not in self._streams:
+            self._streams[owner] = _Stream()
+        stream = self._streams[owner]
+        stream.pull_count += 1
+        stream.last_pull_time = started_at
+        # Idle pulls expire at the same instants, so they share a wake-up and a barrier.
+        expiry_time = started_at + call.wait_seconds - started_at % call.wait_seconds
+        try:
+            async with stream.lock:
+                await self._update_stream(owner, stream, call)
+                while not _has_work(stream):
+                    timeout_seconds = expiry_time - self._loop.time()
+                    is_notified = stream.is_stale and timeout_seconds > 0
+                    is_notified = is_notified or await self._waiters.wait_for_key(
+                        owner, timeout_seconds
+                    )
+                    if not is_notified:
+                        # The barrier makes an owner leave a replica that is cut off.
+                        await self._link.pass_barrier()
+                    await self._update_stream(owner, stream, call)
+                    if not is_notified:
+                        break
+                await self._link.check_caller(caller)
+                await self._update_stream(owner, stream, call)
+                return self._build_work(stream, call, started_at)
+        finally:
+            stream.pull_count -= 1
+
+    async def _update_stream(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
+        if stream.is_stale or stream.session != call.session:
+            await self._read_inbox(owner, stream, call)
+        if call.run_sequence > stream.acknowledged_sequence:
+            stream.acknowledged_sequence = call.run_sequence
+        for sequence in list(itertools.takewhile(stream.acknowledged_sequence.__ge__, stream.runs)):
+            del stream.runs[sequence]
+        sent_sequence = stream.sent_sequence if call.is_pipelined else 0
+        stream.sent_sequence = max(sent_sequence, stream.acknowledged_sequence)
+        if stream.notices:
+            stream.notices = [item for item in stream.notices if item[0] > call.outcome_sequence]
+
+    async def _read_inbox(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
+        is_continued = stream.session == call.session
+        run_sequence = max(call.run_sequence, stream.acknowledged_sequence if is_continued else 0)
+        stream.is_stale, stream.runs = False, {}
+        try:
+            inbox = await self._link.call(
+                messages.ReadInbox(owner, call.session, run_sequence, call.outcome_sequence)
+            )
+        except BaseException:
+            stream.is_stale = True
+            raise
+        if not is_continued:
+            stream.session = call.session
+            stream.acknowledged_sequence = stream.sent_sequence = run_sequence
+        # The feed has added runs during the call, some of them after its reply.
+        runs = {run.sequence: run for run in inbox.runs or ()} | stream.runs
+        stream.runs = {sequence: runs[sequence] for sequence in sorted(runs)}
+        stream.notices, stream.is_synced = inbox.notices, inbox.runs is not None
+        stream.is_stale |= inbox.has_more_notices
+
+    def _build_work(
+        self, stream: _Stream, call: hub_calls.PullWork, started_at: float
+    ) -> hub_calls.Work:
+        now, previous_sequence = self._loop.time(), stream.sent_sequence
+        unsent_runs = (run for run in stream.runs.values() if run.sequence > previous_sequence)
+        runs = [
+            hub_calls.OpenRun(
+                run.sequence, run.expiry_time - now, cast(Signed, msgspec.Raw(run.signed))
+            )
+            for run in itertools.islice(unsent_runs, _MAX_RUNS_PER_PULL if stream.is_synced else 0)
+        ]
+        if runs:
+            stream.sent_sequence = runs[-1].sequence
+        revocations = self._credentials.revocations
+        is_newer = revocations.number > call.revocation_number
+        return hub_calls.Work(
+            runs=runs,
+            outcomes=[entry for _, entry in stream.notices],
+            last_outcome_sequence=stream.notices[-1][0]
+            if stream.notices
+            else call.outcome_sequence,
+            waited_seconds=now - started_at,
+            clock=time.time(),
+            revocation_list=revocations.encoded if is_newer else None,
+            preferred_address=self._preferred_address,
+            previous_sequence=previous_sequence,
+        )
+
+
+def _has_work(stream: _Stream) -> bool:
+    has_runs = stream.is_synced and next(reversed(stream.runs), 0) > stream.sent_sequence
+    return has_runs or bool(stream.notices)

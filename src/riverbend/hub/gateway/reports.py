@@ -1,0 +1,98 @@
+"""Stores the owners' partials and receipts in blobs, and commits the rest of their reports."""
+
+import asyncio
+import itertools
+
+from msgspec.structs import replace
+
+from riverbend.hub import messages
+from riverbend.hub.batching import Batcher
+from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
+from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.link import ReplicaLink, decode_errors
+from riverbend.hub.state.commands import LoggedReport, ReportGroup
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.system.errors import RiverbendError
+from riverbend.transport.identity import Identity
+
+_BLOB_PERIOD_SECONDS = 0.01
+_MAX_CONCURRENT_BLOB_COUNT = 3
+_MAX_RECEIPTS_PER_PAGE = 1000
+_RECEIPT_PAGE_BYTES = 4 * 2**20
+
+
+def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedReport:
+    partials: list[Item | None] = [
+        builder.add_item(answer.partial) if answer.partial else None for answer in report.answers
+    ]
+    receipt: Item | None = None
+    if report.receipt:
+        # The receipt of a decision or a policy is too small to be worth a blob.
+        content = encode(report.receipt)
+        receipt = builder.add_item(content) if any(partials) else content
+    answers = [replace(answer, partial=b"") for answer in report.answers]
+    return LoggedReport(owner, replace(report, receipt=None, answers=answers), receipt, partials)
+
+
+class ReportApi:
+    """The caller's certificate names the hospital, so no owner can speak for another."""
+
+    def __init__(self, link: ReplicaLink, store: BlobStore) -> None:
+        self._link = link
+        self._store = store
+        self._reports: Batcher[tuple[str, Report], list[Outcome]] = Batcher(
+            self._commit_reports, _BLOB_PERIOD_SECONDS, _MAX_CONCURRENT_BLOB_COUNT
+        )
+        # Blobs are written concurrently, but their reports reach the replica in order.
+        self._order_lock = asyncio.Lock()
+
+    async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
+        """Answer Report."""
+        return await self._reports.submit_input((caller.group, call))
+
+    async def _commit_reports(
+        self, batch: list[tuple[str, Report]]
+    ) -> list[list[Outcome] | RiverbendError]:
+        builder = self._store.create_builder()
+        reports = [_split_report(builder, owner, report) for owner, report in batch]
+        write = asyncio.create_task(self._store.write_blob(builder)) if builder.item_count else None
+        async with self._order_lock:
+            blob = await write if write else None
+            call = messages.CommitReports(encode(ReportGroup(blob, reports)))
+            reply = self._link.send_call(call)
+        return decode_errors(call.decode_reply(await reply))
+
+    async def open_session(
+        self, caller: Identity, call: hub_calls.OpenSession
+    ) -> hub_calls.Session:
+        """Answer OpenSession."""
+        session = await self._link.call(messages.CommitSession(caller.group, call.nonce))
+        for sequence, receipt in await self._read_receipts(caller.group, 2**62, 1):
+            return replace(session, receipt=receipt, receipt_sequence=sequence)
+        return session
+
+    async def list_receipts(
+        self, caller: Identity, call: hub_calls.ListReceipts
+    ) -> list[tuple[int, Signed]]:
+        """Answer ListReceipts."""
+        await self._link.pass_barrier()
+        return await self._read_receipts(caller.group, call.last_sequence, _MAX_RECEIPTS_PER_PAGE)
+
+    async def _read_receipts(
+        self, owner: str, last_sequence: int, limit: int
+    ) -> list[tuple[int, Signed]]:
+        """An unreachable blob raises. An empty page would tell the owner that it has no debits."""
+        listing = await self._link.call(messages.FindReceipts(owner, last_sequence, limit))
+        if listing.page is not None:
+            (content,) = await self._store.read_contents([listing.page])
+            page = decode_union(content, list[tuple[int, Signed]])
+            return [item for item in page if item[0] <= last_sequence][:limit]
+        offsets = itertools.accumulate(
+            (get_item_length(item) for _, item in listing.recent), initial=0
+        )
+        count = sum(offset <= _RECEIPT_PAGE_BYTES for offset in offsets)
+        items = dict(listing.recent[:count])
+        contents = await self._store.read_contents(list(items.values()))
+        return [(key, decode(item, Signed)) for key, item in zip(items, contents, strict=True)]

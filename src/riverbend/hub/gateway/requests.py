@@ -1,0 +1,82 @@
+"""A gateway's copy of what can no longer change in a request: its document, and `integrated`."""
+
+import asyncio
+from dataclasses import dataclass
+
+import msgspec
+
+from riverbend.hub.link import ReplicaLink
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RequestDocument, RunLimits
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.transport.identity import Identity
+
+MAX_CACHED_BYTES = 8 * 2**20
+
+
+@dataclass(slots=True)
+class CachedRequest:
+    """encoded is the reply to GetRequestDocument."""
+
+    encoded: bytes
+    limits: RunLimits
+    researchers: frozenset[str]
+    is_integrated: bool = False
+
+
+class RequestCache:
+    """The oldest documents are dropped past MAX_CACHED_BYTES."""
+
+    def __init__(self, link: ReplicaLink) -> None:
+        self._link = link
+        self._requests: dict[str, CachedRequest] = {}
+        self._fetches: dict[str, asyncio.Future[bytes]] = {}
+        self._byte_count = 0
+
+    def _find_request(self, caller: Identity, request_id: str) -> CachedRequest | None:
+        request = self._requests.get(request_id)
+        is_allowed = request and caller.role == "researcher" and caller.name in request.researchers
+        return request if is_allowed else None
+
+    async def load_request(self, caller: Identity, request_id: str) -> CachedRequest:
+        """Return a request that caller may see. The replica decides for all but its researchers."""
+        if fetch := self._fetches.get(request_id):
+            await asyncio.wait([fetch])
+        if request := self._find_request(caller, request_id):
+            return request
+        fetch = self._link.send_call(hub_calls.GetRequestDocument(request_id), caller)
+        self._fetches[request_id] = fetch
+        try:
+            encoded = await fetch
+        finally:
+            self._fetches.pop(request_id, None)
+        if request := self._requests.get(request_id):
+            return request
+        document = decode(decode(encoded, Signed).payload, RequestDocument)
+        researchers = frozenset((document.author, *document.draft.collaborators))
+        request = CachedRequest(encoded, RunLimits(document), researchers)
+        self._requests[request_id] = request
+        self._byte_count += len(encoded)
+        while self._byte_count > MAX_CACHED_BYTES:
+            self._byte_count -= len(self._requests.pop(next(iter(self._requests))).encoded)
+        return request
+
+    async def get_document(
+        self, caller: Identity, call: hub_calls.GetRequestDocument
+    ) -> msgspec.Raw:
+        """Answer GetRequestDocument."""
+        await self._link.check_caller(caller)
+        return msgspec.Raw((await self.load_request(caller, call.request_id)).encoded)
+
+    async def get_state(
+        self, caller: Identity, call: hub_calls.GetRequestState
+    ) -> hub_calls.RequestState:
+        """Answer GetRequestState."""
+        request = self._find_request(caller, call.request_id)
+        if request and request.is_integrated:
+            await self._link.check_caller(caller)
+            return "integrated"
+        state = await self._link.call(call, caller)
+        if state == "integrated" and (request := self._requests.get(call.request_id)):
+            request.is_integrated = True
+        return state

@@ -1,0 +1,158 @@
+"""A researcher's submissions and reads of runs."""
+
+import asyncio
+import collections
+from collections.abc import Callable
+from typing import cast
+
+import msgspec
+
+from riverbend.hub import messages
+from riverbend.hub.batching import Batcher
+from riverbend.hub.blobs.format import get_item_length
+from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.requests import RequestCache
+from riverbend.hub.link import ReplicaLink, decode_errors
+from riverbend.hub.messages import FoundRun
+from riverbend.hub.state.commands import Admission
+from riverbend.hub.state.run import LOST_STATE, Run, build_loss_error
+from riverbend.node.service import LargeReply
+from riverbend.node.waiters import Waiters
+from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.transport.identity import Identity
+
+_BATCH_PERIOD_SECONDS = 0.005
+_REASSESSMENT_SECONDS = 0.1
+# The time before admission counts toward a deadline, up to this share. Owners get the rest.
+_MAX_WAITED_SHARE = 0.1
+_MAX_FINAL_RUN_COUNT = 1024
+
+
+class RunApi:
+    """The replica feeds this gateway the end of each run that it has submitted or read."""
+
+    def __init__(
+        self,
+        link: ReplicaLink,
+        store: BlobStore,
+        requests: RequestCache,
+        get_unix_milliseconds: Callable[[], int],
+    ) -> None:
+        self._link = link
+        self._store = store
+        self._requests = requests
+        self._get_unix_milliseconds = get_unix_milliseconds
+        self._loop = asyncio.get_running_loop()
+        self._admissions: Batcher[Admission, FoundRun | None] = Batcher(
+            self._admit_runs, _BATCH_PERIOD_SECONDS
+        )
+        self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, _BATCH_PERIOD_SECONDS)
+        # The researcher of each run whose end the feed will bring.
+        self._watched_runs: dict[str, str] = {}
+        self._final_runs: collections.OrderedDict[str, Run] = collections.OrderedDict()
+        self._waiters = Waiters()
+        self._preferred_address = ""
+        link.handlers[messages.Feed].append(self._handle_feed)
+
+    def _handle_feed(self, feed: messages.Feed) -> None:
+        self._preferred_address = feed.researcher_address
+        if feed.is_reset:
+            for run_id in self._watched_runs:
+                self._waiters.notify_key(run_id)
+            self._watched_runs.clear()
+            self._final_runs.clear()
+        while len(self._final_runs) > _MAX_FINAL_RUN_COUNT:
+            self._final_runs.popitem(last=False)
+        for run in feed.final_runs:
+            self._final_runs[run.id] = run
+            self._watched_runs.pop(run.id, None)
+            self._waiters.notify_key(run.id)
+
+    async def _admit_runs(self, batch: list[Admission]) -> list[FoundRun | RiverbendError | None]:
+        return decode_errors(await self._link.call(messages.AdmitRuns(batch)))
+
+    async def _find_runs(self, run_ids: list[str]) -> list[FoundRun | RiverbendError]:
+        return decode_errors(await self._link.call(messages.FindRuns(run_ids)))
+
+    async def submit_run(self, caller: Identity, call: hub_calls.SubmitRun) -> LargeReply:
+        """Answer SubmitRun, whose signature has been verified."""
+        started_at = self._loop.time() - call.waited_milliseconds / 1000
+        document = decode(call.run.payload, RunDocument)
+        await self._link.check_caller(caller)
+        (await self._requests.load_request(caller, document.request_id)).limits.check_run(document)
+        while True:
+            waited_milliseconds = min(
+                (self._loop.time() - started_at) * 1000,
+                document.deadline_milliseconds * _MAX_WAITED_SHARE,
+            )
+            admission = Admission.from_document(
+                call.run, document, self._get_unix_milliseconds(), int(waited_milliseconds)
+            )
+            if found := await self._admissions.submit_input(admission):
+                run = await self._load_run(caller, admission.run_id, found)
+                return self._prepare_status(run, self._preferred_address)
+            await asyncio.sleep(_REASSESSMENT_SECONDS)
+
+    async def get_status(self, caller: Identity, call: hub_calls.GetRunStatus) -> LargeReply:
+        """Answer GetRunStatus. Only a final run is served without the replica."""
+        run_id = call.run_id
+        if not call.wait or self._watched_runs.get(run_id) != caller.name:
+            run = await self._read_run(caller, run_id)
+            if run.is_final or not call.wait:
+                return self._prepare_status(run)
+        if run_id in self._watched_runs:
+            await self._waiters.wait_for_key(run_id, call.wait_seconds)
+        return self._prepare_status(await self._read_run(caller, run_id))
+
+    async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
+        """Answer ListRuns."""
+        rows = await self._link.call(messages.FindOwnRuns(caller.name, call))
+        await self._link.check_caller(caller)
+        records = await self._store.read_contents([record for _, record in rows])
+        return [
+            hub_calls.RunRow(
+                run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
+            )
+            for (title, _), record in zip(rows, records, strict=True)
+            for run in [decode(record, Run)]
+            if run.state != LOST_STATE
+        ]
+
+    async def _read_run(self, caller: Identity, run_id: str) -> Run:
+        run = self._final_runs.pop(run_id, None)
+        if run and run.researcher == caller.name:
+            await self._link.check_caller(caller)
+            return run
+        found = await self._reads.submit_input(run_id)
+        await self._link.check_caller(caller)
+        return await self._load_run(caller, run_id, found)
+
+    async def _load_run(self, caller: Identity, run_id: str, found: FoundRun) -> Run:
+        if found.researcher != caller.name:
+            raise PermissionDeniedError(f"run {run_id} belongs to another researcher")
+        run = found.run
+        if run is None:
+            assert found.archived_record
+            run = decode((await self._store.read_contents([found.archived_record]))[0], Run)
+        if run.is_final or run_id in self._final_runs:
+            self._watched_runs.pop(run_id, None)
+        else:
+            self._watched_runs[run_id] = run.researcher
+        return run
+
+    def _prepare_status(self, run: Run, preferred_address: str = "") -> LargeReply:
+        if (state := run.state) == LOST_STATE:
+            raise build_loss_error(run.id)
+        items = [] if state == "running" else run.partials
+
+        async def build_status() -> hub_calls.RunStatus:
+            signed = cast(Signed, msgspec.Raw(run.signed))
+            partials = await self._store.read_items(items)
+            return hub_calls.RunStatus(
+                state, signed, run.admitted_at, run.answers, partials, preferred_address
+            )
+
+        return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)

@@ -1,0 +1,129 @@
+"""A gateway terminates TLS, checks signatures, and serves the calls that make up a run.
+
+It keeps no durable state. Other calls go on to the replica.
+"""
+
+import asyncio
+import functools
+import operator
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from riverbend.hub import messages
+from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.pulls import PullStreams
+from riverbend.hub.gateway.reports import ReportApi
+from riverbend.hub.gateway.requests import RequestCache
+from riverbend.hub.gateway.runs import RunApi
+from riverbend.hub.link import ReplicaLink
+from riverbend.model.release import validate_release
+from riverbend.model.request_file import validate_draft
+from riverbend.model.statistic import check_count
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.service import Service, limit_connection
+from riverbend.protocol import calls, hub_calls
+from riverbend.protocol.documents import MAX_RUN_BYTES, RequestDocument, RunDocument
+from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
+from riverbend.transport.rpc import Connection
+
+_PUBLIC_CALL_TYPES = [
+    call_type
+    for call_type in calls.Call.__subclasses__()
+    if call_type.__module__ in (calls.__name__, hub_calls.__name__)
+]
+_PUBLIC_CALL = functools.reduce(operator.or_, _PUBLIC_CALL_TYPES)
+# With the replica's own interval, this stays below the shortest hedge delay of any caller.
+_NOTICE_INTERVAL_SECONDS = 0.35
+
+
+@dataclass(slots=True)
+class _OutstandingCall:
+    connection: Connection
+    # From this time on, the caller is told that the replica is making progress.
+    notice_time: float
+
+
+class Gateway:
+    """The calls of the connections that one process has accepted."""
+
+    def __init__(self, credentials: Credentials, link: ReplicaLink, store: BlobStore) -> None:
+        self._link = link
+        self._loop = asyncio.get_running_loop()
+        self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
+        link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
+        requests = RequestCache(link)
+        runs = RunApi(link, store, requests, get_unix_milliseconds)
+        reports = ReportApi(link, store)
+        self._service = Service(credentials)
+        register = self._service.register
+        for call_type in _PUBLIC_CALL_TYPES:
+            register(call_type, ROLES, self._forward_call)
+        register(hub_calls.GetRequestDocument, ROLES, requests.get_document)
+        register(hub_calls.GetRequestState, ROLES, requests.get_state)
+        register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
+        register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
+        register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
+        register(hub_calls.PullWork, ["owner"], PullStreams(link, credentials).pull_work)
+        register(hub_calls.Report, ["owner"], reports.apply_report)
+        register(hub_calls.OpenSession, ["owner"], reports.open_session)
+        register(hub_calls.ListReceipts, ["owner"], reports.list_receipts)
+        store.register_calls(self._service)
+
+    def accept_connection(self, connection: Connection) -> None:
+        """Serve a connection whose peer has been authenticated."""
+        limit_connection(connection)
+        connection.on_message = self.handle_call
+
+    def handle_call(self, connection: Connection, call_id: int, body: bytes) -> None:
+        """Start answering one call."""
+        caller = connection.peer
+        call = decode_union(body, _PUBLIC_CALL) if caller.role == "researcher" else None
+        delay_seconds = _NOTICE_INTERVAL_SECONDS
+        if isinstance(call, hub_calls.SubmitRun):
+            _check_run(connection, call.run)
+        elif isinstance(call, hub_calls.SubmitRequest):
+            _check_request(connection, call.request)
+        elif isinstance(call, hub_calls.GetRunStatus) and call.wait:
+            delay_seconds = call.wait_seconds
+        task = self._service.dispatch(caller, connection, call_id, body)
+        self._calls[task] = _OutstandingCall(connection, self._loop.time() + delay_seconds)
+        task.add_done_callback(self._calls.pop)
+
+    async def _forward_call(self, caller: Identity, call: calls.Call[Any]) -> msgspec.Raw:
+        return msgspec.Raw(await self._link.send_call(call, caller))
+
+    def _send_progress_notices(self, _message: messages.AnnounceProgress) -> None:
+        now = self._loop.time()
+        connections: dict[Connection, None] = {}
+        for call in self._calls.values():
+            if call.notice_time <= now:
+                call.notice_time = now + _NOTICE_INTERVAL_SECONDS
+                connections[call.connection] = None
+        for connection in connections:
+            connection.send_progress_notice()
+
+
+def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:
+    """The handshake has verified the caller's certificate, so no certificate cache is needed."""
+    caller = connection.peer
+    if signed.certificate != connection.peer_certificate or name != caller.name:
+        raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
+    check_signature(kind, signed, caller)
+
+
+def _check_run(connection: Connection, run: Signed) -> None:
+    check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
+    _check_signer(connection, "run", run, decode(run.payload, RunDocument).researcher)
+
+
+def _check_request(connection: Connection, request: Signed) -> None:
+    document = decode(request.payload, RequestDocument)
+    _check_signer(connection, "request", request, document.author)
+    validate_draft(document.draft)
+    validate_release(document.release)
+    if encode(document) != request.payload:
+        raise InvalidRequestError("the request is not in canonical encoding")

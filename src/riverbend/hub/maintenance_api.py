@@ -1,0 +1,98 @@
+"""The calls that a replica's maintenance process makes to it."""
+
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from riverbend.consensus.replica import Replica
+from riverbend.hub import messages
+from riverbend.hub.blobs.format import get_item_length
+from riverbend.hub.proposals import BatchProposer
+from riverbend.hub.state import commands
+from riverbend.hub.state.machine import HubState
+from riverbend.node.service import Service
+from riverbend.node.store import Command
+from riverbend.transport.identity import Identity
+
+_logger = logging.getLogger(__name__)
+# An archive takes no further run, and no further receipt, once it has this many bytes of them.
+_ARCHIVE_PART_BYTES = 8 * 2**20
+_RECEIPTS_PER_RUN = 4
+
+
+class MaintenanceApi:
+    """missing_count is the number of blobs that the store lacks, or None before its first pass."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        state: HubState,
+        proposer: BatchProposer,
+        commit_command: Callable[[Command], Awaitable[Any]],
+        archive_run_count: int,
+    ) -> None:
+        self.missing_count: int | None = None
+        self._replica = replica
+        self._state = state
+        self._proposer = proposer
+        self._commit_command = commit_command
+        self._run_count = archive_run_count
+
+    def register_calls(self, service: Service) -> None:
+        """Let service answer the maintenance process."""
+        register = service.register
+        register(messages.ListBlobs, ["hub"], self._list_blobs)
+        register(messages.FenceStore, ["hub"], lambda _, call: self._proposer.fence_store())
+        register(messages.ReportStoreHealth, ["hub"], self._record_health)
+        register(messages.ReportLostBlob, ["hub"], self._drop_blob)
+        register(messages.PlanArchive, ["hub"], self._plan_archive)
+        register(
+            messages.FinishArchive, ["hub"], lambda _, call: self._commit_command(call.command)
+        )
+
+    async def _list_blobs(self, _caller: Identity, _call: messages.ListBlobs) -> object:
+        # Every blob that counts an earlier incarnation of this store is then in the listing.
+        await self._proposer.open_store()
+        await self._replica.read_barrier()
+        name = self._proposer.session.name
+        is_voter = any(item.name == name and not item.is_learner for item in self._replica.members)
+        rows = self._state.blobs.list_blobs(name)
+        return messages.BlobListing(
+            sizes=[(blob_id, byte_count) for blob_id, byte_count, _ in rows],
+            expected_ids={blob_id for blob_id, _, is_assigned in rows if is_assigned or is_voter},
+            erasures=self._state.blobs.list_erasures(),
+            is_archive_due=self._is_archive_due(),
+        )
+
+    async def _record_health(self, _caller: Identity, call: messages.ReportStoreHealth) -> None:
+        self.missing_count = call.missing_count
+
+    async def _drop_blob(self, _caller: Identity, call: messages.ReportLostBlob) -> None:
+        if await self._commit_command(commands.DropBlob(call.blob_id)):
+            _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
+
+    def _is_archive_due(self) -> bool:
+        return self._replica.is_leader and (
+            self._state.runs.count_archivable_runs(self._run_count) >= self._run_count
+            or self._state.receipts.count_recent() >= self._run_count * _RECEIPTS_PER_RUN
+        )
+
+    async def _plan_archive(
+        self, _caller: Identity, _call: messages.PlanArchive
+    ) -> messages.ArchivePlan | None:
+        if not self._is_archive_due():
+            return None
+        plan = messages.ArchivePlan(self._proposer.session, self._state.blobs.generation, [], [])
+        byte_count = 0
+        for run in self._state.runs.iterate_archivable_runs(2 * self._run_count):
+            plan.runs.append(run)
+            byte_count += len(run.signed) + sum(map(get_item_length, run.partials))
+            if byte_count >= _ARCHIVE_PART_BYTES:
+                break
+        byte_count = 0
+        for receipt in self._state.receipts.list_oldest(2 * self._run_count * _RECEIPTS_PER_RUN):
+            plan.receipts.append(receipt)
+            byte_count += get_item_length(receipt[2])
+            if byte_count >= _ARCHIVE_PART_BYTES:
+                break
+        return plan

@@ -1,0 +1,225 @@
+"""The messages between a hub replica and its children.
+
+Each child has one ordered stream to the replica, which sends the Feed of a change before any reply
+that depends on that change. Times are on the machine's monotonic clock.
+"""
+
+import msgspec
+
+from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state.commands import Admission, CommitArchive, StoreSession
+from riverbend.hub.state.run import Run
+from riverbend.protocol.calls import Call
+from riverbend.protocol.hub_calls import ListRuns, Outcome, Session
+from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.transport.identity import Identity, RevocationList
+
+# A RiverbendError, as transport.rpc encodes it.
+EncodedError = bytes
+
+
+class ForwardedCall(msgspec.Struct, array_like=True):
+    """A call with its authenticated caller, or with None if it is the child's own."""
+
+    caller: Identity | None
+    body: bytes
+
+
+class _NodeMessage(msgspec.Struct, tag=True, array_like=True):
+    pass
+
+
+class ReloadCertificate(_NodeMessage):
+    """Read the certificate files again."""
+
+
+class SetRevocations(_NodeMessage):
+    """Refuse these certificates."""
+
+    revocations: RevocationList
+
+
+class StoreMap(_NodeMessage):
+    """The hub's machines."""
+
+    # The API address of each member, by name.
+    addresses: dict[str, str]
+    voter_count: int
+    # That of this machine's store, or 0 while it is not open.
+    incarnation: int
+
+
+class OpenedRun(msgspec.Struct, array_like=True, gc=False):
+    """What owners pull of a run. signed is its encoded, signed RunDocument."""
+
+    sequence: int
+    expiry_time: float
+    signed: bytes
+    pending_owners: list[str]
+
+
+class Feed(_NodeMessage):
+    """The changes that the replica has applied since its last Feed to this gateway."""
+
+    sent_at: float
+    # The address that owners, and the one that researchers, should move to, if any.
+    owner_address: str
+    researcher_address: str
+    # The encoded list of OpenedRun.
+    opened_runs: bytes
+    # The owners whose session has changed, or that have a new notice.
+    changed_owners: list[str]
+    # The runs that this gateway has read while they were unfinished, and that are now final.
+    final_runs: list[Run]
+    # True if changes are missing, so that nothing derived from earlier messages is valid.
+    is_reset: bool
+
+
+class AnnounceProgress(_NodeMessage):
+    """The replica has just completed a proposal or a read barrier, so it is not cut off."""
+
+
+NodeMessage = ReloadCertificate | SetRevocations | StoreMap | Feed | AnnounceProgress
+
+
+class FoundRun(msgspec.Struct, array_like=True, gc=False):
+    """A run, or the location of its archived record."""
+
+    researcher: str
+    run: Run | None
+    archived_record: Extent | None
+
+
+class CheckFeed(Call[None], frozen=True):
+    """Wait until the feed includes everything that this replica has applied, if it is active."""
+
+
+class PassBarrier(Call[None], frozen=True):
+    """Wait until the feed includes everything that was committed before this call."""
+
+
+class ReportDiskFailure(Call[None], frozen=True):
+    """End the node, because a write of its blob store has failed."""
+
+    reason: str
+
+
+class AdmitRuns(Call[list[FoundRun | EncodedError | None]], frozen=True):
+    """Admit runs. None means that admission control cannot decide yet."""
+
+    admissions: list[Admission]
+
+
+class FindRuns(Call[list[FoundRun | EncodedError]], frozen=True):
+    """Read runs linearizably."""
+
+    run_ids: list[str]
+
+
+class FindOwnRuns(Call[list[tuple[str, Item]]], frozen=True):
+    """Return the request title and the encoded Run of each row that answers listing."""
+
+    researcher: str
+    listing: ListRuns
+
+
+class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):
+    """Apply an encoded ReportGroup."""
+
+    group: bytes
+
+
+class CommitSession(Call[Session], frozen=True):
+    """Open a session. The reply lacks the receipt."""
+
+    owner: str
+    nonce: bytes
+
+
+class ReceiptListing(msgspec.Struct, array_like=True):
+    """Unarchived (sequence, receipt) pairs, newest first, or else an archived page."""
+
+    recent: list[tuple[int, Item]]
+    page: Item | None
+
+
+class FindReceipts(Call[ReceiptListing], frozen=True):
+    """Locate an owner's receipts from last_sequence backward, without a read barrier."""
+
+    owner: str
+    last_sequence: int
+    limit: int
+
+
+class Inbox(msgspec.Struct, array_like=True):
+    """What awaits an owner. runs is None until the owner is synced."""
+
+    runs: list[OpenedRun] | None
+    notices: list[tuple[int, OutcomeEntry]]
+    has_more_notices: bool
+
+
+class ReadInbox(Call[Inbox], frozen=True):
+    """Read an inbox after two sequence numbers, or raise ConflictError if the session has ended."""
+
+    owner: str
+    session: int
+    run_sequence: int
+    notice_sequence: int
+
+
+class BlobListing(msgspec.Struct, array_like=True):
+    """The referenced blobs."""
+
+    # The id and the byte count of each blob.
+    sizes: list[tuple[int, int]]
+    # The blobs that this machine must keep.
+    expected_ids: set[int]
+    erasures: list[Extent]
+    is_archive_due: bool
+
+
+class ListBlobs(Call[BlobListing], frozen=True):
+    """Read the referenced blobs linearizably, with this machine's store open."""
+
+
+class FenceStore(Call[None], frozen=True):
+    """Commit a new incarnation of this machine's store."""
+
+
+class ReportStoreHealth(Call[None], frozen=True):
+    """Tell the replica how many blobs its store still lacks."""
+
+    missing_count: int
+
+
+class ReportLostBlob(Call[None], frozen=True):
+    """Commit that no machine has a blob."""
+
+    blob_id: int
+
+
+class ArchivePlan(msgspec.Struct, array_like=True):
+    """The content of the next archive. receipts has (sequence, owner, receipt), oldest first."""
+
+    store: StoreSession
+    generation: int
+    runs: list[Run]
+    receipts: list[tuple[int, str, Item]]
+
+
+class PlanArchive(Call[ArchivePlan | None], frozen=True):
+    """Return None unless this replica leads and an archive is due."""
+
+
+class FinishArchive(Call[None], frozen=True):
+    """Commit an archive."""
+
+    command: CommitArchive
+
+
+class CheckRemoval(Call[None], frozen=True):
+    """The replica's call to its maintenance process, before it removes a member."""
+
+    store_names: list[str]
+    copy_count: int

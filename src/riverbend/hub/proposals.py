@@ -1,0 +1,118 @@
+"""Proposes one machine's admissions, reports and expiries in batches, and opens its blob store."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from riverbend.hub.batching import Batcher
+from riverbend.hub.deadlines import Deadlines
+from riverbend.hub.state import commands
+from riverbend.hub.state.machine import BatchResult, HubState
+from riverbend.hub.state.runs import RunEntry
+from riverbend.node.store import Command
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.system.errors import RiverbendError, UnavailableError
+
+_BATCH_PERIOD_SECONDS = 0.005
+# Batches grow while this many await their commit.
+_MAX_CONCURRENT_BATCH_COUNT = 4
+_MAX_BATCH_BYTES = 8 * 2**20
+# Admissions, or an encoded ReportGroup.
+_BatchPart = list[commands.Admission] | bytes
+
+
+def _draw_nonce() -> int:
+    return (int.from_bytes(os.urandom(8)) >> 2) or 1
+
+
+class BatchProposer:
+    """session is this process's StoreSession, which the state has only while the store is open."""
+
+    def __init__(
+        self,
+        name: str,
+        state: HubState,
+        deadlines: Deadlines,
+        commit_command: Callable[[Command], Awaitable[Any]],
+    ) -> None:
+        self.session = commands.StoreSession(name, _draw_nonce())
+        self._state = state
+        self._deadlines = deadlines
+        self._commit_command = commit_command
+        self._batch_number = 0
+        self._opening_lock = asyncio.Lock()
+        self._batches: Batcher[_BatchPart, Any] = Batcher(
+            self._commit_parts, _BATCH_PERIOD_SECONDS, _MAX_CONCURRENT_BATCH_COUNT
+        )
+        deadlines.on_due = self._propose_expiries
+
+    def get_incarnation(self) -> int:
+        """Return the incarnation of the store, or 0 if this process has not opened it."""
+        record = self._state.blobs.get_store(self.session.name)
+        return record.incarnation if record.nonce == self.session.nonce else 0
+
+    def end_session(self) -> None:
+        """Let no proposal of an earlier epoch apply, even after the store has opened again."""
+        self.session = commands.StoreSession(self.session.name, _draw_nonce())
+
+    async def open_store(self) -> None:
+        """Open the store unless it is open."""
+        async with self._opening_lock:
+            if not self.get_incarnation():
+                await self.fence_store()
+
+    async def fence_store(self) -> None:
+        """Commit a new incarnation, which voids every earlier acknowledgment of the store."""
+        for _ in range(2):
+            previous_incarnation = self._state.blobs.get_store(self.session.name).incarnation
+            command = commands.OpenStore(self.session, previous_incarnation, _draw_nonce())
+            await self._commit_command(command)
+            if self.get_incarnation() == command.incarnation:
+                return
+        raise UnavailableError(f"the blob store of {self.session.name} did not open")
+
+    async def admit_runs(
+        self, admissions: list[commands.Admission]
+    ) -> list[RunEntry | RiverbendError]:
+        """Commit admissions, and return the result of each."""
+        results: list[RunEntry | RiverbendError] = await self._batches.submit_input(admissions)
+        return results
+
+    async def commit_reports(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
+        """Commit a ReportGroup, and return the result of each report."""
+        results: list[list[Outcome] | RiverbendError] = await self._batches.submit_input(
+            encoded_group
+        )
+        return results
+
+    def _propose_expiries(self) -> None:
+        self._batches.submit_input([])
+
+    async def _commit_parts(self, parts: list[_BatchPart]) -> list[object]:
+        await self.open_store()
+        chunks: list[list[_BatchPart]] = [[]]
+        byte_count = 0
+        for part in parts:
+            if byte_count > _MAX_BATCH_BYTES:
+                chunks.append([])
+                byte_count = 0
+            chunks[-1].append(part)
+            byte_count += len(part) if isinstance(part, bytes) else sum(len(a.signed) for a in part)
+        return [result for chunk in chunks for result in await self._commit_batch(chunk)]
+
+    async def _commit_batch(self, parts: list[_BatchPart]) -> list[object]:
+        self._batch_number += 1
+        batch = commands.ApplyBatch(
+            self.session,
+            self._batch_number,
+            *self._deadlines.list_due_runs(),
+            [admission for part in parts if isinstance(part, list) for admission in part],
+            [part for part in parts if isinstance(part, bytes)],
+        )
+        result: BatchResult = await self._commit_command(batch)
+        admissions, groups = iter(result.admissions), iter(result.report_groups)
+        return [
+            next(groups) if isinstance(part, bytes) else [next(admissions) for _ in part]
+            for part in parts
+        ]

@@ -1,0 +1,1 @@
+"""The hub's state, which is applied from its log."""

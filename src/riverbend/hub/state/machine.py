@@ -1,0 +1,304 @@
+"""The hub's replicated state machine. It reads no clock, and a refusal changes nothing."""
+
+import collections
+import sqlite3
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state import (
+    blobs,
+    commands,
+    notices,
+    owners,
+    receipts,
+    requests,
+    runs,
+    upgrade,
+    verdicts,
+)
+from riverbend.hub.state.run import Run, build_loss_error
+from riverbend.hub.state.runs import RunEntry
+from riverbend.node.store import Store, StoreRevocations
+from riverbend.protocol.documents import get_owner
+from riverbend.protocol.encoding import decode, decode_union
+from riverbend.protocol.hub_calls import Outcome, Report, Session
+from riverbend.system.errors import (
+    ConflictError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
+
+_MODULES = (blobs, owners, receipts, notices, requests, runs, verdicts)
+_ANY_COMMAND = commands.HubCommand | upgrade.OldCommand
+Result = TypeVar("Result")
+
+
+class BatchResult(NamedTuple):
+    """The results of an ApplyBatch, parallel to its admissions and to its groups of reports."""
+
+    admissions: list[RunEntry | RiverbendError]
+    report_groups: list[list[list[Outcome] | RiverbendError] | RiverbendError]
+
+
+def _catch_refusal(function: Callable[..., Result], *arguments: object) -> Result | RiverbendError:
+    try:
+        return function(*arguments)
+    except RiverbendError as error:
+        return error.with_traceback(None)
+
+
+class HubState:
+    """Request outcomes, runs, and what each owner has reported."""
+
+    store: Store
+
+    def __init__(self) -> None:
+        # Called when a run opens or its state changes.
+        self.on_run_change: Callable[[Run], None] = lambda _: None
+        # Called with the id of a request that may have changed.
+        self.on_request_change: Callable[[str], None] = lambda _: None
+        # Called with an owner whose session has changed, or that has a new notice.
+        self.on_owner_change: Callable[[str], None] = lambda _: None
+        self.on_epoch: Callable[[], None] = lambda: None
+        # The runs that each owner has answered since this process started. It decides nothing here.
+        self.answer_counts: collections.Counter[str] = collections.Counter()
+
+    def open(self, database: sqlite3.Connection) -> None:
+        """Attach to the database."""
+        tables = "".join(module.TABLES for module in _MODULES)
+        self.store = store = Store(database, upgrade.OLD_TABLES, upgrade.RENAMES + tables)
+        upgrade.convert_old_tables(store)
+        self.blobs = blobs.BlobTable(store)
+        self.owners = owners.OwnerTable(store)
+        self.receipts = receipts.ReceiptTable(store, self.blobs)
+        self.notices = notices.NoticeTable(store, self.on_owner_change)
+        self.requests = requests.RequestTable(
+            store, self.owners, self.notices, self.on_request_change
+        )
+        self.runs = runs.RunTable(store, self.on_run_change)
+        self.verdicts = verdicts.VerdictRule(
+            store, self.runs, self.owners, self.notices, self.blobs
+        )
+
+    def begin_epoch(self) -> None:
+        """Distrust the log: a majority of the disks may have returned to a backup."""
+        self.blobs.close_stores()
+        for name, record in self.owners.records.items():
+            record.is_synced = False
+            self._end_session(name)
+        self.requests.forget_tentative_outcomes()
+        self.verdicts.begin_epoch()
+        self._save_changes()
+        self.on_epoch()
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one command. A refusal is returned as a RiverbendError."""
+        result = _catch_refusal(self._apply_command, index, command)
+        self._save_changes()
+        return result
+
+    def _save_changes(self) -> None:
+        self.runs.save_changes()
+        self.receipts.save_changes()
+        self.owners.save_changes()
+
+    def _apply_command(self, index: int, encoded_command: bytes) -> object:
+        match command := decode_union(encoded_command, _ANY_COMMAND):
+            case commands.ApplyBatch():
+                return self._apply_batch(command)
+            case commands.StartSession():
+                return self._open_session(index, command)
+            case commands.AddRequest():
+                self.requests.add_request(command)
+            case commands.StartWithdrawal():
+                self.requests.withdraw_request(command.request_id)
+            case commands.OpenStore():
+                self.blobs.open_store(command)
+            case commands.CommitArchive():
+                self._commit_archive(command)
+            case commands.DropBlob():
+                return self._drop_blob(command.blob_id)
+            case commands.SetOwnerMembership():
+                self._set_owner_removed(command.owner, command.is_removed)
+            case StoreRevocations():
+                self.store.store_revocations(command)
+            case _:
+                tables = (self.owners, self.receipts, self.requests, self.runs, self.verdicts)
+                upgrade.OldLog(*tables).apply_command(index, command)
+        return None
+
+    def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:
+        self.blobs.count_batch(batch.store, batch.number)
+        for run_id in batch.expired_run_ids:
+            self.verdicts.expire_run(run_id)
+        for run_id in batch.closed_run_ids:
+            self.verdicts.close_run(run_id)
+        quotas: dict[str, requests.RunQuota] = {}
+        admissions = [_catch_refusal(self._admit_run, item, quotas) for item in batch.admissions]
+        for quota in quotas.values():
+            self.requests.save_quota(quota)
+        groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
+        return BatchResult(admissions, groups)
+
+    def _admit_run(
+        self, admission: commands.Admission, quotas: dict[str, requests.RunQuota]
+    ) -> RunEntry:
+        if self.verdicts.is_lost(admission.run_id):
+            raise build_loss_error(admission.run_id)
+        if entry := self.runs.find_entry(admission.run_id):
+            if entry.fingerprint != admission.fingerprint:
+                raise ConflictError(
+                    f"the idempotency_key already names run {admission.run_id}, which has other "
+                    "parameters, datasets or epsilon"
+                )
+            return entry
+        if admission.request_id not in quotas:
+            quotas[admission.request_id] = self.requests.load_quota(admission.request_id)
+        quota = quotas[admission.request_id]
+        if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
+            raise doubt
+        if all(map(self._may_know_lost_runs, admission.owners)):
+            raise UnavailableError(
+                "none of the run's hospitals has connected since the whole hub restarted, and "
+                "their ledgers may show that the run has had a result"
+            )
+        quota.count_run()
+        run = self.runs.add_run(admission, quota.sequence)
+        self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
+        return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
+
+    def _may_know_lost_runs(self, owner: str) -> bool:
+        return not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
+
+    def _end_session(self, owner: str) -> None:
+        self.owners.end_session(owner)
+        self.on_owner_change(owner)
+
+    def _open_session(self, index: int, command: commands.StartSession) -> Session:
+        """Return the session without its receipt."""
+        owner = command.owner
+        if owner in self.owners.removed_names:
+            raise PermissionDeniedError(f"{owner} was removed from the network")
+        number = self.owners.open_session(owner, command.nonce, index)
+        self.on_owner_change(owner)
+        needs_sync = not self.owners.is_synced(owner)
+        return Session(
+            number,
+            receipt=None,
+            receipt_sequence=0,
+            open_run_ids=list(self.runs.inboxes[owner]),
+            needs_sync=needs_sync,
+            undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner) if needs_sync else [],
+        )
+
+    def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
+        self.owners.set_removed(owner, is_removed)
+        if is_removed:
+            self._end_session(owner)
+            self.verdicts.exclude_owner(owner)
+            self.requests.decide_requests(owner)
+
+    def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
+        group = decode(encoded_group, commands.ReportGroup)
+        if group.blob:
+            self.blobs.check_quorum(group.blob)
+        adopted_items: list[Item | None] = []
+        results = [
+            _catch_refusal(self._apply_report, report, adopted_items) for report in group.reports
+        ]
+        if group.blob:
+            items = [
+                item for report in group.reports for item in (report.receipt, *report.partials)
+            ]
+            extents = [item for item in items if isinstance(item, Extent)]
+            adopted = [item for item in adopted_items if isinstance(item, Extent)]
+            erasures = set(extents).difference(adopted) if len(adopted) < len(extents) else ()
+            self.blobs.add_blob(group.blob, len(adopted), erasures)
+        return results
+
+    def _apply_report(
+        self, logged: commands.LoggedReport, adopted_items: list[Item | None]
+    ) -> list[Outcome]:
+        """Append the items that the state now references to adopted_items."""
+        owner, report = logged.owner, logged.report
+        is_inquiry = owner in self.owners.removed_names and not report.session
+        is_new = False
+        if not (is_inquiry and all(answer.is_query for answer in report.answers)):
+            is_new = self._count_report(owner, report)
+        if is_new:
+            self._apply_ledger_changes(logged, adopted_items)
+        is_synced = self.owners.is_synced(owner)
+        inbox = self.runs.inboxes[owner]
+        open_run_count = len(inbox)
+        outcomes = []
+        for answer, partial in zip(report.answers, logged.partials, strict=False):
+            outcome, is_adopted = self.verdicts.apply_answer(owner, is_synced, answer, partial)
+            outcomes.append(outcome)
+            if is_adopted:
+                adopted_items.append(partial)
+        self.answer_counts[owner] += open_run_count - len(inbox)
+        if is_new and report.is_complete and not is_synced:
+            self.owners.records[owner].is_synced = True
+            self.requests.decide_requests(owner)
+            self.on_owner_change(owner)
+        return outcomes
+
+    def _count_report(self, owner: str, report: Report) -> bool:
+        """Check a report, and return False if it repeats an earlier one."""
+        record = self.owners.get_session(owner, report.session)
+        if report.number > record.report_number + 1:
+            # Its receipt would hide from a recovery the debits of the report that it overtook.
+            raise UnavailableError(f"report {record.report_number + 1} of {owner} is not applied")
+        for endorsement in report.endorsements:
+            requests.decode_endorsement(endorsement)
+        if report.schemas and any(get_owner(name) != owner for name in report.schemas):
+            raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
+        if report.number <= record.report_number:
+            return False
+        record.report_number = report.number
+        self.owners.unsaved_names.add(owner)
+        return True
+
+    def _apply_ledger_changes(
+        self, logged: commands.LoggedReport, adopted_items: list[Item | None]
+    ) -> None:
+        owner, report = logged.owner, logged.report
+        if logged.receipt is not None:
+            self.receipts.add_receipt(owner, logged.receipt)
+            adopted_items.append(logged.receipt)
+        for dataset, schema in report.schemas.items():
+            self.owners.set_schema(dataset, schema)
+        for budget in report.budgets:
+            self.owners.set_budget(owner, budget.dataset, budget)
+        for endorsement in report.endorsements:
+            self.requests.apply_decision(owner, endorsement)
+        for run_id, is_accepted in report.verdicts.items():
+            self.verdicts.reconcile_verdict(owner, run_id, is_accepted)
+        for entry in report.outcomes:
+            if entry.outcome == "expired":
+                self.verdicts.apply_expiry(owner, entry)
+            else:
+                self.requests.apply_outcome(owner, entry.subject_id, entry.outcome)
+
+    def _commit_archive(self, command: commands.CommitArchive) -> None:
+        self.blobs.check_session(command.store)
+        self.blobs.check_quorum(command.blob)
+        if command.generation != self.blobs.generation:
+            raise ConflictError("the state has changed since the archive was planned")
+        self.blobs.advance_generation()
+        self.blobs.add_blob(command.blob, len(command.runs) + len(command.receipt_pages))
+        self.runs.archive_runs(command.runs)
+        self.receipts.archive_receipts(command.last_receipt_sequence, command.receipt_pages)
+        self.blobs.release_references(dict(command.released_counts))
+
+    def _drop_blob(self, blob_id: int) -> bool:
+        """Return whether the blob was still referenced."""
+        if not self.blobs.remove_blob(blob_id):
+            return False
+        self.blobs.advance_generation()
+        self.verdicts.lose_blob(blob_id)
+        for owner in self.receipts.truncate_receipts(blob_id):
+            self._end_session(owner)
+        return True

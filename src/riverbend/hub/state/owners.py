@@ -1,0 +1,119 @@
+"""The hospitals of the network, with their sessions and datasets."""
+
+import bisect
+import zlib
+
+import msgspec
+
+from riverbend.node.store import Store
+from riverbend.protocol.documents import get_owner
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.errors import ConflictError
+
+TABLES = """
+CREATE TABLE owners (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS removed_owners (name TEXT PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
+CREATE TABLE IF NOT EXISTS budgets (dataset TEXT PRIMARY KEY, budget BLOB);
+"""
+
+
+class OwnerRecord(msgspec.Struct, array_like=True):
+    """An owner's latest session."""
+
+    session: int = 0
+    nonce: bytes = b""
+    is_open: bool = False
+    # The number of the session's last report. Release 0.1 used its last receipt's position.
+    report_number: int = 0
+    # Whether the owner has reported, in this epoch, all that a lost history could have told it.
+    is_synced: bool = False
+    # False while all of the owner's sessions were opened by release 0.1.
+    is_upgraded: bool = False
+
+
+class OwnerTable:
+    """records has every owner that has opened a session. save_changes must end each command."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        rows = store.execute("SELECT name, record FROM owners")
+        self.records = {name: decode(record, OwnerRecord) for name, record in rows}
+        self.removed_names = {name for (name,) in store.execute("SELECT name FROM removed_owners")}
+        self._are_all_synced = False
+        self.unsaved_names: set[str] = set()
+        self._unsaved_budgets: dict[str, object] = {}
+
+    def is_synced(self, owner: str) -> bool:
+        """Return whether the hub expects nothing from owner about an earlier epoch."""
+        record = self.records.get(owner)
+        return bool(record and record.is_synced) or owner in self.removed_names
+
+    def are_all_synced(self) -> bool:
+        """Return whether is_synced holds for every owner."""
+        self._are_all_synced = self._are_all_synced or all(map(self.is_synced, self.records))
+        return self._are_all_synced
+
+    def list_successors(self, owners: list[str], count: int) -> list[str]:
+        """Return up to count members outside owners, which follow the first of them by name."""
+        names = sorted(self.records.keys() - self.removed_names - set(owners))
+        start = bisect.bisect(names, owners[0])
+        return (names[start:] + names[:start])[:count]
+
+    def get_session(self, owner: str, session: int) -> OwnerRecord:
+        """Return the record of owner, or raise ConflictError unless session is its open one."""
+        record = self.records.get(owner)
+        if record is None or record.session != session or not record.is_open:
+            raise ConflictError(f"the hub has lost or ended session {session} of {owner}")
+        return record
+
+    def open_session(self, owner: str, nonce: bytes, index: int) -> int:
+        """Return the number of the session with nonce, which ends all earlier ones."""
+        record = self.records.setdefault(owner, OwnerRecord())
+        self._are_all_synced &= record.is_synced
+        if record.nonce != nonce or not record.is_open:
+            # A restored log uses its indexes again.
+            record.session = (zlib.crc32(nonce) >> 11 << 40) + index
+            record.nonce, record.report_number = nonce, 0
+            record.is_open = record.is_upgraded = True
+            self.unsaved_names.add(owner)
+        return record.session
+
+    def end_session(self, owner: str) -> None:
+        """Refuse the pulls and reports of owner until it opens another session."""
+        if record := self.records.get(owner):
+            record.is_open = self._are_all_synced = False
+            self.unsaved_names.add(owner)
+
+    def set_removed(self, owner: str, is_removed: bool) -> None:
+        """Remove a hospital from the network, or admit it again."""
+        if is_removed:
+            self.removed_names.add(owner)
+            self._store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
+        else:
+            self.removed_names.discard(owner)
+            self._are_all_synced = False
+            self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
+
+    def set_schema(self, dataset: str, schema: object) -> None:
+        """Store the Schema of a dataset."""
+        row = (dataset, get_owner(dataset), encode(schema))
+        self._store.execute("INSERT OR REPLACE INTO datasets VALUES (?, ?, ?)", row)
+
+    def set_budget(self, owner: str, dataset: str, budget: object) -> None:
+        """Store the BudgetStatus that owner reports, if dataset is its own."""
+        if get_owner(dataset) == owner:
+            self._unsaved_budgets[dataset] = budget
+
+    def save_changes(self) -> None:
+        """Write the changed records and budgets."""
+        if self.unsaved_names:
+            rows = [(name, encode(self.records[name])) for name in sorted(self.unsaved_names)]
+            self._store.execute_many("INSERT OR REPLACE INTO owners VALUES (?, ?)", rows)
+            self.unsaved_names.clear()
+        if self._unsaved_budgets:
+            self._store.execute_many(
+                "INSERT INTO budgets VALUES (?1, ?2) ON CONFLICT DO UPDATE SET budget = ?2",
+                [(dataset, encode(budget)) for dataset, budget in self._unsaved_budgets.items()],
+            )
+            self._unsaved_budgets.clear()

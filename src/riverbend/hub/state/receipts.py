@@ -1,0 +1,86 @@
+"""The owners' receipts: one row for each recent one, and one for each archived page."""
+
+from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state.blobs import BlobTable
+from riverbend.node.store import Store
+from riverbend.protocol.encoding import decode_union, encode
+
+TABLES = """
+CREATE TABLE receipts (sequence INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, item BLOB);
+CREATE INDEX recent_receipts_by_owner ON receipts (owner, sequence);
+CREATE TABLE receipt_pages (
+    owner TEXT, sequence INTEGER, item BLOB, PRIMARY KEY (owner, sequence)
+) WITHOUT ROWID;
+"""
+_TABLE_NAMES = ("receipt_pages", "receipts")
+
+
+class ReceiptTable:
+    """A page is an encoded list of (sequence, receipt), newest first, under its lowest sequence."""
+
+    def __init__(self, store: Store, blobs: BlobTable) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._unsaved_rows: list[tuple[str, bytes]] = []
+
+    def add_receipt(self, owner: str, receipt: Item) -> None:
+        """Append an encoded, signed receipt. save_changes must end the command."""
+        self._unsaved_rows.append((owner, encode(receipt)))
+
+    def save_changes(self) -> None:
+        """Write the added receipts."""
+        if self._unsaved_rows:
+            self._store.execute_many("INSERT INTO receipts VALUES (NULL, ?, ?)", self._unsaved_rows)
+            self._unsaved_rows.clear()
+
+    def list_recent(self, owner: str, last_sequence: int, limit: int) -> list[tuple[int, Item]]:
+        """Return up to limit unarchived receipts of owner, from last_sequence backward."""
+        return self._list_rows("receipts", owner, last_sequence, limit)
+
+    def find_page(self, owner: str, last_sequence: int) -> Item | None:
+        """Return the newest page of owner that has a receipt at or before last_sequence."""
+        rows = self._list_rows("receipt_pages", owner, last_sequence, 1)
+        return rows[0][1] if rows else None
+
+    def _list_rows(
+        self, table: str, owner: str, last_sequence: int, limit: int
+    ) -> list[tuple[int, Item]]:
+        rows = self._store.execute(
+            f"SELECT sequence, item FROM {table} WHERE owner = ? AND sequence <= ?"
+            " ORDER BY sequence DESC LIMIT ?",
+            (owner, last_sequence, limit),
+        )
+        return [(sequence, decode_union(item, Item)) for sequence, item in rows]
+
+    def count_recent(self) -> int:
+        """Return an upper bound on the number of unarchived receipts."""
+        query = "SELECT (SELECT MAX(sequence) FROM receipts) - (SELECT MIN(sequence) FROM receipts)"
+        (difference,) = self._store.execute(query).fetchone()
+        return 0 if difference is None else int(difference) + 1
+
+    def list_oldest(self, limit: int) -> list[tuple[int, str, Item]]:
+        """Return the (sequence, owner, receipt) of up to limit unarchived receipts."""
+        rows = self._store.execute("SELECT * FROM receipts ORDER BY sequence LIMIT ?", (limit,))
+        return [(sequence, owner, decode_union(item, Item)) for sequence, owner, item in rows]
+
+    def archive_receipts(self, last_sequence: int, pages: list[tuple[str, int, Extent]]) -> None:
+        """Replace the receipts through last_sequence by pages."""
+        self._store.execute("DELETE FROM receipts WHERE sequence <= ?", (last_sequence,))
+        self._store.execute_many(
+            "INSERT OR REPLACE INTO receipt_pages VALUES (?, ?, ?)",
+            [(owner, sequence, encode(page)) for owner, sequence, page in pages],
+        )
+
+    def truncate_receipts(self, blob_id: int) -> list[str]:
+        """Delete each owner's receipts from its first in a lost blob, and return those owners."""
+        owners: set[str] = set()
+        for table in _TABLE_NAMES:
+            query = f"SELECT owner, sequence, item FROM {table} ORDER BY sequence"
+            for owner, sequence, encoded in self._store.execute(query).fetchall():
+                item = decode_union(encoded, Item)
+                if owner in owners or (isinstance(item, Extent) and item.blob_id == blob_id):
+                    owners.add(owner)
+                    self._blobs.release_items([item])
+                    query = f"DELETE FROM {table} WHERE owner = ? AND sequence = ?"
+                    self._store.execute(query, (owner, sequence))
+        return sorted(owners)

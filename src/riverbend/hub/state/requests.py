@@ -1,0 +1,343 @@
+"""The life cycle of requests: pending, then integrated, rejected or withdrawn for good.
+
+The hub's log decides an outcome, but a restore can lose the log. So an outcome is tentative, and
+shown to nobody, until one of the request's hospitals reports that its ledger has it. In each epoch
+a request is decided only once all of its hospitals are synced, and so have reported any such entry.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from riverbend.hub.state.commands import AddRequest
+from riverbend.hub.state.notices import NoticeTable
+from riverbend.hub.state.owners import OwnerTable
+from riverbend.node.store import Store
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    EndorsementDocument,
+    RequestDocument,
+    compute_request_id,
+    get_owner,
+)
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.hub_calls import RequestState
+from riverbend.protocol.ledger import OutcomeEntry, RequestOutcome
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
+
+# deferred_reports has the endorsements and outcomes of requests that are unknown or in doubt.
+TABLES = """
+CREATE TABLE IF NOT EXISTS requests (
+    sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
+    epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,
+    approval_count INTEGER, submitted_at INTEGER
+);
+CREATE INDEX pending_requests ON requests (sequence) WHERE state = 'pending';
+CREATE TABLE IF NOT EXISTS request_documents (sequence INTEGER PRIMARY KEY, document BLOB);
+CREATE TABLE IF NOT EXISTS request_runners (
+    name TEXT, request INTEGER, PRIMARY KEY (name, request)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS decisions (
+    request INTEGER, owner TEXT, dataset TEXT, state TEXT, data_owner TEXT, reason TEXT,
+    PRIMARY KEY (request, owner)
+) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS decisions_by_owner ON decisions (owner, request);
+CREATE INDEX IF NOT EXISTS revoked_decisions ON decisions (request) WHERE state = 'revoked';
+CREATE INDEX rejected_decisions ON decisions (request) WHERE state = 'rejected';
+CREATE TABLE IF NOT EXISTS endorsements (
+    request INTEGER, owner TEXT, endorsement BLOB, UNIQUE (request, owner)
+);
+CREATE TABLE tentative_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT) WITHOUT ROWID;
+CREATE TABLE deferred_reports (
+    sequence INTEGER PRIMARY KEY, request_id TEXT, owner TEXT, endorsement BLOB, outcome TEXT
+);
+CREATE INDEX deferred_reports_by_request ON deferred_reports (request_id);
+"""
+
+
+def decode_endorsement(signed: Signed) -> tuple[EndorsementDocument, DecisionDocument]:
+    """Return an endorsement and the decision within it."""
+    endorsement = decode(signed.payload, EndorsementDocument)
+    return endorsement, decode(endorsement.decision.payload, DecisionDocument)
+
+
+@dataclass(slots=True)
+class RunQuota:
+    """What the admission of runs needs to know of one request."""
+
+    sequence: int
+    state: RequestState
+    run_count: int
+    max_runs: int
+    revoked_owners: set[str]
+
+    def count_run(self) -> None:
+        """Count a new run against max_runs, or raise ConflictError."""
+        if self.state != "integrated":
+            raise ConflictError(
+                f"the request is {self.state}, and only an integrated request can run"
+            )
+        if self.run_count >= self.max_runs:
+            raise ConflictError(f"the request has used all of its max_runs, {self.max_runs}")
+        self.run_count += 1
+
+
+class RequestTable:
+    """on_change is called with the id of a request that may have changed."""
+
+    def __init__(
+        self,
+        store: Store,
+        owners: OwnerTable,
+        notices: NoticeTable,
+        on_change: Callable[[str], None],
+    ) -> None:
+        self._store = store
+        self._execute = store.execute
+        self._owners = owners
+        self._notices = notices
+        self._on_change = on_change
+
+    def find_state(self, request_id: str) -> RequestState | None:
+        """Return the state of a request without any tentative outcome, or None if it is unknown."""
+        row = self._execute("SELECT state FROM requests WHERE id = ?", (request_id,)).fetchone()
+        return row[0] if row else None
+
+    def find_tentative_outcome(self, request_id: str) -> RequestState | None:
+        """Return the outcome that the log has decided and no hospital has reported yet."""
+        query = "SELECT outcome FROM tentative_outcomes WHERE request_id = ?"
+        row = self._execute(query, (request_id,)).fetchone()
+        return row[0] if row else None
+
+    def _get_decisions(self, request_id: str) -> dict[str, str]:
+        return dict(
+            self._execute(
+                "SELECT owner, decisions.state FROM requests JOIN decisions ON request = sequence"
+                " WHERE id = ? ORDER BY owner",
+                (request_id,),
+            )
+        )
+
+    def find_doubt(self, request_id: str) -> UnavailableError | None:
+        """Return the refusal to show or decide a pending request that may have an outcome."""
+        if self.find_state(request_id) != "pending":
+            return None
+        if self.find_tentative_outcome(request_id):
+            return UnavailableError(
+                f"request {request_id[:12]} is decided, and none of its hospitals has recorded "
+                "the outcome yet"
+            )
+        for owner in () if self._owners.are_all_synced() else self._get_decisions(request_id):
+            if not self._owners.is_synced(owner):
+                return UnavailableError(
+                    f"{owner} has not connected since the whole hub restarted, and its ledger may "
+                    f"hold an outcome of request {request_id[:12]}"
+                )
+        return None
+
+    def add_request(self, command: AddRequest) -> None:
+        """Store a request unless it exists. One that the hub had lost regains its decisions."""
+        request_id = compute_request_id(command.request.payload)
+        if self.find_state(request_id):
+            return
+        request = decode(command.request.payload, RequestDocument)
+        draft = request.draft
+        for dataset in draft.datasets:
+            query = "SELECT 1 FROM datasets WHERE name = ? AND owner NOT IN removed_owners"
+            if not self._execute(query, (dataset,)).fetchone():
+                raise InvalidRequestError(f"unknown dataset {dataset!r}")
+        row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
+        sequence = self._execute(
+            "INSERT INTO requests VALUES (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, 0, ?)",
+            (*row, len(draft.datasets), command.submitted_at),
+        ).lastrowid
+        self._execute(
+            "INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(command.request))
+        )
+        self._store.execute_many(
+            "INSERT OR IGNORE INTO request_runners VALUES (?, ?)",
+            [(name, sequence) for name in (request.author, *draft.collaborators)],
+        )
+        self._store.execute_many(
+            "INSERT OR IGNORE INTO decisions VALUES (?, ?, ?, 'pending', '', '')",
+            [(sequence, get_owner(dataset), dataset) for dataset in draft.datasets],
+        )
+        self._apply_deferred_reports(request_id)
+
+    def withdraw_request(self, request_id: str) -> None:
+        """Apply StartWithdrawal. The caller learns the outcome from a later read."""
+        if self.find_state(request_id) == "pending" and not self.find_tentative_outcome(request_id):
+            if doubt := self.find_doubt(request_id):
+                raise doubt
+            self._announce_outcome(OutcomeEntry(request_id, "withdrawn"))
+
+    def apply_decision(self, owner: str, signed: Signed) -> None:
+        """Apply one of an owner's endorsed decisions."""
+        request_id = decode_endorsement(signed)[1].request_id
+        if not self.find_state(request_id) or self.find_doubt(request_id):
+            self._defer_report(request_id, owner, encode(signed), None)
+        else:
+            self.record_decision(owner, signed)
+            self._decide_request(request_id)
+
+    def record_decision(self, owner: str, signed: Signed) -> None:
+        """Store a decision without deciding its request."""
+        endorsement, decision = decode_endorsement(signed)
+        row = self._execute(
+            "SELECT sequence, requests.state, decisions.state"
+            " FROM requests JOIN decisions ON request = sequence"
+            " WHERE id = ? AND owner = ? AND dataset = ?",
+            (decision.request_id, owner, decision.dataset),
+        ).fetchone()
+        if row is None:
+            return
+        sequence, request_state, previous_state = row
+        if decision.kind == "approve":
+            if request_state not in ("pending", "integrated") or previous_state == "rejected":
+                return
+            query = "INSERT OR IGNORE INTO endorsements VALUES (?, ?, ?)"
+            if not self._execute(query, (sequence, owner, encode(signed))).rowcount:
+                return
+            state = "approved"
+        else:
+            state = "revoked" if request_state == "integrated" else "rejected"
+        if previous_state in ("rejected", "revoked"):
+            return
+        self._execute(
+            "UPDATE decisions SET state = ?, data_owner = ?, reason = ?"
+            " WHERE request = ? AND owner = ?",
+            (state, endorsement.data_owner, decision.reason, sequence, owner),
+        )
+        if (previous_state, state) == ("pending", "approved"):
+            query = "UPDATE requests SET approval_count = approval_count + 1 WHERE sequence = ?"
+            self._execute(query, (sequence,))
+        self._on_change(decision.request_id)
+
+    def derive_outcome(self, request_id: str) -> OutcomeEntry | None:
+        """Return the outcome that the decisions of a pending request imply, if any."""
+        row = self._execute(
+            "SELECT approval_count = dataset_count, EXISTS (SELECT 1 FROM decisions"
+            " INDEXED BY rejected_decisions WHERE request = sequence AND state = 'rejected')"
+            " FROM requests WHERE id = ? AND state = 'pending'",
+            (request_id,),
+        ).fetchone()
+        is_approved, is_rejected = row or (False, False)
+        if is_rejected:
+            return OutcomeEntry(request_id, "rejected")
+        return OutcomeEntry(request_id, "integrated") if is_approved else None
+
+    def _decide_request(self, request_id: str) -> None:
+        if (entry := self.derive_outcome(request_id)) and not self.find_doubt(request_id):
+            self._announce_outcome(entry)
+
+    def decide_requests(self, owner: str) -> None:
+        """Decide the requests that have waited for owner to be synced or removed."""
+        for (request_id,) in self._execute(
+            "SELECT id FROM requests INDEXED BY pending_requests"
+            " CROSS JOIN decisions ON request = sequence"
+            " WHERE requests.state = 'pending' AND owner = ? ORDER BY sequence",
+            (owner,),
+        ).fetchall():
+            if not self.find_doubt(request_id):
+                self._apply_deferred_reports(request_id)
+            self._confirm_without_witness(request_id)
+
+    def _announce_outcome(self, entry: OutcomeEntry) -> None:
+        request_id = entry.subject_id
+        self._execute("INSERT INTO tentative_outcomes VALUES (?, ?)", (request_id, entry.outcome))
+        self._notices.add_notices(self._get_decisions(request_id), entry)
+        self._confirm_without_witness(request_id)
+
+    def _confirm_without_witness(self, request_id: str) -> None:
+        """A request whose hospitals have all left the network has nobody to wait for."""
+        outcome = self.find_tentative_outcome(request_id)
+        if outcome and self._owners.removed_names.issuperset(self._get_decisions(request_id)):
+            self.set_outcome(request_id, outcome)
+
+    def apply_outcome(self, owner: str, request_id: str, outcome: RequestOutcome) -> None:
+        """Adopt an outcome that the ledger of owner holds."""
+        state = self.find_state(request_id)
+        if state is None:
+            self._defer_report(request_id, owner, None, outcome)
+        elif state == "pending" and owner in self._get_decisions(request_id):
+            if outcome == self.find_tentative_outcome(request_id):
+                self.set_outcome(request_id, outcome)
+            elif not self._owners.is_synced(owner):
+                self._recover_outcome(request_id, outcome)
+        if self.find_state(request_id) == outcome:
+            self._notices.delete_notice(owner, request_id)
+
+    def _recover_outcome(self, request_id: str, outcome: RequestOutcome) -> None:
+        """Adopt the outcome of a lost history, which its other hospitals may not have heard of."""
+        entry = OutcomeEntry(request_id, outcome)
+        self._notices.add_notices(self._get_decisions(request_id), entry)
+        self.set_outcome(request_id, outcome)
+
+    def set_outcome(self, request_id: str, outcome: str) -> None:
+        """Make outcome the state of a pending request."""
+        self._execute("DELETE FROM tentative_outcomes WHERE request_id = ?", (request_id,))
+        self._execute("UPDATE requests SET state = ? WHERE id = ?", (outcome, request_id))
+        if outcome == "integrated":
+            # After a restore, the decisions that led to this outcome may not have arrived yet.
+            query = "UPDATE requests SET approval_count = dataset_count WHERE id = ?"
+            self._execute(query, (request_id,))
+            self._execute(
+                "UPDATE decisions SET state = iif(state = 'pending', 'approved', 'revoked')"
+                " WHERE request = (SELECT sequence FROM requests WHERE id = ?)"
+                " AND state IN ('pending', 'rejected')",
+                (request_id,),
+            )
+        self._on_change(request_id)
+        self._apply_deferred_reports(request_id)
+
+    def forget_tentative_outcomes(self) -> None:
+        """Start an epoch. A backup can hold an uncommitted decision that its history replaced."""
+        rows = self._execute("SELECT request_id FROM tentative_outcomes ORDER BY 1").fetchall()
+        self._execute("DELETE FROM tentative_outcomes")
+        for (request_id,) in rows:
+            self._notices.delete_notices(request_id)
+
+    def _defer_report(
+        self, request_id: str, owner: str, endorsement: bytes | None, outcome: str | None
+    ) -> None:
+        query = "INSERT INTO deferred_reports VALUES (NULL, ?, ?, ?, ?)"
+        self._execute(query, (request_id, owner, endorsement, outcome))
+
+    def _apply_deferred_reports(self, request_id: str) -> None:
+        rows = self._execute(
+            "SELECT owner, endorsement, outcome FROM deferred_reports WHERE request_id = ?"
+            " ORDER BY sequence",
+            (request_id,),
+        ).fetchall()
+        self._execute("DELETE FROM deferred_reports WHERE request_id = ?", (request_id,))
+        for owner, endorsement, _ in rows:
+            if endorsement:
+                self.record_decision(owner, decode(endorsement, Signed))
+        for owner, _, outcome in rows:
+            is_pending = self.find_state(request_id) == "pending"
+            if outcome and is_pending and owner in self._get_decisions(request_id):
+                self._recover_outcome(request_id, outcome)
+        self._decide_request(request_id)
+
+    def load_quota(self, request_id: str) -> RunQuota:
+        """Return the quota of a request. save_quota stores the runs that it has counted."""
+        query = "SELECT sequence, state, run_count, max_runs FROM requests WHERE id = ?"
+        row = self._execute(query, (request_id,)).fetchone()
+        if row is None:
+            raise NotFoundError(f"no request has the id {request_id!r}")
+        sequence, state, run_count, max_runs = row
+        rows = self._execute(
+            "SELECT owner FROM decisions INDEXED BY revoked_decisions"
+            " WHERE request = ? AND state = 'revoked'",
+            (sequence,),
+        )
+        return RunQuota(sequence, state, run_count, max_runs, {owner for (owner,) in rows})
+
+    def save_quota(self, quota: RunQuota) -> None:
+        """Store the run count of a request."""
+        query = "UPDATE requests SET run_count = ? WHERE sequence = ?"
+        self._execute(query, (quota.run_count, quota.sequence))

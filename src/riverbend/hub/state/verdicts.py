@@ -1,0 +1,296 @@
+"""The verdicts on owners' answers. A first answer is final, and an expired run takes no claim.
+
+An epoch may follow a restore, and so a lost history in which runs had results. These rules keep the
+hub from contradicting that history:
+
+- A run that an owner's ledger shows to have progressed further is lost: it is refused, and never
+  computed or closed again.
+- A run from an earlier epoch does not close at its deadline until its pending owners are synced.
+- Before a run closes at its deadline, other hospitals commit whom it excludes, as its witnesses.
+- An envelope that may have left in a lost history is refused if a witness says so. Otherwise it may
+  have been released, so it is accepted once every possible witness is synced.
+"""
+
+from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state.blobs import BlobTable
+from riverbend.hub.state.notices import NoticeTable
+from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.run import (
+    ACCEPTED,
+    CHARGED_ANSWERS,
+    DELIVERED,
+    PENDING,
+    VALUE_LOST,
+    Run,
+    Stage,
+)
+from riverbend.hub.state.runs import RunTable
+from riverbend.node.store import Store
+from riverbend.protocol.hub_calls import ANSWERED_REASON, RESTORED_REASON, Answer, Outcome
+from riverbend.protocol.ledger import OutcomeEntry
+
+# lost_verdicts has what is known of the claims on runs that are lost or unknown.
+TABLES = """
+CREATE TABLE lost_runs (id TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE lost_verdicts (
+    run_id TEXT, owner TEXT, is_accepted INTEGER, PRIMARY KEY (run_id, owner)
+) WITHOUT ROWID;
+"""
+_WITNESS_COUNT = 2
+
+
+def _get_outcome(is_accepted: bool) -> Outcome:
+    return Outcome.ACCEPTED if is_accepted else Outcome.REFUSED
+
+
+def _may_have_left(answer: Answer, partial: Item | None) -> bool:
+    return answer.may_have_left or partial is not None or answer.decline_reason == RESTORED_REASON
+
+
+class VerdictRule:
+    """Decides which answers are recorded, and when a run excludes the owners that have none."""
+
+    def __init__(
+        self,
+        store: Store,
+        runs: RunTable,
+        owners: OwnerTable,
+        notices: NoticeTable,
+        blobs: BlobTable,
+    ) -> None:
+        self._store = store
+        self._runs = runs
+        self._owners = owners
+        self._notices = notices
+        self._blobs = blobs
+        self._last_inherited_sequence = store.get_setting("last_inherited_sequence")
+        self._has_lost_runs = bool(store.execute("SELECT 1 FROM lost_runs LIMIT 1").fetchone())
+
+    def inherit_runs(self) -> None:
+        """Count every existing run as one of an earlier epoch."""
+        self._last_inherited_sequence = self._runs.last_sequence
+        self._store.set_setting("last_inherited_sequence", self._last_inherited_sequence)
+
+    def begin_epoch(self) -> None:
+        """Inherit the runs. A backup can hold an uncommitted expiry that its history replaced."""
+        self.inherit_runs()
+        for run in self._runs.running.values():
+            if run.stage == Stage.ANNOUNCED:
+                self._notices.delete_notices(run.id)
+                self._set_stage(run, Stage.EXPIRED)
+
+    def _is_inherited(self, run: Run) -> bool:
+        return run.sequence <= self._last_inherited_sequence
+
+    def _set_stage(self, run: Run, stage: Stage) -> None:
+        run.stage = stage
+        self._runs.mark_changed(run)
+
+    # Answers
+
+    def apply_answer(
+        self, owner: str, is_synced: bool, answer: Answer, partial: Item | None
+    ) -> tuple[Outcome, bool]:
+        """Return the verdict on the first answer of owner, and whether partial was adopted."""
+        run = self._runs.unfinished.get(answer.run_id)
+        if run is None and (entry := self._runs.find_entry(answer.run_id)):
+            if entry.archived_record:
+                return _get_outcome(owner not in entry.refused_owners), False
+            run = entry.run
+        if run and owner not in run.owners:
+            return Outcome.UNKNOWN_RUN, False
+        if run and (not is_synced or answer.decline_reason == ANSWERED_REASON):
+            run = self._reconcile_answer(run, owner, answer, partial)
+        if run is None:
+            return self._decide_lost_claim(owner, answer, partial), False
+        if run.stage and run.get_answer(owner) == PENDING:
+            if owner in run.doubtful_owners:
+                return Outcome.UNDECIDED, False
+            self._runs.record_answer(run, owner, "deadline")
+        return self.record_answer(run, owner, answer, partial)
+
+    def record_answer(
+        self, run: Run, owner: str, answer: Answer, partial: Item | None
+    ) -> tuple[Outcome, bool]:
+        """Record a claim, a decline or a delivery, without regard to deadlines and epochs."""
+        previous = run.get_answer(owner)
+        if previous not in (PENDING, ACCEPTED):
+            return _get_outcome(previous in CHARGED_ANSWERS), False
+        if answer.is_query:
+            is_resolved = previous == ACCEPTED and owner in run.doubtful_owners
+            return Outcome.UNDELIVERED if is_resolved else Outcome.OPEN, False
+        reason = answer.decline_reason
+        if previous == PENDING and reason:
+            is_reserved = reason in (PENDING, *CHARGED_ANSWERS)
+            self._runs.record_answer(run, owner, "declined" if is_reserved else reason)
+            return Outcome.REFUSED, False
+        if partial is not None:
+            self._runs.record_answer(run, owner, DELIVERED, partial)
+        elif previous == PENDING:
+            self._runs.record_answer(run, owner, ACCEPTED)
+        elif reason == RESTORED_REASON:
+            self._runs.record_answer(run, owner, VALUE_LOST)
+        return Outcome.ACCEPTED, partial is not None
+
+    def exclude_owner(self, owner: str, undelivered_answer: str = "removed") -> None:
+        """Stop waiting for an owner that has left the network."""
+        for run in list(self._runs.unfinished.values()):
+            if owner in run.owners and (answer := run.get_answer(owner)) in (PENDING, ACCEPTED):
+                reason = "removed" if answer == PENDING else undelivered_answer
+                self._runs.record_answer(run, owner, reason)
+
+    def list_undelivered_run_ids(self, owner: str) -> list[str]:
+        """Return the runs that have accepted a claim of owner and lack its partial."""
+        return [
+            run.id
+            for run in self._runs.unfinished.values()
+            if ACCEPTED in run.answers and owner in run.list_owners(ACCEPTED)
+        ]
+
+    # Deadlines
+
+    def _list_outside_witnesses(self, run: Run) -> list[str]:
+        return self._owners.list_successors(run.owners, _WITNESS_COUNT)
+
+    def can_announce_expiry(self, run: Run) -> bool:
+        """Return whether every hospital has reported that could know how run ended."""
+        if not self._is_inherited(run):
+            return True
+        owners = run.list_owners(PENDING)
+        if not set(run.doubtful_owners).isdisjoint(owners):
+            has_answer = len(owners) < len(run.owners)
+            owners = run.owners + ([] if has_answer else self._list_outside_witnesses(run))
+        return all(map(self._owners.is_synced, owners))
+
+    def expire_run(self, run_id: str) -> None:
+        """Refuse further claims on a run whose deadline has passed, and tell its witnesses."""
+        run = self._runs.running.get(run_id)
+        if run is None or run.stage == Stage.ANNOUNCED:
+            return
+        if not self.can_announce_expiry(run):
+            self._set_stage(run, Stage.EXPIRED)
+            return
+        self._set_stage(run, Stage.ANNOUNCED)
+        for owner in run.doubtful_owners:
+            if run.get_answer(owner) == PENDING:
+                self._runs.record_answer(run, owner, ACCEPTED)
+        excluded_owners = run.list_owners(PENDING)
+        absent_owners = {*excluded_owners, *self._owners.removed_names}
+        witnesses = [owner for owner in run.owners if owner not in absent_owners]
+        witnesses.sort(key=run.is_charged, reverse=True)
+        witnesses = witnesses[:_WITNESS_COUNT] or self._list_outside_witnesses(run)
+        if excluded_owners and witnesses:
+            entry = OutcomeEntry(run.id, "expired", tuple(excluded_owners))
+            self._notices.add_notices(witnesses, entry)
+        else:
+            self.close_run(run_id)
+
+    def close_run(self, run_id: str) -> None:
+        """Exclude the pending owners of a run whose expiry has been announced."""
+        run = self._runs.running.get(run_id)
+        if run and run.stage == Stage.ANNOUNCED:
+            for owner in run.list_owners(PENDING):
+                self._exclude_late_owner(run, owner)
+
+    def _exclude_late_owner(self, run: Run, owner: str) -> None:
+        record = self._owners.records.get(owner)
+        is_outdated = record and not record.is_upgraded
+        self._runs.record_answer(run, owner, "not_upgraded" if is_outdated else "deadline")
+
+    def apply_expiry(self, witness: str, entry: OutcomeEntry) -> None:
+        """Adopt the exclusions that the ledger of witness holds."""
+        run_id = entry.subject_id
+        self._notices.delete_notice(witness, run_id)
+        if run := self._runs.running.get(run_id):
+            if run.stage == Stage.ANNOUNCED or not self._owners.is_synced(witness):
+                for owner in sorted(set(entry.excluded_owners) & set(run.list_owners(PENDING))):
+                    self._exclude_late_owner(run, owner)
+        elif self.is_lost(run_id) or not self._runs.find_entry(run_id):
+            self._mark_lost(run_id)
+            for owner in entry.excluded_owners:
+                self._save_lost_verdict(run_id, owner, is_accepted=False)
+
+    # Lost histories
+
+    def is_lost(self, run_id: str) -> bool:
+        """Return whether the hub has lost a result that the run may have had."""
+        query = "SELECT 1 FROM lost_runs WHERE id = ?"
+        return self._has_lost_runs and bool(self._store.execute(query, (run_id,)).fetchone())
+
+    def _reconcile_answer(
+        self, run: Run, owner: str, answer: Answer, partial: Item | None
+    ) -> Run | None:
+        """Judge an answer that may stem from a lost history. Return None if run is now lost."""
+        is_pending = run.get_answer(owner) == PENDING
+        if answer.decline_reason == ANSWERED_REASON:
+            is_lost = is_pending
+        elif not _may_have_left(answer, partial):
+            return run
+        else:
+            # An owner pulls only once it is synced, so it did not get this admission of the run.
+            is_lost = not self._is_inherited(run)
+            if is_pending and owner not in run.doubtful_owners:
+                run.doubtful_owners.append(owner)
+                self._runs.mark_changed(run)
+        if is_lost:
+            self._lose_run(run)
+        return None if is_lost else run
+
+    def reconcile_verdict(self, owner: str, run_id: str, is_accepted: bool) -> None:
+        """Compare the state with a verdict after which owner has stopped sending its claim."""
+        entry = self._runs.find_entry(run_id)
+        run = entry.run if entry else None
+        if (entry and entry.archived_record) or (run and owner not in run.owners):
+            return
+        if run:
+            answer = run.get_answer(owner)
+            if answer == PENDING and not is_accepted:
+                self._exclude_late_owner(run, owner)
+                return
+            # A strict debit that was settled before its owner's removal may stay charged.
+            if answer == "removed" or (answer != ACCEPTED and run.is_charged(owner) == is_accepted):
+                return
+        self._save_lost_verdict(run_id, owner, is_accepted)
+        self._mark_lost(run_id)
+        if run:
+            self._lose_run(run)
+
+    def _decide_lost_claim(self, owner: str, answer: Answer, partial: Item | None) -> Outcome:
+        self._mark_lost(answer.run_id)
+        query = "SELECT is_accepted FROM lost_verdicts WHERE run_id = ? AND owner = ?"
+        if row := self._store.execute(query, (answer.run_id, owner)).fetchone():
+            return Outcome.UNKNOWN_RUN if row[0] else Outcome.REFUSED
+        may_be_released = _may_have_left(answer, partial)
+        if may_be_released and not self._owners.are_all_synced():
+            return Outcome.UNDECIDED
+        if answer.decline_reason in ("", RESTORED_REASON):
+            self._save_lost_verdict(answer.run_id, owner, may_be_released)
+        return Outcome.UNKNOWN_RUN if may_be_released else Outcome.REFUSED
+
+    def lose_blob(self, blob_id: int) -> None:
+        """Lose the runs that have a partial in a blob that no machine has."""
+        for run in (*self._runs.unfinished.values(), *self._runs.iterate_archivable_runs()):
+            if any(isinstance(item, Extent) and item.blob_id == blob_id for item in run.partials):
+                self._lose_run(run)
+        for run_id in self._runs.list_archived_run_ids(blob_id):
+            self._mark_lost(run_id)
+
+    def _lose_run(self, run: Run) -> None:
+        self._mark_lost(run.id)
+        for owner, answer in zip(run.owners, run.answers, strict=True):
+            # A repeated admission can exclude an owner that contributed to the first.
+            is_informed = self._is_inherited(run) or self._owners.is_synced(owner)
+            if answer != PENDING and is_informed:
+                self._save_lost_verdict(run.id, owner, answer in CHARGED_ANSWERS)
+        self._blobs.release_items(run.partials)
+        self._blobs.advance_generation()
+        self._notices.delete_notices(run.id)
+        self._runs.discard_run(run)
+
+    def _mark_lost(self, run_id: str) -> None:
+        self._has_lost_runs = True
+        self._store.execute("INSERT OR IGNORE INTO lost_runs VALUES (?)", (run_id,))
+
+    def _save_lost_verdict(self, run_id: str, owner: str, is_accepted: bool) -> None:
+        query = "INSERT OR IGNORE INTO lost_verdicts VALUES (?, ?, ?)"
+        self._store.execute(query, (run_id, owner, is_accepted))

@@ -1,0 +1,162 @@
+"""Every disk of the hub returns to a backup, and the hub resumes without a vouch."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+
+import pytest
+
+from riverbend import ConflictError, UnavailableError, connect
+from riverbend.deploy.backup import create_backup, restore_backup
+
+HUB_NODES = ("hub-1", "hub-2", "hub-3")
+A, B = "hospital-01", "hospital-02"
+_revisions = itertools.count()
+
+
+class Network:
+    def __init__(self, cluster, stack):
+        self.cluster = cluster
+        self.rika = stack.enter_context(cluster.connect("rika"))
+        self.owners = {
+            name: stack.enter_context(cluster.connect(f"{name}-owner-1")) for name in (A, B)
+        }
+
+    def back_up_hub(self):
+        paths = {
+            name: self.cluster.directory / f"{name}-{next(_revisions)}.tar" for name in HUB_NODES
+        }
+        for name, path in paths.items():
+            create_backup(self.cluster.load_node_config(name), path)
+        return paths
+
+    def restore_hub(self, paths):
+        self.cluster.stop(*HUB_NODES, force=True)
+        for name, path in paths.items():
+            config = self.cluster.load_node_config(name)
+            restore_backup(config, path)
+            shutil.rmtree(config.witness_directory)
+        for name in HUB_NODES:
+            self.cluster.start(name)
+        self.cluster.wait_until_ready(HUB_NODES)
+
+    @contextlib.contextmanager
+    def pause_hospital(self, hospital):
+        pids = [self.cluster.get_pid(f"{hospital}-{number}") for number in (1, 2, 3)]
+        try:
+            for pid in pids:
+                os.killpg(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.killpg(pid, signal.SIGCONT)
+
+    def wait_until_synced(self, hospital):
+        """A change of policy returns once the hub has its receipt, and so all earlier ones."""
+        self.owners[hospital].set_policy(f"{hospital}/visits", request_cap="default")
+
+    def get_spent(self):
+        return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]
+
+    def integrate_request(self):
+        request = self.rika.submit_request(build_source())
+        for owner in self.owners.values():
+            owner.approve_request(request.id)
+        return request.id
+
+
+def build_source():
+    return {
+        "title": "Visits",
+        "purpose": "A restore of the hub",
+        "datasets": [f"{A}/visits", f"{B}/visits"],
+        "epsilon": 1,
+        "max_runs": 10,
+        "revision": next(_revisions),
+        "max_rows_per_patient": 1,
+        "sql": "SELECT COUNT(*) AS n FROM visits",
+    }
+
+
+@pytest.fixture(scope="module")
+def network(create_module_cluster):
+    with contextlib.ExitStack() as stack:
+        yield Network(create_module_cluster(hospital_count=2), stack)
+
+
+@pytest.mark.parametrize(
+    ("steps", "outcome"),
+    [
+        ([(A, "approve"), None, (A, "reject"), (B, "approve")], "rejected"),
+        ([None, (A, "approve"), (B, "approve"), (B, "reject")], "integrated"),
+        ([(A, "approve"), None, (None, "withdraw"), (B, "approve")], "withdrawn"),
+    ],
+)
+def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, steps, outcome):
+    rika = network.rika
+    request = rika.submit_request(build_source())
+    for step in steps:
+        if step is None:
+            backup_paths = network.back_up_hub()
+            continue
+        with contextlib.suppress(ConflictError):
+            getattr(network.owners.get(step[0], rika), f"{step[1]}_request")(request.id)
+    assert rika.get_request(request.id).state == outcome
+    with network.pause_hospital(A):
+        network.restore_hub(backup_paths)
+        network.wait_until_synced(B)
+        assert rika.get_request(request.id).state == outcome
+    network.wait_until_synced(A)
+    assert rika.get_request(request.id).state == outcome
+    if outcome == "integrated":
+        assert rika.wait_for_result(rika.submit_run(request.id).id).excluded == {B: "revoked"}
+
+
+def test_a_lost_request_waits_for_the_only_hospital_that_knows_its_withdrawal(network):
+    source, backup_paths = build_source(), network.back_up_hub()
+    request = network.rika.submit_request(source)
+    network.owners[A].approve_request(request.id)
+    names = [f"{B}-{number}" for number in (1, 2, 3)]
+    network.cluster.stop(*names)
+    assert network.rika.withdraw_request(request.id).state == "withdrawn"
+    with network.pause_hospital(A):
+        network.restore_hub(backup_paths)
+        for name in names:
+            network.cluster.start(name)
+        network.wait_until_synced(B)
+        with (
+            connect(network.cluster.get_profile_path("rika"), timeout_seconds=5) as rika,
+            pytest.raises(UnavailableError, match=f"{A} has not connected since"),
+        ):
+            rika.submit_request(source)
+    assert network.rika.get_request(request.id).state == "withdrawn"
+    with pytest.raises(ConflictError, match="withdrawn"):
+        network.owners[B].approve_request(request.id)
+
+
+@pytest.mark.parametrize("is_run_in_backup", [False, True])
+def test_a_complete_run_never_becomes_failed(network, is_run_in_backup):
+    rika, request_id = network.rika, network.integrate_request()
+    backup_paths = network.back_up_hub()
+    with network.pause_hospital(A), network.pause_hospital(B):
+        run = rika.submit_run(request_id, idempotency_key="key")
+        backup_paths = network.back_up_hub() if is_run_in_backup else backup_paths
+    assert rika.wait_for_result(run.id).state == "complete"
+    spent = network.get_spent()
+    network.restore_hub(backup_paths)
+    network.wait_until_synced(A)
+    with pytest.raises(ConflictError, match="lost the result"):
+        rika.wait_for_result(run.id)
+    with pytest.raises(ConflictError, match="lost the result"):
+        rika.submit_run(request_id, idempotency_key="key")
+    assert rika.wait_for_result(rika.submit_run(request_id).id).state == "complete"
+    assert network.get_spent() == [amount + 1 for amount in spent]
+
+
+def test_a_backup_has_the_results_that_precede_it(network):
+    rika = network.rika
+    result = rika.wait_for_result(rika.submit_run(network.integrate_request()).id)
+    network.restore_hub(network.back_up_hub())
+    assert rika.wait_for_result(result.run.id).partials == result.partials

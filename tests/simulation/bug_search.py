@@ -1,0 +1,42 @@
+"""The search for a seed that exposes a deliberate bug."""
+
+import contextlib
+import functools
+import multiprocessing
+import os
+import re
+
+from tests.simulation.mutations import mutate_function
+
+# The search ends at the first seed that exposes the bug.
+BUG_SEEDS = range(1000)
+PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
+
+
+def _describe_violation(run_seed, seed):
+    """Return the message and the notes of the seed's error, or None."""
+    try:
+        run_seed(seed)
+    except Exception as error:
+        return repr(error), error.__notes__
+    return None
+
+
+def _find_violation(run_seed, pattern):
+    """Return the notes of the first error that matches pattern. A bug may break other promises."""
+    # Forked processes inherit the mutations.
+    with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
+        violations = pool.imap(functools.partial(_describe_violation, run_seed), BUG_SEEDS)
+        for message, notes in filter(None, violations):
+            if re.search(pattern, message):
+                return notes
+    return None
+
+
+def assert_bug_is_caught(run_seed, pattern, *mutations):
+    with contextlib.ExitStack() as stack:
+        for mutation in mutations:
+            stack.enter_context(mutate_function(*mutation))
+        notes = _find_violation(run_seed, pattern)
+    assert notes, f"no seed exposed the bug with a violation that matches {pattern!r}"
+    assert notes[-1].startswith("simulation seed: ")

@@ -1,0 +1,134 @@
+"""The production gateways and store maintenance of a hub node, inside its simulated process."""
+
+import asyncio
+import collections
+import contextlib
+
+from riverbend.hub.blobs.format import ITEM_HEADER, unpack_item
+from riverbend.hub.child import HubChild
+from riverbend.protocol.encoding import encode
+from riverbend.transport.rpc import Connection
+
+get_process = asyncio.get_running_loop
+
+
+class FakeBlobFiles:
+    """The blobs of the process's Disk. A write is atomic, as a rename makes it in production."""
+
+    def __init__(self, directory):
+        self._blobs = get_process().replica.disk.blobs
+
+    def prepare_directory(self):
+        pass
+
+    def list_blob_ids(self):
+        return set(self._blobs)
+
+    def write_blob(self, blob_id, content, *, replaces=False):
+        if replaces and blob_id not in self._blobs:
+            get_process().simulation.path_counts["blob repaired"] += 1
+        if replaces or blob_id not in self._blobs:
+            self._blobs[blob_id] = content
+
+    def read_blob(self, blob_id):
+        return self._blobs.get(blob_id)
+
+    def read_item(self, extent):
+        end = extent.offset + ITEM_HEADER.size + extent.length
+        return unpack_item(extent, self._blobs.get(extent.blob_id, b"")[extent.offset : end])
+
+    def erase_items(self, blob_id, extents):
+        content = bytearray(self._blobs[blob_id])
+        for extent in extents:
+            start = extent.offset + ITEM_HEADER.size
+            content[start : start + extent.length] = bytes(extent.length)
+        self._blobs[blob_id] = bytes(content)
+        get_process().simulation.path_counts["item erased"] += 1
+
+    def delete_blobs(self, blob_ids):
+        for blob_id in blob_ids:
+            self._blobs.pop(blob_id, None)
+            get_process().simulation.path_counts["blob collected"] += 1
+
+
+class _PipeTransport:
+    """One direction of a socket pair. It keeps the order, and stalls as for a paused reader."""
+
+    def __init__(self, process, receiver):
+        self._process, self._receiver = process, receiver
+        self._chunks = collections.deque()
+
+    def get_extra_info(self, name):
+        return None
+
+    def is_closing(self):
+        return self._process.is_closed()
+
+    def get_write_buffer_size(self):
+        return 0
+
+    def write(self, data):
+        self._chunks.append(data)
+        if len(self._chunks) == 1:
+            simulation = self._process.simulation
+            delay_seconds = simulation.random.random() * 0.0004
+            if simulation.draw_chance(simulation.network.delay_probability / 8):
+                simulation.path_counts["gateway paused"] += 1
+                delay_seconds = simulation.random.expovariate(1.5)
+            self._process.call_later(delay_seconds, self._deliver_chunks)
+
+    def _deliver_chunks(self):
+        data = b"".join(self._chunks)
+        self._chunks.clear()
+        self._receiver.data_received(data)
+
+
+class FakeChildTemplate:
+    """Starts each HubChild on the node's own event loop, so that it crashes with the node."""
+
+    def __init__(self, *arguments):
+        pass
+
+    async def start_child(self, listeners, on_message):
+        process = get_process()
+        node_end, child_end = Connection(), Connection()
+        node_end.on_message = on_message
+        node_end.connection_made(_PipeTransport(process, child_end))
+        child_end.connection_made(_PipeTransport(process, node_end))
+        credentials = process.node.credentials
+        credentials = type(credentials)(process.name, "hub", "hub")
+        child = HubChild(process.node.config, credentials, child_end, listeners)
+        child.task.add_done_callback(lambda task: task.cancelled() or task.result())
+        return node_end
+
+
+async def listen_as_gateway(listener, credentials, on_open):
+    get_process().gateways.append(on_open)
+    get_process().is_listening = True
+
+
+class GatewayEnd:
+    """What a gateway sees of a SimulatedConnection."""
+
+    def __init__(self, connection, identity):
+        self.peer, self.peer_certificate = identity, encode(identity)
+        self.reply, self.reply_error = connection.reply, connection.reply_error
+        self.on_message = None
+
+    def limit_buffers(self):
+        pass
+
+    def reserve_bytes(self, byte_count):
+        return contextlib.nullcontext()
+
+    def send_progress_notice(self):
+        pass
+
+
+async def run_in_thread(function, *arguments, **options):
+    """Stands in for asyncio.to_thread. The process can crash before and after function runs."""
+    process = get_process()
+    await asyncio.sleep(process.replica.sync_seconds * process.simulation.random.random())
+    result = function(*arguments, **options)
+    await asyncio.sleep(process.replica.sync_seconds * process.simulation.random.random())
+    return result

@@ -1,0 +1,360 @@
+"""Runs the network while the hub loses a majority of its disks, alone or with a hospital's.
+
+The hub's log is no reference here, so the checker relies on what clients were shown and on the
+hospitals' ledgers.
+
+Usage: python -m tests.simulation.hub_loss_campaign --first-seed 0 --seed-count 10000
+"""
+
+import asyncio
+import collections
+import contextlib
+import hashlib
+
+from riverbend.hub.state.commands import HubCommand
+from riverbend.protocol import hub_calls, ledger
+from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
+from riverbend.protocol.encoding import Signed, decode, decode_union
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    OverloadedError,
+)
+from tests.simulation.blob_checker import list_report_results
+from tests.simulation.campaign import run_campaign
+from tests.simulation.consensus_campaign import report_seed
+from tests.simulation.deployment import Deployment
+from tests.simulation.disk import Disk
+from tests.simulation.fakes import install_fakes
+from tests.simulation.network_campaign import FAULT_DURATION_SECONDS, wait_until
+from tests.simulation.network_faults import NetworkFaultInjector
+from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.promise_checker import PromiseChecker
+from tests.simulation.scheduler import Simulation
+
+RARE_PATHS = (
+    "blob lost on every disk",
+    "complete result lost",
+    "hub restored",
+    "hub restored from one disk",
+    "hub restored with a hospital",
+    "integrated shown after its loss",
+    "lost request submitted again",
+    "rejected shown after its loss",
+    "verdict UNDECIDED",
+    "verdict UNKNOWN_RUN",
+    "withdrawn shown after its loss",
+)
+
+
+class HubLossChecker(PromiseChecker):
+    """Promises 1 to 4, with only the exceptions that docs/guarantees.md lists."""
+
+    def __init__(self, deployment):
+        super().__init__(deployment)
+        self.is_hub_healthy = False
+        self.loss_count = 0
+        # What clients were shown: by request id, and by run id.
+        self.shown_outcomes, self._shown_results = {}, {}
+        # The owners whose ledger has had the outcome of a subject since their last restore.
+        self._witnesses = collections.defaultdict(set)
+        self._lost_outcome_ids = set()
+        # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
+        self._contributions, self._late_pairs = {}, set()
+        self._admission_counts = collections.Counter()
+        self._run_ids = set()
+
+    def observe_hub_loss(self):
+        self.loss_count += 1
+        self._applied_indexes["hub"] = 0
+
+    def observe_hub_apply(self, index, encoded_command, result, state):
+        if index <= self._applied_indexes["hub"]:
+            return
+        self._applied_indexes["hub"] = index
+        self._path_counts["blob lost on every disk"] += result is True
+        for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
+            for outcome in outcomes if isinstance(outcomes, list) else ():
+                self._path_counts[f"verdict {outcome.name}"] += 1
+        if any(record.is_open and not record.is_synced for record in state.owners.records.values()):
+            for request_id in self.shown_outcomes:
+                if state.requests.find_state(request_id) in (None, "pending"):
+                    self._lost_outcome_ids.add(request_id)
+
+    def observe_restore(self, owner):
+        super().observe_restore(owner)
+        for subject_id, owners in self._witnesses.items():
+            owners.discard(owner)
+            if not owners:
+                self.shown_outcomes.pop(subject_id, None)
+
+    def observe_owner_apply(self, owner, index, encoded_command, result, state):
+        self.observe_owner_state(owner, state)
+
+    def observe_owner_state(self, owner, state, command=None):
+        model = self.ledgers[owner]
+        if state.ledger.position > model.position:
+            for encoded_record, _ in state.debits.read_ledger(model.position + 1, 2**62):
+                entry = model.append_record(encoded_record).entry
+                if isinstance(entry, ledger.OutcomeEntry):
+                    self._witnesses[entry.subject_id].add(owner)
+                elif isinstance(entry, ledger.HoldEntry):
+                    self.on_transition(owner)
+
+    def observe_execution(self, request, run, dataset):
+        request_id = hashlib.sha256(request).hexdigest()
+        outcome = self.shown_outcomes.get(request_id, "integrated")
+        assert outcome == "integrated", f"a request that was {outcome} was executed"
+        for name in self.drafts[request_id].datasets:
+            assert (request_id, name) in self.signed_approvals, "unapproved code was executed"
+
+    def observe_report(self, owner, report):
+        if not self.restore_counts[owner]:
+            super().observe_report(owner, report)
+
+    def check_budget(self, owner, budget, delivered_ids):
+        """A restored hospital can recover debits past a budget that was lowered meanwhile."""
+        if not self.restore_counts[owner]:
+            super().check_budget(owner, budget, delivered_ids)
+
+    def observe_submission(self, run_id):
+        """Count the hub's histories in which a client has submitted the run."""
+        if (run_id, self.loss_count) not in self._run_ids:
+            self._run_ids.add((run_id, self.loss_count))
+            self._admission_counts[run_id] += 1
+
+    def check_request_state(self, request_id, state, earlier_outcome):
+        """earlier_outcome is what had been shown at the start of the read, if anything."""
+        if state == "pending" and not earlier_outcome:
+            return
+        outcome = self.shown_outcomes.get(request_id, state)
+        assert state == outcome, f"outcome {outcome} became {state}"
+        if state != "pending" and (self._witnesses[request_id] or not self.restore_counts.total()):
+            self.shown_outcomes[request_id] = state
+        if request_id in self._lost_outcome_ids:
+            self._path_counts[f"{state} shown after its loss"] += 1
+
+    def observe_lost_result(self, run_id):
+        self._path_counts["complete result lost"] += self._shown_results.get(run_id) == "complete"
+
+    def check_run_status(self, run_id, status, earlier_answers):
+        if status.state not in hub_calls.FINAL_RUN_STATES:
+            return
+        owners = list(map(get_owner, decode(status.run.payload, RunDocument).datasets))
+        is_intact = not any(self.restore_counts[owner] for owner in owners)
+        earlier_state = self._shown_results.setdefault(run_id, status.state)
+        if is_intact and earlier_state == "complete":
+            assert status.state == "complete", f"a complete run became {status.state}"
+        for owner, answer, encoded in zip(owners, status.answers, status.partials, strict=True):
+            key = (run_id, owner)
+            if encoded:
+                commitment = decode(decode(encoded, Signed).payload, PartialDocument).commitment
+                is_same = self._contributions.setdefault(key, commitment) == commitment
+                assert is_same or not is_intact, "two values were released for one run"
+            else:
+                assert key not in self._contributions or not is_intact, "a contributor was excluded"
+            if answer == "deadline" and self._witnesses[run_id]:
+                self._late_pairs.add(key)
+
+    def check_final_state(self):
+        for (run_id, owner), commitment in self._contributions.items():
+            if not self.restore_counts[owner]:
+                debit = self.ledgers[owner].debits.get(run_id)
+                assert debit and debit.state == "settled", "a released partial has no debit"
+                assert debit.hold.commitment == commitment, "a debit's value was not released"
+        for run_id, owner in self._late_pairs:
+            debit = self.ledgers[owner].debits.get(run_id)
+            is_exempt = self.restore_counts.total() or self._admission_counts[run_id] > 1
+            assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
+
+    def has_only_final_runs(self):
+        leader = self._deployment.groups["hub"].find_leader()
+        return leader and not self._deployment.get_leader_state("hub").runs.unfinished
+
+
+class HubLossWorkload(NetworkWorkload):
+    """Clients that submit again what the hub has lost."""
+
+    def __init__(self, deployment):
+        super().__init__(deployment)
+        self._submissions = []
+
+    def _start_operation(self, coroutine):
+        async def run_operation():
+            with (
+                contextlib.closing(coroutine),
+                contextlib.suppress(NotFoundError, InvalidRequestError),
+            ):
+                await coroutine
+
+        super()._start_operation(run_operation())
+
+    async def _call(self, credentials, group, call):
+        checker = self._checker
+        if (
+            isinstance(call, hub_calls.SubmitRequest)
+            and (credentials, call) not in self._submissions
+        ):
+            self._submissions.append((credentials, call))
+        if not isinstance(call, hub_calls.SubmitRun):
+            return await super()._call(credentials, group, call)
+        run_id = decode(call.run.payload, RunDocument).compute_id()
+        checker.observe_submission(run_id)
+        try:
+            return await super()._call(credentials, group, call)
+        finally:
+            checker.observe_submission(run_id)
+
+    async def _read_request(self, request_id):
+        credentials = self._submissions[0][0]
+        earlier_outcome = self._checker.shown_outcomes.get(request_id)
+        status = await self._call(credentials, "hub", hub_calls.GetRequestStatus(request_id))
+        self._checker.check_request_state(request_id, status.state, earlier_outcome)
+        return status
+
+    def _check_decision(self, status, dataset, kind):
+        """A restored hub may lack a decision until its hospital has reconnected."""
+
+    async def _withdraw_request(self, request_id):
+        with contextlib.suppress(ConflictError):
+            await self._call(self._submissions[0][0], "hub", hub_calls.WithdrawRequest(request_id))
+            self._checker.check_request_state(request_id, "withdrawn", None)
+
+    async def _submit_run(self, researcher, document, allows_conflict=True):
+        with contextlib.suppress(*[ConflictError] * allows_conflict, OverloadedError):
+            return await super()._submit_run(researcher, document, allows_conflict)
+
+    async def _read_result(self, researcher, run_id):
+        try:
+            await self._call_for_run(researcher, run_id, hub_calls.GetRunStatus(run_id))
+        except (ConflictError, NotFoundError):
+            self._checker.observe_lost_result(run_id)
+
+    async def read_results(self):
+        for credentials, call in self._submissions:
+            request_id = hashlib.sha256(call.request.payload).hexdigest()
+            try:
+                await self._read_request(request_id)
+            except NotFoundError:
+                self._simulation.path_counts["lost request submitted again"] += 1
+                await self._call(credentials, "hub", call)
+                await self._read_request(request_id)
+        reads = (self._read_result(name, document.compute_id()) for name, document in self._runs)
+        await asyncio.gather(*reads)
+
+
+class HubLossInjector(NetworkFaultInjector):
+    """Adds restores of the whole hub. Two thirds of the seeds restore no whole hospital."""
+
+    def __init__(self, deployment):
+        super().__init__(deployment)
+        self._restores_owners = self._simulation.draw_chance(1 / 3)
+        for index, fault in enumerate(self._faults):
+            is_restore = fault.__name__.startswith("_restore") and not self._restores_owners
+            # A restored hub forgets removals, which an operator must then repeat.
+            if is_restore or fault.__name__.startswith("_remove"):
+                self._weights[index] = 0
+        self._hub_backups = []
+
+    def start(self):
+        super().start()
+        self._back_up_hub()
+        for _ in range(self._random.choice([1, 1, 2, 3])):
+            loss_time = self._random.uniform(1, FAULT_DURATION_SECONDS)
+            self._simulation.schedule(loss_time * self._random.random() ** 0.5, self._back_up_hub)
+            self._simulation.schedule(loss_time, self._lose_hub)
+
+    def _react_to_delayed_change(self, owner):
+        if self._restores_owners:
+            super()._react_to_delayed_change(owner)
+
+    def _react_to_transition(self, owner):
+        """Cut an owner off just after a hold, until the hub has lost the verdict."""
+        super()._react_to_transition(owner)
+        if self._is_running and self._simulation.draw_chance(0.03):
+            groups, network = self._deployment.groups, self._simulation.network
+            links = {
+                (hub, name) for hub in groups["hub"].replicas for name in groups[owner].replicas
+            }
+            if self._simulation.draw_chance(0.6):
+                links |= {(name, hub) for hub, name in links}
+            network.blocked_links |= links
+            if self._simulation.draw_chance(0.5):
+                self._simulation.schedule(0, self._back_up_hub)
+            self._simulation.schedule(2.2, self._lose_hub)
+            self._simulation.schedule(2.3, network.blocked_links.difference_update, links)
+
+    def _back_up_hub(self):
+        self._hub_backups.append(self._deployment.create_backup("hub"))
+
+    def _lose_hub(self):
+        if not self._is_running:
+            return
+        path_counts, backups = self._simulation.path_counts, self._hub_backups
+        if self._simulation.draw_chance(0.3):
+            del backups[self._random.randrange(len(backups)) + 1 :]
+        backup = backups[-1]
+        path_counts["hub restored"] += 1
+        if self._simulation.draw_chance(0.3):
+            path_counts["hub restored from one disk"] += 1
+            name = self._random.choice(sorted(backup.disks.keys() - backup.lost_disk_names)[:2])
+            disk = backup.disks[name].copy()
+            if disk.blobs and self._simulation.draw_chance(0.3):
+                del disk.blobs[self._random.choice(list(disk.blobs))]
+            backup = backups[-1] = backup._replace(
+                disks={other: disk if other == name else Disk() for other in backup.disks},
+                committed=backup.committed[: disk.snapshot.position.index],
+            )
+        if "hub" in self._injectors:
+            self._injectors["hub"].stop()
+        self._deployment.restore_backup("hub", backup)
+        if "hub" in self._injectors:
+            self._start_group_faults("hub")
+        for owner in self._deployment.owners:
+            if self._restores_owners and self._simulation.draw_chance(0.4):
+                path_counts["hub restored with a hospital"] += 1
+                self._restore_owner(owner)
+            if self._simulation.draw_chance(0.5):
+                self._partition_owner(owner)
+
+
+def _check_convergence(deployment, workload):
+    simulation, checker = deployment.simulation, deployment.checker
+    hub_replicas = deployment.groups["hub"].replicas.values()
+    for group in deployment.groups.values():
+        wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
+    wait_until(simulation, lambda: not any(item.has_lost_blobs for item in hub_replicas), "repairs")
+    wait_until(simulation, workload.is_idle, "the replies to earlier calls")
+    wait_until(simulation, checker.has_only_final_runs, "the end of every run")
+    wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
+    wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
+    wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
+    wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
+    checker.check_final_state()
+    for group in deployment.groups.values():
+        group.wait_until_converged()
+
+
+def run_seed(seed):
+    """Run one simulation, and return its path counts."""
+    simulation = Simulation(seed)
+    with (
+        report_seed(seed),
+        install_fakes(simulation),
+        contextlib.closing(Deployment(simulation, HubLossChecker)) as deployment,
+    ):
+        workload, faults = HubLossWorkload(deployment), HubLossInjector(deployment)
+        deployment.start()
+        wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
+        faults.start()
+        workload.start_task(workload.generate_load())
+        simulation.run_for(FAULT_DURATION_SECONDS)
+        faults.stop()
+        workload.is_running = False
+        _check_convergence(deployment, workload)
+    return simulation.path_counts
+
+
+if __name__ == "__main__":
+    run_campaign(__doc__, run_seed, RARE_PATHS)

@@ -1,0 +1,24 @@
+"""The hub's blob stores, and the loss of a majority of its disks, in random histories."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation import hub_loss_campaign, network_campaign
+from tests.simulation.bug_search import assert_bug_is_caught
+from tests.simulation.hub_mutations import HUB_BUGS, HUB_LOSS_BUGS
+
+
+def test_a_hub_that_loses_its_disks_breaks_no_promise():
+    path_counts = sum(map(hub_loss_campaign.run_seed, range(80)), Counter())
+    assert [path for path in hub_loss_campaign.RARE_PATHS if not path_counts[path]] == []
+
+
+@pytest.mark.parametrize("bug", HUB_LOSS_BUGS)
+def test_seeds_catch_deliberate_bug_in_a_restored_hub(bug):
+    assert_bug_is_caught(hub_loss_campaign.run_seed, *HUB_LOSS_BUGS[bug])
+
+
+@pytest.mark.parametrize("bug", HUB_BUGS)
+def test_seeds_catch_deliberate_hub_bug(bug):
+    assert_bug_is_caught(network_campaign.run_seed, *HUB_BUGS[bug])
