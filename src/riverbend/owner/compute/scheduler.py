@@ -324,7 +324,10 @@ class Scheduler:
             job = Job(batch, [*batch.works], _build_task(batch))
             self._jobs.append(job)
             self._charge_researchers(job, job.get_duration())
-            self._start_attempt(job, workers[0], idle_workers)
+            used_workers = batch.slot.used_workers if batch.slot else set()
+            worker = min(workers, key=lambda worker: worker not in used_workers)
+            used_workers.add(worker)
+            self._start_attempt(job, worker, idle_workers)
             batch.started_part_count += 1
         if batch.started_part_count == batch.part_count or not batch.is_needed():
             self._queue.remove(batch)

@@ -2,7 +2,7 @@
 
 import math
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 SLOT_STEP = math.sqrt(2)
 _HAZARD_SLOPE, _MAX_HAZARD = 20, 16
@@ -24,6 +24,8 @@ class Slot:
     max_run_count: int
     # False until a scan has finished within its CPU limit.
     is_measured: bool = False
+    # The workers that have built the statistic's lookup tables, and so scan faster.
+    used_workers: set[tuple[str, int]] = field(default_factory=set)
 
     def get_duration(self, run_count: int, part_count: int, seconds: float = 0.0) -> float:
         """Return the padded time of one part of a batch, for a slot of seconds or else this one.

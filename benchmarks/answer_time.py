@@ -1,0 +1,124 @@
+"""Whether a researcher's waits tell apart two hospitals that differ by one large patient.
+
+An AUC is the share of pairs of waits in which the hospital with the patient was slower. 0.5 means
+that the waits reveal nothing, and 0 or 1 that one wait suffices.
+"""
+
+import argparse
+import asyncio
+import itertools
+import statistics
+import tempfile
+import time
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow
+import pyarrow.parquet
+
+from benchmarks.deployment import approve_requests, connect_user
+from benchmarks.options import parse_count
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
+from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.engine.synthetic import generate_batches
+from riverbend.protocol.schema import load_default_schema
+
+_PAIR_SQL = """
+    SELECT count(*) FROM (
+        SELECT a.patient_id, {}(abs(a.age - b.age)) AS gap
+        FROM visits a JOIN visits b ON a.patient_id = b.patient_id
+        WHERE a.diagnosis_code = 'U99.9' AND b.diagnosis_code = 'U99.9' GROUP BY a.patient_id
+    ) WHERE gap > 1
+"""
+_PROBE_SQL = "SELECT count(*) FROM visits WHERE visit_type = 'emergency'"
+_QUEUED_COPY_COUNT = 6
+_SHORT_DEADLINE_SECONDS = 0.08
+
+
+def _write_datasets(directory: Path, row_count: int, patient_row_count: int) -> list[str]:
+    table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), row_count, seed=0))
+    rows = [
+        row | {"patient_id": 2**40, "visit_id": 2**40 + index, "diagnosis_code": "U99.9"}
+        for index, row in enumerate(table.slice(0, patient_row_count).to_pylist())
+    ]
+    patient = pyarrow.Table.from_pylist(rows, table.schema)
+    paths = [str(directory / name) for name in ("without.parquet", "with.parquet")]
+    pyarrow.parquet.write_table(table, paths[0])
+    pyarrow.parquet.write_table(pyarrow.concat_tables([table, patient]), paths[1])
+    return paths
+
+
+async def _measure_wait(
+    client: AsyncClient, request_id: str, dataset: str, deadline_seconds: float = 300
+) -> float:
+    """Return a run's wait, or its deadline if the hospital is excluded."""
+    started_at = time.monotonic()
+    run = await client.submit_run(request_id, datasets=[dataset], deadline_seconds=deadline_seconds)
+    result = await client.wait_for_result(run.id)
+    return time.monotonic() - started_at if result.contributors else deadline_seconds
+
+
+async def _compare_hospitals(cluster: LocalCluster, function: str, trial_count: int) -> None:
+    fields = {"title": "Wait", "purpose": "Benchmark", "max_rows_per_patient": 1}
+    requests = {
+        ("", sql): fields | {"sql": sql, "epsilon": Decimal("1e-6")}
+        for sql in (_PAIR_SQL.format(function), _PROBE_SQL)
+    }
+    pair_id, probe_id = (item.request_id for item in await approve_requests(cluster, requests))
+
+    async def measure_probe(dataset: str) -> float:
+        runs = await asyncio.gather(
+            *(
+                client.submit_run(pair_id, datasets=[dataset], deadline_seconds=300)
+                for _ in range(_QUEUED_COPY_COUNT)
+            )
+        )
+        seconds = await _measure_wait(client, probe_id, dataset)
+        await asyncio.gather(*(client.wait_for_result(run.id) for run in runs))
+        return seconds
+
+    observations = {
+        "wait": lambda dataset: _measure_wait(client, pair_id, dataset),
+        "deadline": lambda dataset: _measure_wait(
+            client, pair_id, dataset, _SHORT_DEADLINE_SECONDS
+        ),
+        "probe": measure_probe,
+    }
+    async with connect_user(cluster, "rika") as client:
+        for name, observe in observations.items():
+            trials = []
+            for index in range(trial_count + 1):
+                # The hospital that is asked first alternates.
+                step = 1 if index % 2 else -1
+                trials.append(
+                    (await asyncio.gather(*map(observe, cluster.datasets[::step])))[::step]
+                )
+            smaller, larger = zip(*trials[1:], strict=True)
+            auc = statistics.mean(
+                (a < b) + (a == b) / 2 for a, b in itertools.product(smaller, larger)
+            )
+            print(
+                f"{name}: median {statistics.median(smaller) * 1000:.0f} ms without the patient, "
+                f"{statistics.median(larger) * 1000:.0f} ms with her; AUC {auc:.2f}",
+                flush=True,
+            )
+
+
+def main() -> None:
+    """Run the benchmark."""
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.answer_time", description=__doc__)
+    parser.add_argument("--rows", type=parse_count, default=2_000_000)
+    parser.add_argument("--patient-rows", type=parse_count, default=1500)
+    parser.add_argument("--function", choices=("avg", "median"), default="median")
+    parser.add_argument("--trials", type=parse_count, default=12)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        paths = _write_datasets(Path(directory), arguments.rows, arguments.patient_rows)
+        settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
+        with create_temporary_cluster(settings) as cluster, cluster.run():
+            asyncio.run(_compare_hospitals(cluster, arguments.function, arguments.trials))
+
+
+if __name__ == "__main__":
+    main()
