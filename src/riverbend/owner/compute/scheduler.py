@@ -212,8 +212,8 @@ class Scheduler:
         if isinstance(job.outcome, tasks.Computed):
             end_time = max(end_time, job.first_finished.base_time + job.outcome.wall_seconds)
             if job.padded_seconds <= _CONTENDED_JOB_SECONDS:
-                times = job.outcome.cpu_seconds, job.outcome.wall_seconds, self._now
-                self._contention.record_scan(job.first_finished.worker.replica, *times)
+                replica = job.first_finished.worker.replica
+                self._contention.record_scan(replica, job.outcome, job.padded_seconds, self._now)
             delay_seconds = min(end_time - start_time - job.padded_seconds, self._hedge_seconds)
             seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
             self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
