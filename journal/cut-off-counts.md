@@ -40,6 +40,9 @@ keys, so the sampler, the ledger and the audit needed no change. With a tenth of
 has a margin of 969 patients, and the other values have 11% more noise. Fifty patients with 5,000 rows each are within that margin,
 so a count that is not detected is still shown, with its upper end.
 
+Declared keys often serve as a filter, and a missing row is visible. So rows outside them are counted only if a total or a
+rank reads the cells, where they change a number.
+
 With the same bounds, the 41 examples took 16% more CPU time with the counts (63 to 72 ms in all, on 10 million rows, on a shared
 machine). Counting only among the patients with enough stored rows left 10%. A clamping count reads its column a second time.
 

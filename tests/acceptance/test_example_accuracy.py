@@ -1,6 +1,7 @@
 """Each example agrees with plain DuckDB, or its result says for how many patients it does not."""
 
 import datetime
+import tomllib
 
 import duckdb
 import numpy as np
@@ -20,11 +21,20 @@ from riverbend.storage.writer import write_snapshot
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.aggregator.test_examples import choose_first_parameters
 from tests.examples import EXAMPLE_PATHS, OMOP_EXAMPLE_PATHS
-from tests.query.harness import NOISELESS_EPSILON, load_plain_database, normalize_value, run_plain
+from tests.query.harness import (
+    NOISELESS_EPSILON,
+    load_plain_database,
+    make_statistic,
+    normalize_value,
+    run_noiseless,
+    run_plain,
+)
 
 SCHEMA = load_default_schema()
 OWNER_COUNT = 12
-with_each_example = pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
+with_each_example = pytest.mark.parametrize(
+    "path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem
+)
 
 
 @pytest.fixture(scope="module")
@@ -35,15 +45,33 @@ def shipped_data(tmp_path_factory):
         yield snapshot, database
 
 
+def open_omop_data(directory, row_count, seed, merged_share):
+    """Yield a snapshot and its database. That share of the events goes to a few persons."""
+    schema, batches, generator = load_schema("omop"), {}, np.random.default_rng(seed)
+    with duckdb.connect(config={"threads": 1}) as database:
+        for name in (table.table for table in schema.tables):
+            rows = pyarrow.Table.from_batches(generate_batches(schema, row_count, seed, table=name))
+            if name == "person":
+                persons = np.sort(rows["person_id"])
+                ranks = np.minimum(generator.zipf(1.7, len(persons)), 100)
+                is_merged = generator.random(len(persons)) < merged_share
+                owners = np.where(is_merged, persons[ranks], persons)
+            else:
+                column = [owners[np.searchsorted(persons, rows["person_id"])]]
+                rows = rows.set_column(rows.column_names.index("person_id"), "person_id", column)
+            database.from_arrow(rows).create(name)
+            batches[name] = rows.to_batches()
+        yield open_snapshot(directory / write_snapshot(batches, schema, directory)), database
+
+
 @pytest.fixture(scope="module")
 def shipped_omop_data(tmp_path_factory):
-    directory, schema = tmp_path_factory.mktemp("omop"), load_schema("omop")
-    snapshot = open_snapshot(directory / create_synthetic_snapshot(schema, 10**6, 3, directory))
-    with duckdb.connect(config={"threads": 1}) as database:
-        for table in schema.tables:
-            batches = generate_batches(schema, 10**6, 3, table=table.table)
-            database.from_arrow(pyarrow.Table.from_batches(batches)).create(table.table)
-        yield snapshot, database
+    yield from open_omop_data(tmp_path_factory.mktemp("omop"), 10**6, 3, 0)
+
+
+@pytest.fixture(scope="module")
+def heavy_tailed_omop_data(tmp_path_factory):
+    yield from open_omop_data(tmp_path_factory.mktemp("omop"), 400_000, 91, 0.5)
 
 
 @pytest.fixture(scope="module")
@@ -102,7 +130,7 @@ class Comparison:
         return columns
 
 
-@pytest.mark.parametrize("path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem)
+@with_each_example
 def test_an_example_needs_no_notice_on_the_shipped_data(path, request):
     fixture_name = "shipped_omop_data" if path in OMOP_EXAMPLE_PATHS else "shipped_data"
     comparison = Comparison(path, *request.getfixturevalue(fixture_name))
@@ -115,8 +143,9 @@ def test_an_example_needs_no_notice_on_the_shipped_data(path, request):
 
 
 @with_each_example
-def test_every_biased_column_has_a_count_of_the_affected_patients(path, heavy_tailed_data):
-    comparison = Comparison(path, *heavy_tailed_data)
+def test_every_biased_column_has_a_count_of_the_affected_patients(path, request):
+    fixture_name = "heavy_tailed_omop_data" if path in OMOP_EXAMPLE_PATHS else "heavy_tailed_data"
+    comparison = Comparison(path, *request.getfixturevalue(fixture_name))
     reported = {name for item in comparison.counts if item.patient_count for name in item.columns}
     assert comparison.find_biased_columns(NOISELESS_EPSILON) <= reported
     release, epsilon = comparison.release, comparison.draft.epsilon
@@ -139,3 +168,24 @@ def test_the_counts_on_heavy_tails_equal_those_of_plain_duckdb(heavy_tailed_data
     )
     assert comparison.find_biased_columns(NOISELESS_EPSILON) == {"spending", "cost_per_visit"}
     assert tuple(count.patient_count for count in comparison.counts) == expected.fetchall()[0]
+
+
+def test_a_readmission_rate_with_three_stays_per_patient_has_a_notice(shipped_data):
+    (path,) = (path for path in EXAMPLE_PATHS if path.stem == "readmission_rate")
+    source = tomllib.loads(path.read_text()) | {"max_rows_per_patient": 3}
+    comparison = Comparison(source, *shipped_data)
+    assert comparison.find_biased_columns(NOISELESS_EPSILON) == {"index_stays", "readmission_rate"}
+    partials = [comparison.values] * OWNER_COUNT
+    count = combine_cutoff_counts(comparison.release, partials, comparison.draft.epsilon)[0]
+    assert count.describe_count().startswith("index_stays, readmission_rate: biased. About ")
+
+
+def test_the_median_omop_stay_is_exact_without_bounds(shipped_omop_data):
+    sql = """SELECT median(visit_end_date - visit_start_date) AS days FROM visit_occurrence
+        WHERE visit_concept_id = 9201"""
+    snapshot, database = shipped_omop_data
+    table = run_noiseless(
+        compile_statistic(make_statistic(sql, 1000), snapshot.schema), snapshot, {}
+    )
+    ((expected,),) = database.sql(sql).fetchall()
+    assert (table.rows, table.intervals) == ([{"days": expected}], [{"days": (expected, expected)}])

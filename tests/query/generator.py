@@ -331,6 +331,8 @@ class QueryGenerator(ExpressionGenerator):
         items += [
             f"{self.generate_measure(columns, f'm{i}')} AS m{i}" for i in range(measure_count)
         ]
+        if self.keys and measure_count == 1:
+            items.append("sum(count(*)) OVER () AS total")
         sql = "WITH " + ",\n".join(self.ctes) + "\n" if self.ctes else ""
         sql += f"SELECT {', '.join(items)} FROM {table.name} a{self.generate_where(columns, 0.4)}"
         return sql + (

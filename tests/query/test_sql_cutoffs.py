@@ -126,6 +126,21 @@ def test_a_patient_counts_once_per_cause_in_any_number_of_cells(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("items", "rest", "expected"),
+    [
+        ("", "GROUP BY age", {}),
+        (", n / sum(n) OVER () AS share", "GROUP BY age", {("keys", "share"): 2}),
+        ("", "GROUP BY age ORDER BY n LIMIT 2", {("keys",): 2}),
+        (", n / sum(n) OVER () AS share", "WHERE age < 4 GROUP BY age", {}),
+    ],
+)
+def test_rows_outside_the_keys_are_counted_if_they_change_a_value(tmp_path, items, rest, expected):
+    snapshot = write_patients([[{"age": age} for age in range(n)] for n in (2, 4, 5, 9)], tmp_path)
+    sql = f"SELECT age, count(DISTINCT patient_id) AS n{items} FROM visits {rest}"
+    assert run_statistic(snapshot, sql, 4, keys={"age": {"min": 0, "max": 3}})[1] == expected
+
+
+@pytest.mark.parametrize(
     ("sql", "bounds"),
     [
         ("SELECT count(DISTINCT patient_id) FROM visits", {}),

@@ -116,6 +116,7 @@ def _build_count(
         contributions=(Contribution(None, None),),
         max_rows=bound,
         max_cells=bound,
+        counts_without_cell=False,
         counts_left_out=False,
         samples=(Sample(_join_conditions(conditions), (0,)),),
     )

@@ -34,8 +34,8 @@ MAX_PARTIAL_VALUES = 100_000
 _MAX_CUTOFF_COUNTS = 2 * MAX_COMPONENTS + MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
 
-# The bound on a patient's rows, the bound on her cells, the bounds of a value, or a row limit.
-CutoffCause = Literal["rows", "groups", "clamping", "join"]
+# The bound on a patient's rows or cells, the bounds of a value, declared keys, or a row limit.
+CutoffCause = Literal["rows", "groups", "clamping", "keys", "join"]
 
 
 class Key(msgspec.Struct, frozen=True):

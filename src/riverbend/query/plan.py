@@ -72,7 +72,8 @@ class Aggregation(msgspec.Struct, frozen=True):
        contributions' conditions. Clamp each kept row's value, and add its contribution to its cell.
 
     Each component is in one sample. The aggregation's cut-off counts are those of the samples'
-    tests and then, if `counts_left_out`, the number of patients who were left out.
+    tests; if `counts_without_cell`, the patients with a row that has no cell; and if
+    `counts_left_out`, the patients who were left out.
 
     To keep k of n items, let start = (_seed * n) >> 16, where _seed is a 16-bit hash of the
     patient's identifier. The item of 0-based rank r is kept if (r - start + n) % n < k. So each
@@ -96,6 +97,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     max_row_product: int = MAX_PATIENT_RELATION_ROWS
     # A patient with at most this many stored rows is within every row limit.
     max_unchecked_rows: int = MAX_PATIENT_ROW_COUNT
+    counts_without_cell: bool = False
     counts_left_out: bool = False
     byte_coefficients: tuple[int, ...] = ()
 

@@ -1,6 +1,6 @@
 """Decides which components share a sample of a patient's rows, and lists the cut-off counts."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -8,7 +8,7 @@ from riverbend.model.expressions import Expression
 from riverbend.model.relations import Filter
 from riverbend.model.release import CellTable, Component, CutoffCause
 from riverbend.query import builders as build
-from riverbend.query.analysis.noise_flow import MeasureId
+from riverbend.query.analysis.noise_flow import ALL_CELLS, MeasureId
 from riverbend.query.plan import Aggregation, CutoffTest, Sample
 from riverbend.system.text import format_count
 
@@ -24,7 +24,7 @@ def _find_components(table: CellTable, index: int, measures: frozenset[MeasureId
 
 
 def merge_samples(
-    aggregation: Aggregation, table_index: int, combinations: Iterable[frozenset[MeasureId]]
+    aggregation: Aggregation, table_index: int, combinations: Collection[frozenset[MeasureId]]
 ) -> Aggregation:
     """Return `aggregation`, which has a sample per component, with the samples to execute.
 
@@ -61,8 +61,14 @@ def merge_samples(
     relation = aggregation.input
     if len(samples) == 1 and (condition := samples[0].condition) is not None:
         relation, samples = Filter(relation, condition), [replace(samples[0], condition=None)]
+    # Otherwise a cell that is not declared is only a row that the result does not have.
+    reads_all_cells = any((table_index, ALL_CELLS) in measures for measures in combinations)
     return replace(
-        aggregation, input=relation, contributions=tuple(contributions), samples=tuple(samples)
+        aggregation,
+        counts_without_cell=aggregation.counts_without_cell and reads_all_cells,
+        input=relation,
+        contributions=tuple(contributions),
+        samples=tuple(samples),
     )
 
 
@@ -95,6 +101,7 @@ def list_cutoff_components(
             name
             for name, measures in column_measures.items()
             if not _find_components(table, table_index, measures).isdisjoint(indexes)
+            or (cause == "keys" and (table_index, ALL_CELLS) in measures)
         )
         return Component("patient_count", label, 1, cutoff_cause=cause, affected_columns=columns)
 
@@ -103,6 +110,8 @@ def list_cutoff_components(
         for sample in aggregation.samples
         for test in sample.cutoff_tests
     ]
+    if aggregation.counts_without_cell:
+        components.append(create_component("keys", "a row outside the declared keys", ()))
     if aggregation.counts_left_out:
         label = "too many rows for a join or for memory"
         components.append(create_component("join", label, range(len(table.components))))

@@ -8,10 +8,13 @@ from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
 from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.row_limits import RowLimits
+from riverbend.engine.operators.rows import Subset, filter_rows, find_mask
 from riverbend.engine.operators.samples import Sample
 from riverbend.engine.operators.storage import Storage
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.operands import list_conjuncts
+from riverbend.engine.vectors import invert_bits
 from riverbend.query import plan
 
 
@@ -32,26 +35,36 @@ class Aggregation:
             binder.bind_terms(aggregation.keys),
             partial(bind_cells, binder, aggregation.keys, key_indexes),
         )
-        self.source = source.add_filter(cells.conjuncts)
+        cell_source = source.add_filter(cells.conjuncts)
+        self.source = source if aggregation.counts_without_cell else cell_source
+        self._cell_conjuncts = list_conjuncts(cells.conjuncts)
         self._samples = [
-            Sample(binder, aggregation, item, cells, self.source) for item in aggregation.samples
+            Sample(binder, aggregation, item, cells, cell_source) for item in aggregation.samples
         ]
         self._row_limits = None
         if aggregation.row_limits:
             self._row_limits = RowLimits(
                 aggregation, lambda relation: bind_relation(create_binder(), storage, relation)
             )
-        self._counts_left_out = aggregation.counts_left_out
-        self._left_out_count = 0
+        self._aggregation = aggregation
+        self._without_cell_count = self._left_out_count = 0
 
     def add_block(self, block: Block) -> None:
         """Add the contributions of the patients in block, or raise an error and add nothing."""
         patients = self._row_limits.find_admitted_patients(block) if self._row_limits else None
-        rows = self.source.execute(block, patients)
+        all_rows = rows = self.source.execute(block, patients)
+        if self._aggregation.counts_without_cell:
+            rows = filter_rows(all_rows, self._cell_conjuncts)
+        without_cell_count = 0
+        if rows is not all_rows:
+            without_cell_count = Subset(
+                all_rows, invert_bits(find_mask(rows, all_rows))
+            ).count_runs()
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
         outcomes = [sample.evaluate_block(block, rows) for sample in self._samples]
         for sample, outcome in zip(self._samples, outcomes, strict=True):
             sample.add_block(*outcome)
+        self._without_cell_count += without_cell_count
         if patients is not None:
             self._left_out_count += block.patient_count - kernels.count_bits(patients)
 
@@ -63,4 +76,6 @@ class Aggregation:
     def collect_cutoff_counts(self) -> list[int]:
         """Return the cut-off counts, in the order of the release."""
         counts = [count for sample in self._samples for count in sample.cutoff_counts]
-        return [*counts, self._left_out_count] if self._counts_left_out else counts
+        if self._aggregation.counts_without_cell:
+            counts.append(self._without_cell_count)
+        return [*counts, self._left_out_count] if self._aggregation.counts_left_out else counts

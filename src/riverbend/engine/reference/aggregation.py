@@ -88,6 +88,16 @@ def _render_cutoff_counts(aggregation: Aggregation, sample: Sample, keys: list[s
     return f"SELECT {nulls}[{', '.join(counts)}] FROM ({patients})"
 
 
+def render_count_without_cell(
+    aggregation: Aggregation, tables: Mapping[int, str], parameters: Parameters
+) -> str:
+    """Return SQL for the number of patients with a row that has no cell."""
+    source = RelationRenderer(tables, parameters).render_relation(aggregation.input)
+    keys = (f"({render_expression(key, parameters)})" for key in aggregation.keys)
+    test = f"({' AND '.join(map(_render_key_test, keys, aggregation.table.keys))}) IS NOT TRUE"
+    return f"SELECT count(DISTINCT {source.patient}) FROM ({source.sql}) WHERE {test}"
+
+
 def render_row_limit(
     inputs: Sequence[Relation],
     max_row_product: int,

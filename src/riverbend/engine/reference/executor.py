@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from riverbend.engine.reference.aggregation import (
     SEED_BITS,
     add_sample_rows,
+    render_count_without_cell,
     render_row_limit,
     render_sample,
 )
@@ -108,6 +109,9 @@ class ReferenceStatistic:
                 cursor.execute(render_sample(aggregation, sample, tables, parameters))
                 cutoff_counts += add_sample_rows(table, sample, cursor.fetchall(), blocks)
             values += [block.ravel() for block in blocks]
+            if aggregation.counts_without_cell:
+                cursor.execute(render_count_without_cell(aggregation, tables, parameters))
+                cutoff_counts += cursor.fetchall()[0]
             if aggregation.counts_left_out:
                 cutoff_counts.append(len(left_out))
         return np.concatenate([*values, np.array(cutoff_counts, np.int64)])

@@ -3,12 +3,23 @@
 from collections.abc import Iterable
 
 from riverbend.model.expressions import Column, Expression, get_column_names
-from riverbend.model.relations import Filter, Join, Relation, Scan, UnionAll, walk_relation
+from riverbend.model.relations import (
+    Filter,
+    Join,
+    Relation,
+    Scan,
+    UnionAll,
+    get_inputs,
+    list_scans,
+    walk_relation,
+)
 from riverbend.query.builders import split_connective
 from riverbend.query.rewriting import list_expressions
 
 # The index of a cell table, and the name of one of its measures.
 MeasureId = tuple[int, str]
+# In place of a name: which cells the table has, as for a total or a rank over them.
+ALL_CELLS = ""
 
 
 class NoiseFlow:
@@ -37,6 +48,12 @@ class NoiseFlow:
             for field_name in ("definitions", "keys", "aggregates", "functions"):
                 for part in getattr(node, field_name, ()):
                     self._define_column(part.output, list_expressions(part))
+                    if field_name in ("aggregates", "functions"):
+                        scans = list_scans(get_inputs(node)[-1])
+                        cells = frozenset((scan.table_index, ALL_CELLS) for scan in scans)
+                        self.combinations.add(cells)
+                        if self._measures[part.output.name]:
+                            self._measures[part.output.name] |= cells
 
     def _define_column(self, column: Column, expressions: Iterable[Expression]) -> None:
         self._measures[column.name] = self.trace_expressions(expressions)

@@ -100,6 +100,7 @@ class CellTableBuilder:
         # One for each component. The compiler merges them once it knows the output plan.
         self._samples: list[Sample] = []
         self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
+        self._may_lack_cells = False
         for group_key in group_keys:
             with locate_refusals(group_key.node):
                 self._add_key(group_key)
@@ -132,6 +133,11 @@ class CellTableBuilder:
         has_null = declared.includes_null
         if listed is not None:
             values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
+            if not self._is_version_1:
+                domain = self._infer_domain(key.expression, None)
+                possible = domain.list_values(value_type)
+                is_covered = possible is not None and set(possible) <= set(values)
+                self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
         else:
             domain = self._infer_domain(key.expression, None)
             inferred = domain.list_values(value_type)
@@ -363,6 +369,7 @@ class CellTableBuilder:
             contributions=tuple(contribution for contribution, _ in self._components),
             max_rows=self._max_rows,
             max_cells=self._max_cells,
+            counts_without_cell=self._may_lack_cells,
             samples=tuple(self._samples) or (Sample(None, tuple(range(len(self._components)))),),
         )
         aggregations = self._compilation.aggregations
