@@ -4,7 +4,6 @@ import contextlib
 import math
 import sqlite3
 
-from riverbend.consensus.apply_schedule import ApplySchedule
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import DiskStatus
 from riverbend.system.errors import UnavailableError
@@ -36,7 +35,6 @@ class SimulatedReplica:
         self.on_applied = self.on_role_change = self.on_restored = None
         self._group = group
         self._simulation = group.simulation
-        self.is_deferrable = lambda _: False
         self._founding_members = founding_members
         self._paused_events = None
         self._answers_probes = True
@@ -106,7 +104,6 @@ class SimulatedReplica:
         )
         if self.name in self._group.subscribed_names:
             self.node.add_subscriber()
-        self._apply_schedule = ApplySchedule(self.node, lambda command: self.is_deferrable(command))
         disk_status = self.node.core.disk_status.name.lower()
         simulation.path_counts[f"start as {disk_status}"] += 1
         self._is_flush_scheduled = self._is_fetching = False
@@ -261,9 +258,6 @@ class SimulatedReplica:
         node = self.node
         backlog_count = node.core.commit_index - node.applied_index
         if not backlog_count:
-            return False
-        if not self._apply_schedule.is_apply_due():
-            self._simulation.path_counts["apply deferred"] += 1
             return False
         for _ in range(self._simulation.random.randint(1, backlog_count)):
             self.pass_crash_point("before an apply")

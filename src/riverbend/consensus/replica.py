@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from riverbend.consensus import messages
-from riverbend.consensus.apply_schedule import ApplySchedule
 from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import PeerHandlers, PeerNetwork, SnapshotRequest
@@ -66,7 +65,6 @@ class Replica:
     _node: ConsensusNode
     _snapshots: SnapshotManager
     _log_writer: LogWriter
-    _apply_schedule: ApplySchedule
 
     def __init__(
         self, config: NodeConfig, credentials: Credentials, state_machine: StateMachine
@@ -79,8 +77,6 @@ class Replica:
         self.on_members_change: Callable[[], None] | None = None
         # Called after a snapshot has replaced the applied state.
         self.on_restored: Callable[[], None] | None = None
-        # Tells whether a follower may apply a command seconds late. Set it before start.
-        self.is_deferrable: Callable[[bytes], bool] = lambda _: False
         self._config = config
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
@@ -118,7 +114,6 @@ class Replica:
                 time.monotonic(),
                 random.Random().random,
             )
-            self._apply_schedule = ApplySchedule(self._node, self.is_deferrable)
             self._snapshots = SnapshotManager(
                 self._storage, self._node, self._state_machine, self._schedule_flush
             )
@@ -353,7 +348,7 @@ class Replica:
         node = self._node
         try:
             has_more = self._execute_effects()
-            has_backlog = self._snapshots.has_backlog() and self._apply_schedule.is_apply_due()
+            has_backlog = self._snapshots.has_backlog()
             if has_backlog:
                 self._snapshots.apply_entries()
                 has_more = has_more or self._snapshots.has_backlog() or node.has_requests()
