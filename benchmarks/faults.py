@@ -115,6 +115,7 @@ class Fault:
             for config in map(self._cluster.load_node_config, self.node_names):
                 for path in Path(config.witness_directory).iterdir():
                     path.unlink()
+        if self.plan.kind in ("power-loss", "restart-hospital"):
             time.sleep(self.plan.duration_seconds)
             self._start_nodes()
         return processes

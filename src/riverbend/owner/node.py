@@ -15,6 +15,7 @@ from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.leader.scheduler import RUN_RESULTS
 from riverbend.owner.leader.session import serve_as_leader
 from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.peers import Peers
@@ -59,7 +60,9 @@ class OwnerNode(Node):
         # On the event loop's clock.
         self.hub_answered_at = -math.inf
         self.on_ledger_change: Callable[[], None] = lambda: None
-        self.run_results: collections.Counter[str] = collections.Counter()
+        self.run_results: collections.Counter[str] = collections.Counter(
+            dict.fromkeys(RUN_RESULTS, 0)
+        )
         self._api = OwnerApi(self)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._worker_tasks: list[asyncio.Task[None]] = []
@@ -83,6 +86,7 @@ class OwnerNode(Node):
             for index in range(self.workers.worker_count)
         ]
         self.start_task(self._maintain_snapshots())
+        self.start_task(self.hub.maintain_connections())
         self._handle_role_change()
 
     def stop_serving(self) -> None:

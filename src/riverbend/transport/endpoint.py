@@ -15,11 +15,11 @@ from riverbend.transport.sockets import dial
 REVOCATION_REFRESH_SECONDS = 1.0
 # Outstanding calls cause a ping after as much silence as has passed since the last call was sent,
 # within these bounds.
-_MIN_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.12, 1.0
+_MIN_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
 # A ping times out after this long, plus _DELAY_FACTOR round trips, plus the time for queued calls.
-PING_TIMEOUT_SECONDS = 0.12
-_DELAY_FACTOR = 3
-_MIN_BYTES_PER_SECOND = 2**20
+PING_TIMEOUT_SECONDS = 0.1
+_DELAY_FACTOR = 2
+_MIN_BYTES_PER_SECOND = 2**21
 # A connection that leaves a call unanswered for this long is replaced.
 _MAX_SILENCE_SECONDS = 10.0
 # A dial and a call take about this many iterations of the event loop, each as long as its lag.
@@ -58,8 +58,8 @@ class Endpoint:
         self._ping: asyncio.Future[bytes] | None = None
         self._ping_time = self._call_time = -math.inf
         self._round_trip_seconds = 0.0
-        # When a link of _MIN_BYTES_PER_SECOND would have carried the calls since the last ping.
-        self._drain_time = -math.inf
+        # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
+        self._drain_time = self._ping_drain_time = -math.inf
         self._silence: asyncio.Future[None] | None = None
         self._silence_timer: asyncio.TimerHandle | None = None
 
@@ -199,6 +199,7 @@ class Endpoint:
     def _send_ping(self, connection: Connection) -> None:
         if not self._ping:
             self._ping_time = asyncio.get_running_loop().time()
+            self._ping_drain_time = max(self._ping_time, self._drain_time)
             self._ping = connection.ping(encode(self._credentials.revocations.number))
             self._ping.add_done_callback(functools.partial(self._finish_ping, connection))
 
@@ -248,7 +249,7 @@ class Endpoint:
                 return
             self._send_ping(connection)
         timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._round_trip_seconds
-        deadline = max(self._ping_time, self._drain_time, silence_start_time) + timeout_seconds
+        deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
         if now < deadline:
             self._schedule_silence_check(min(deadline - now, _MIN_PING_DELAY_SECONDS))
         elif not is_extended and (extension_seconds := compute_lag_extension(now - due_time)):

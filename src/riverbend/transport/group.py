@@ -145,6 +145,16 @@ class GroupClient:
             "the call may still apply, and repeating it is safe"
         )
 
+    async def maintain_connections(self) -> None:
+        """Until cancelled, stay connected without calls, so a first call needs no handshake."""
+        while True:
+            self._current.refresh_connection()
+            self._current.watch_silence()
+            if not self._current.is_responsive:
+                await self._connect(DEFAULT_HEDGE_SECONDS)
+            self._refresh_standby()
+            await asyncio.sleep(_IDLE_SECONDS - REVOCATION_REFRESH_SECONDS)
+
     def close(self) -> None:
         """Close every connection."""
         if self._standby_check:

@@ -24,6 +24,13 @@ _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
 # No hold is made this close to the deadline, or within the last tenth of a shorter one.
 _DEADLINE_MARGIN_SECONDS = 0.25
+# Metrics list each from the start, since a rate over a series misses its first sample.
+RUN_RESULTS = (
+    release.HELD,
+    release.NOT_INTEGRATED,
+    *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
+    *("request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
+)
 _REASONS: dict[type, str] = {tasks.ExecutionError: "failed", DeadlineError: "deadline"}
 
 
