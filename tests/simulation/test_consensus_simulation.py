@@ -18,6 +18,10 @@ def test_seeds_violate_nothing_and_reach_every_rare_path():
     assert [path for path in RARE_PATHS if not path_counts[path]] == []
 
 
+def test_delayed_messages_of_earlier_incarnations_do_not_prevent_convergence():
+    assert run_seed(3932)["activation"]
+
+
 def test_seed_determines_the_history():
     assert run_seed(3) == run_seed(3) != run_seed(4)
 

@@ -46,6 +46,8 @@ class Progress:
     is_spare: bool = False
     # Whether the last append was cut short by MAX_APPEND_BYTES.
     has_backlog: bool = False
+    # rejoin_index by nonce, so that an earlier incarnation's delayed messages add no entries.
+    rejoin_indexes: dict[int, int] = field(default_factory=dict)
     # The remaining fields describe the incarnation with this nonce.
     nonce: int = 0
     is_active: bool = False
@@ -176,7 +178,9 @@ class Leadership:
             progress.is_active = True
         elif not progress.is_active and not progress.rejoin_index:
             is_voter = self._unanimous_nonces.get(name) == message.nonce
-            progress.rejoin_index = self.first_index if is_voter else self._append_entry()
+            index = self.first_index if is_voter else progress.rejoin_indexes.get(message.nonce)
+            progress.rejoin_index = index or self._append_entry()
+            progress.rejoin_indexes[message.nonce] = progress.rejoin_index
 
     def _handle_acceptance(
         self, name: str, progress: Progress, message: messages.AppendAccepted

@@ -14,7 +14,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
 
-_STATUS_INTERVAL_SECONDS = 0.3
+_STATUS_INTERVAL_SECONDS = 0.1
 # A peer that is ready is asked this rarely, unless it has left a task unanswered for the second.
 _MAX_STATUS_AGE_SECONDS, _MAX_SILENCE_SECONDS = 5.0, 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
