@@ -121,8 +121,7 @@ def test_disk_without_a_witness_recovers(root):
 
 
 def test_witness_of_another_boot_is_ignored(root, monkeypatch):
-    (root / "boot_id").write_text("another boot")
-    monkeypatch.setattr(witness, "_BOOT_ID_PATH", root / "boot_id")
+    monkeypatch.setattr(witness, "read_boot_id", lambda: b"another boot")
     assert get_disk_status(load_state(root)) is DiskStatus.RECOVERING
 
 

@@ -12,7 +12,11 @@ from riverbend.storage.format import FORMAT_VERSION, MANIFEST_NAME
 
 
 def test_a_snapshot_of_a_later_version_is_not_installed(tmp_path):
-    store = SnapshotStore(types.SimpleNamespace(snapshot_directory=tmp_path))
+    store = SnapshotStore(
+        types.SimpleNamespace(
+            snapshot_directory=tmp_path, verification_directory=tmp_path / "verified"
+        )
+    )
     snapshot_id = create_synthetic_snapshot(load_default_schema(), 10, 0, tmp_path)
     assert asyncio.run(store.install_snapshot(snapshot_id))
     manifest_path = tmp_path / snapshot_id / MANIFEST_NAME
