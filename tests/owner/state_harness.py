@@ -82,22 +82,22 @@ class OwnerHarness:
 
     def set_policy(self, nonce=None, data_owner=DATA_OWNER, **changes):
         return self.apply(
-            commands.SetPolicy, nonce or self.start_change(), *data_owner, DATASET, changes
+            commands.SetPolicy, nonce or self.start_change(), *data_owner, DATASET, changes, True
         )
 
     def decide(self, request_id, kind, data_owner=DATA_OWNER):
         decision = DecisionDocument(request_id=request_id, dataset=DATASET, kind=kind)
         return self.apply(commands.Decide, *data_owner, wrap_document(decision))
 
-    def integrate(self, max_runs=100, is_approved=True):
-        request = wrap_document(build_request(max_runs=max_runs))
+    def integrate(self, max_runs=100, is_approved=True, **fields):
+        request = wrap_document(build_request(max_runs=max_runs, **fields))
         self.request_id = compute_request_id(request.payload)
         if is_approved:
             self.decide(self.request_id, "approve")
         return self.apply(commands.Integrate, IntegrationEntry(request, []), DATASET)
 
     def hold(self, run_id, epsilon=UNIT // 10, allows_strict=True, researcher="rika", partial=b"p"):
-        terms = commands.RunTerms(run_id, self.request_id, DATASET, researcher, epsilon)
+        terms = commands.RunTerms(run_id, self.request_id, DATASET, researcher, epsilon, True)
         candidate = commands.Candidate("1", b"plaintext-" + partial, b"hash-" + partial, partial)
         return self.apply(
             commands.Hold, terms, {}, "a", candidate, allows_strict, SENDER, self.inputs_id

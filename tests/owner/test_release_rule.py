@@ -140,7 +140,6 @@ def test_a_new_snapshot_resets_nothing(owner):
 def test_a_policy_cannot_undercut_what_is_spent(owner):
     owner.hold("run", UNIT)
     assert isinstance(owner.set_policy(budget=UNIT - 1), ConflictError)
-    assert isinstance(owner.set_policy(accountant="zcdp"), ConflictError)
     assert isinstance(owner.set_policy(accountant="other"), InvalidRequestError)
     assert isinstance(owner.set_policy(budget=None), InvalidRequestError)
     assert owner.set_policy(budget=UNIT) is None
@@ -168,13 +167,6 @@ def test_a_delayed_policy_change_does_not_undo_a_later_one(owner):
     assert owner.set_policy(nonce=later_nonce, budget=5 * UNIT) is None
     assert isinstance(owner.set_policy(nonce=delayed_nonce, budget=20 * UNIT), ConflictError)
     assert owner.get_budget().policy.budget == 5 * UNIT
-
-
-def test_zcdp_admits_218_runs_at_a_tenth():
-    owner = OwnerHarness()
-    owner.integrate(max_runs=1000)
-    owner.set_policy(accountant="zcdp")
-    assert [owner.hold(f"run-{index}") for index in range(300)].count("held") == 218
 
 
 def test_recovery_restores_debits_blocks_and_policy_once(owner):

@@ -11,6 +11,7 @@ from opendp.mod import enable_features
 
 from riverbend.model.epsilon import MAX_EPSILON_UNITS, parse_epsilon, to_decimal
 from riverbend.privacy.accountant import compute_cap, compute_cost, convert_to_epsilon
+from riverbend.protocol.ledger import Policy
 
 BUDGET = parse_epsilon(10)
 
@@ -41,34 +42,43 @@ def test_epsilon_does_not_depend_on_the_decimal_context():
 )
 def test_run_counts_match_the_documented_table(epsilon, basic_runs, zcdp_runs):
     for accountant, expected in (("basic", basic_runs), ("zcdp", zcdp_runs)):
-        cost = compute_cost(accountant, parse_epsilon(epsilon))
-        assert compute_cap(accountant, BUDGET) // cost == expected
+        cost = compute_cost(Policy(accountant=accountant), parse_epsilon(epsilon))
+        assert compute_cap(Policy(BUDGET, accountant)) // cost == expected
 
 
 @pytest.mark.parametrize("budget", ["0.01", "0.1", "0.7", "1", "3", "10", "25", "100", "500"])
 def test_zcdp_cap_is_sound_and_within_two_percent(budget):
-    rho = compute_cap("zcdp", parse_epsilon(budget)) / 2e12
+    rho = compute_cap(Policy(parse_epsilon(budget), "zcdp")) / 2e12
     assert convert_rho_with_opendp(rho) <= float(budget) < convert_rho_with_opendp(rho * 1.02)
 
 
 def test_zcdp_cost_rounds_up_and_is_never_free():
-    assert [compute_cost("zcdp", units) for units in (1, 1_000, 1_001)] == [1, 1, 2]
+    assert [compute_cost(Policy(accountant="zcdp"), units) for units in (1, 1_000, 1_001)] == [
+        1,
+        1,
+        2,
+    ]
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
 def test_caps_grow_with_the_budget_and_fit_in_63_bits(accountant):
-    caps = [compute_cap(accountant, budget) for budget in [0, *(10**power for power in range(19))]]
+    caps = [
+        compute_cap(Policy(budget, accountant))
+        for budget in [0, *(10**power for power in range(19))]
+    ]
     assert caps == sorted(caps)
     assert caps[0] == 0
-    assert caps[-1] + compute_cost(accountant, MAX_EPSILON_UNITS) < 2**63
+    assert caps[-1] + compute_cost(Policy(accountant=accountant), MAX_EPSILON_UNITS) < 2**63
 
 
 def test_saturated_zcdp_cost_is_never_admitted():
-    assert compute_cost("zcdp", MAX_EPSILON_UNITS) > compute_cap("zcdp", MAX_EPSILON_UNITS)
+    assert compute_cost(Policy(accountant="zcdp"), MAX_EPSILON_UNITS) > compute_cap(
+        Policy(MAX_EPSILON_UNITS, "zcdp")
+    )
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
 def test_displayed_spending_is_the_share_of_the_cap(accountant):
-    cap = compute_cap(accountant, BUDGET)
-    shares = [convert_to_epsilon(accountant, cost, BUDGET) for cost in (0, cap // 2, cap)]
+    cap = compute_cap(Policy(BUDGET, accountant))
+    shares = [convert_to_epsilon(Policy(BUDGET, accountant), cost) for cost in (0, cap // 2, cap)]
     assert shares == [0, BUDGET // 2, BUDGET]

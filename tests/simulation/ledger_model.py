@@ -1,9 +1,12 @@
 """An independent replay of one hospital's ledger, which checks each record against earlier ones."""
 
 import hashlib
+import math
 from dataclasses import dataclass
+from fractions import Fraction
 
 from riverbend.privacy.accountant import compute_cap
+from riverbend.privacy.sensitivity import compute_epsilon_shares
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
@@ -17,13 +20,19 @@ class Debit:
     is_unsent: bool = False
 
 
-def compute_expected_cost(policy, epsilon):
-    return epsilon if policy.accountant == "basic" else -(-(epsilon**2) // 10**6)
+def compute_expected_cost(policy, epsilon, release):
+    if policy.accountant == "basic":
+        return epsilon
+    shares = [share for shares in compute_epsilon_shares(release) for share in shares]
+    cost = sum(Fraction(epsilon * share, sum(shares)) ** 2 for share in shares) / 10**6
+    if move := policy.zcdp_move:
+        cost *= Fraction(move.remaining, compute_cap(ledger.Policy(move.remaining, "zcdp")))
+    return math.ceil(cost)
 
 
 def compute_limit(policy, epsilon):
     """Return the cost that epsilon allows, as a share of the policy's budget."""
-    return compute_cap(policy.accountant, policy.budget) * epsilon // max(policy.budget, 1)
+    return compute_cap(policy) * epsilon // max(policy.budget, 1)
 
 
 class LedgerModel:
@@ -38,10 +47,11 @@ class LedgerModel:
         self._policies = {}
         self.listed_names = set()
         self.blocked_ids, self._approved_ids = set(), set()
-        self._integrated_drafts = {}
+        self._integrated_drafts, self._releases = {}, {}
 
     def get_policy(self, year):
-        return self._policies[max(item for item in self._policies if item <= year)]
+        policy = self._policies[max(item for item in self._policies if item <= year)]
+        return policy if year in self._policies else policy.clear_move()
 
     def sum_costs(self, year, is_included=lambda debit: debit.state != "voided"):
         debits = filter(is_included, self.debits.values())
@@ -81,9 +91,12 @@ class LedgerModel:
             case ledger.IntegrationEntry():
                 request_id = hashlib.sha256(entry.request.payload).hexdigest()
                 assert request_id in self._approved_ids, "an integration lacks the own approval"
-                draft = decode(entry.request.payload, RequestDocument).draft
-                self._integrated_drafts[request_id] = draft
+                request = decode(entry.request.payload, RequestDocument)
+                self._integrated_drafts[request_id] = request.draft
+                self._releases[request_id] = request.release
             case ledger.PolicyEntry():
+                if not record.is_recovered:
+                    self._check_accountant(entry)
                 self._policies[entry.year] = policy = entry.policy
                 is_covered = self.sum_costs(entry.year) <= compute_limit(policy, policy.budget)
                 assert is_covered or record.is_recovered, "a budget was set below what is spent"
@@ -96,6 +109,16 @@ class LedgerModel:
                 self.year = entry.year
         return record
 
+    def _check_accountant(self, entry):
+        if not self.sum_costs(entry.year, lambda debit: True):
+            return
+        previous, policy = self.get_policy(entry.year), entry.policy
+        expected = previous.accountant, previous.zcdp_move
+        if (previous.accountant, policy.accountant) == ("basic", "zcdp"):
+            spent = self.sum_costs(entry.year)
+            expected = "zcdp", ledger.ZcdpMove(spent, policy.budget - spent)
+        assert (policy.accountant, policy.zcdp_move) == expected, "the accountant changed wrongly"
+
     def _check_approval(self, hold):
         draft = self._integrated_drafts.get(hold.request_id)
         assert draft, "a hold precedes its integration"
@@ -107,7 +130,9 @@ class LedgerModel:
     def _check_budget(self, hold):
         assert hold.year == self.year, f"a hold charges {hold.year} in {self.year}"
         policy = self.get_policy(hold.year)
-        assert hold.cost == compute_expected_cost(policy, hold.epsilon), "a hold has a wrong cost"
+        assert hold.cost == compute_expected_cost(
+            policy, hold.epsilon, self._releases[hold.request_id]
+        ), "a hold has a wrong cost"
         is_covered = self.sum_costs(hold.year) <= compute_limit(policy, policy.budget)
         assert is_covered, "the debits exceed the budget"
         for field, cap in (

@@ -20,7 +20,7 @@ from tests.simulation import blob_checker
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.envelope_checker import EnvelopeChecker
 from tests.simulation.fakes import FakeVerifier
-from tests.simulation.ledger_model import LedgerModel, compute_expected_cost, compute_limit
+from tests.simulation.ledger_model import LedgerModel, compute_limit
 
 # "lost" is an accepted strict claim whose value a restore has destroyed. It stays charged.
 _ACCEPTED_ANSWERS = ("accepted", "delivered", "lost")
@@ -336,11 +336,13 @@ class PromiseChecker:
     def _check_lost_envelopes(self, owner, year, policy):
         """After a recovery, the allowance also covers the envelopes that no receipt records."""
         model = self.ledgers[owner]
+        is_in_rho_units = policy.accountant == "zcdp" and not policy.zcdp_move
         lost_cost = sum(
             hold.cost
             for hold in self._earlier_sent_holds[owner].values()
             if self._receipted_values.get((hold.run_id, owner)) != hold.commitment
-            and (hold.year, hold.cost) == (year, compute_expected_cost(policy, hold.epsilon))
+            and hold.year == year
+            and (isinstance(hold, ledger.ZcdpHoldEntry) and not hold.zcdp_move) == is_in_rho_units
         )
         if lost_cost:
             self._path_counts["escrow hold after a lost envelope"] += 1

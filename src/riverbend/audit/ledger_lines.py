@@ -18,6 +18,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.DecisionEntry: "decision",
     ledger.IntegrationEntry: "integration",
     ledger.HoldEntry: "debit",
+    ledger.ZcdpHoldEntry: "zcdp_debit",
     ledger.SettlementEntry: "settlement",
     ledger.OutcomeEntry: "outcome",
     ledger.SupersessionEntry: "supersession",

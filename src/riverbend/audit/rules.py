@@ -5,14 +5,20 @@ It shares no state or decision with the hospital's state machine, only the arith
 
 import collections
 import dataclasses
+from fractions import Fraction
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from riverbend.audit.lines import ViolationError, require_condition
 from riverbend.model.statistic import ParameterDomain, decode_parameters
-from riverbend.owner.state.budgets import compute_share
-from riverbend.privacy.accountant import compute_cap, compute_cost
+from riverbend.privacy.accountant import (
+    compute_cap,
+    compute_cost,
+    compute_share,
+    move_to_zcdp,
+    sum_squared_shares,
+)
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import DecisionDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import decode
@@ -30,6 +36,7 @@ class _RunLimits(NamedTuple):
     epsilon: int
     max_runs: int
     value_count: int
+    squared_shares: Fraction
 
 
 @dataclasses.dataclass
@@ -159,7 +166,7 @@ class LedgerRules:
         years = [key[1] for key in self.budgets if key[0] == dataset and key[1] < year]
         if not years:
             return None
-        return BudgetStatus(dataset, year, self.budgets[dataset, max(years)].policy)
+        return BudgetStatus(dataset, year, self.budgets[dataset, max(years)].policy.clear_move())
 
     def _get_listed_key(self, name: str, dataset: str) -> bytes:
         entry = self._data_owners.get(name)
@@ -173,12 +180,15 @@ class LedgerRules:
         if budget and not is_recovered:
             self._get_listed_key(entry.author, entry.dataset)
             require_condition(entry.year == self._year, f"{entry.year} was not the open year")
+            expected = budget.policy if budget.debit_count else policy.clear_move()
+            if (expected.accountant, policy.accountant) == ("basic", "zcdp"):
+                expected = move_to_zcdp(policy, budget.spent)
             require_condition(
-                policy.accountant == budget.policy.accountant or not budget.debit_count,
-                "the accountant changed after the year's first debit",
+                (policy.accountant, policy.zcdp_move) == (expected.accountant, expected.zcdp_move),
+                "the accountant changed after the year's first debit, other than by a move to zCDP",
             )
             require_condition(
-                compute_cap(policy.accountant, policy.budget) >= budget.spent,
+                compute_cap(policy) >= budget.spent,
                 "the budget was set below what was spent",
             )
         budget = budget or BudgetStatus(entry.dataset, entry.year, policy)
@@ -216,6 +226,7 @@ class LedgerRules:
             draft.epsilon,
             draft.max_runs,
             request.release.value_count,
+            sum_squared_shares(request.release),
         )
         while state.unchecked_debits:
             _check_limits(state.unchecked_debits.pop(), state.limits, state.debit_count)
@@ -270,7 +281,13 @@ class LedgerRules:
         budget = self._find_budget(entry.dataset, entry.year)
         if budget is None:
             raise ViolationError(f"{entry.dataset} had no budget in {entry.year}")
-        cost = compute_cost(budget.policy.accountant, entry.epsilon)
+        cost = compute_cost(budget.policy, entry.epsilon)
+        if isinstance(entry, ledger.ZcdpHoldEntry):
+            # A recovered debit may precede the integration that has its components.
+            if limits := self._request_states[entry.request_id, entry.dataset].limits:
+                cost = compute_cost(budget.policy, entry.epsilon, limits.squared_shares)
+            else:
+                cost = min(cost, entry.cost)
         require_condition(entry.cost == cost, f"the cost is {entry.cost}, and should be {cost}")
         self.budgets[entry.dataset, entry.year] = replace(
             budget, debit_count=budget.debit_count + 1
@@ -284,7 +301,7 @@ class LedgerRules:
     def _find_exceeded_limit(self, entry: ledger.HoldEntry, is_recovered: bool) -> str | None:
         budget = self.budgets[entry.dataset, entry.year]
         policy = budget.policy
-        if budget.spent > compute_cap(policy.accountant, policy.budget):
+        if budget.spent > compute_cap(policy):
             return f"budget of {entry.dataset}"
         for scope, key, cap in (
             ("request", entry.request_id, policy.request_cap),

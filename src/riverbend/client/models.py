@@ -2,23 +2,28 @@
 
 import datetime
 from decimal import Decimal
+from fractions import Fraction
 from typing import TypeVar
 
 import msgspec
 
 from riverbend.aggregator.description import describe_release
 from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
 from riverbend.privacy.accountant import (
     Accountant,
     compute_cost,
+    compute_share,
     convert_to_epsilon,
     is_allowance_low,
+    sum_squared_shares,
 )
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_values
+from riverbend.protocol.ledger import Policy, ZcdpMove
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.lists import tabulate_records
@@ -205,27 +210,56 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     researcher_cap: Decimal | None
     # By researcher, in place of researcher_cap.
     named_caps: dict[str, Decimal]
+    # What was spent and what remained when the year moved to zCDP, if it did after a debit.
+    spent_at_move: Decimal | None = None
+    remaining_at_move: Decimal | None = None
 
-    def compute_charge(self, epsilon: Decimal, run_count: int = 1) -> Decimal:
-        """Return how much of limit run_count runs at epsilon take, under this accountant."""
-        cost = compute_cost(self.accountant, parse_epsilon(epsilon)) * run_count
-        limit = parse_epsilon(self.limit, allow_zero=True)
-        return to_decimal(convert_to_epsilon(self.accountant, cost, limit))
+    def compute_charge(
+        self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
+    ) -> Decimal:
+        """Return how much of limit run_count runs at epsilon take; without release, at most."""
+        policy = self._build_policy()
+        cost = compute_cost(policy, parse_epsilon(epsilon), _sum_shares(release))
+        return to_decimal(convert_to_epsilon(policy, cost * run_count))
+
+    def count_runs(
+        self,
+        epsilon: Decimal,
+        release: ReleaseSpec | None = None,
+        accountant: Accountant | None = None,
+    ) -> int:
+        """Return how many runs at epsilon fit in remaining, if accountant were chosen now."""
+        policy = self._build_policy()
+        remaining = parse_epsilon(self.remaining, allow_zero=True)
+        if accountant and accountant != self.accountant:
+            policy = Policy(remaining, accountant)
+        cost = compute_cost(policy, parse_epsilon(epsilon), _sum_shares(release))
+        return compute_share(policy, remaining) // cost
+
+    def _build_policy(self) -> Policy:
+        amounts = (self.limit, self.spent_at_move or 0, self.remaining_at_move or 0)
+        limit, spent, remaining = (parse_epsilon(item, allow_zero=True) for item in amounts)
+        move = ZcdpMove(spent, remaining) if remaining else msgspec.UNSET
+        return Policy(limit, self.accountant, zcdp_move=move)
 
     def _repr_html_(self) -> str:
         return render_notebook("", [Fields(msgspec.structs.asdict(self))])
 
 
+def _sum_shares(release: ReleaseSpec | None) -> Fraction | int:
+    return sum_squared_shares(release) if release else 1
+
+
 def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
     """Return a cost under a budget's accountant as epsilon."""
-    return to_decimal(convert_to_epsilon(status.policy.accountant, cost, status.policy.budget))
+    return to_decimal(convert_to_epsilon(status.policy, cost))
 
 
 def build_budget(status: hub_calls.BudgetStatus) -> Budget:
     """Convert a budget's units."""
     policy = status.policy
     limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
-    voided_epsilon = convert_to_epsilon(policy.accountant, status.escrow_voided, policy.budget)
+    voided_epsilon = convert_to_epsilon(policy, status.escrow_voided)
     return Budget(
         dataset=status.dataset,
         year=status.year,
@@ -239,6 +273,8 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         is_escrow_low=is_allowance_low(policy.get_escrow_allowance(), voided_epsilon),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
+        spent_at_move=to_decimal(policy.zcdp_move.spent) if policy.zcdp_move else None,
+        remaining_at_move=to_decimal(policy.zcdp_move.remaining) if policy.zcdp_move else None,
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
     )
 

@@ -149,7 +149,12 @@ class OwnerApi:
         author = (caller.name, caller.public_key)
         await self._commit_change(
             commands.SetPolicy(
-                get_unix_milliseconds(), call.nonce, *author, call.dataset, call.changes
+                get_unix_milliseconds(),
+                call.nonce,
+                *author,
+                call.dataset,
+                call.changes,
+                allows_move=True,
             )
         )
         await self._wait_for_current_budgets()

@@ -17,9 +17,9 @@ def _convert_amounts(budget: BudgetStatus) -> dict[str, int]:
     policy = budget.policy
     return {
         "budget_limit": policy.budget,
-        "budget_spent": convert_to_epsilon(policy.accountant, budget.spent, policy.budget),
+        "budget_spent": convert_to_epsilon(policy, budget.spent),
         "escrow_allowance": policy.get_escrow_allowance(),
-        "escrow_voided": convert_to_epsilon(policy.accountant, budget.escrow_voided, policy.budget),
+        "escrow_voided": convert_to_epsilon(policy, budget.escrow_voided),
     }
 
 

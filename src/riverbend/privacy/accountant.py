@@ -3,13 +3,24 @@
 Costs and caps are integers, and the sum of a cap and a cost fits in 63 bits.
 
 basic: the cost is epsilon and the cap is the budget, both in units of 1e-9.
-zcdp:  an epsilon-DP run is (epsilon^2 / 2)-zCDP. The cost is epsilon^2 and the cap is 2 rho, both
-       in units of 1e-12, where rho-zCDP implies (budget, 1e-9)-DP.
+zcdp:  an epsilon-DP component is (epsilon^2 / 2)-zCDP. The cost is the sum of the components'
+       epsilon^2 and the cap is 2 rho, both in units of 1e-12, where rho-zCDP implies
+       (budget, 1e-9)-DP.
+
+A year that moves from basic to zcdp keeps the units of basic. rho is then that of the epsilon which
+remained, and a run that takes a share of that rho costs the same share of that epsilon.
 """
 
 import functools
 from decimal import ROUND_FLOOR, Context, Decimal, localcontext
+from fractions import Fraction
 from typing import Literal
+
+import msgspec
+
+from riverbend.model.release import ReleaseSpec
+from riverbend.privacy.sensitivity import compute_epsilon_shares
+from riverbend.protocol.ledger import Policy, ZcdpMove
 
 Accountant = Literal["basic", "zcdp"]
 
@@ -19,32 +30,63 @@ _MAX_ZCDP_CAP = 4 * 10**18
 _CAP_SIGNIFICANT_DIGITS = 3
 
 
-def compute_cost(accountant: Accountant, epsilon: int) -> int:
+def sum_squared_shares(release: ReleaseSpec) -> Fraction:
+    """Return the sum of the squares of the components' shares of a run's epsilon."""
+    shares = [share for table_shares in compute_epsilon_shares(release) for share in table_shares]
+    return Fraction(sum(share * share for share in shares) or 1, sum(shares) ** 2 or 1)
+
+
+def compute_cost(policy: Policy, epsilon: int, squared_shares: Fraction | int = 1) -> int:
     """Return the cost of one run at epsilon (in units of 1e-9), rounded up."""
-    if accountant == "basic":
+    if policy.accountant == "basic":
         return epsilon
+    numerator = epsilon * epsilon * squared_shares.numerator
+    denominator = _SQUARED_UNITS_PER_COST_UNIT * squared_shares.denominator
+    if move := policy.zcdp_move:
+        numerator *= move.remaining
+        denominator *= _compute_zcdp_cap(move.remaining)
     # A cost that saturates exceeds every cap, so saturation never admits a run.
-    return min(-(-epsilon * epsilon // _SQUARED_UNITS_PER_COST_UNIT), _MAX_ZCDP_CAP + 1)
+    if numerator >= denominator * (_MAX_ZCDP_CAP + 1):
+        return _MAX_ZCDP_CAP + 1
+    return -(-numerator // denominator)
 
 
-def compute_cap(accountant: Accountant, budget: int) -> int:
-    """Return the largest total cost that budget (in units of 1e-9) allows, rounded down."""
-    return budget if accountant == "basic" else _compute_zcdp_cap(budget)
+def compute_cap(policy: Policy) -> int:
+    """Return the largest total cost that the policy's budget allows, rounded down."""
+    if policy.accountant == "basic":
+        return policy.budget
+    if not (move := policy.zcdp_move):
+        return _compute_zcdp_cap(policy.budget)
+    if policy.budget <= move.spent or not (moved_cap := _compute_zcdp_cap(move.remaining)):
+        return min(policy.budget, move.spent)
+    cap = _compute_zcdp_cap(policy.budget - move.spent) * move.remaining // moved_cap
+    return min(move.spent + cap, _MAX_ZCDP_CAP)
+
+
+def move_to_zcdp(policy: Policy, spent: int) -> Policy:
+    """Return the policy for the rest of a year in which spent was charged under basic."""
+    move = ZcdpMove(spent, max(policy.budget - spent, 0))
+    return msgspec.structs.replace(policy, accountant="zcdp", zcdp_move=move)
+
+
+def compute_share(policy: Policy, epsilon: int) -> int:
+    """Return the cost that is the same share of the policy's cap as epsilon is of its budget."""
+    return compute_cap(policy) * epsilon // max(policy.budget, 1)
+
+
+def convert_to_epsilon(policy: Policy, cost: int) -> int:
+    """Return cost's share of the cap as a share of the budget, in units of 1e-9, for display.
+
+    Under zcdp this is not the privacy loss so far: a filter bounds only the loss at its cap.
+    """
+    if policy.accountant == "basic":
+        return cost
+    return -(-cost * policy.budget // max(compute_cap(policy), 1))
 
 
 def is_allowance_low(allowance: int, voided: int) -> bool:
     """Tell whether voided debits have used up at least half of an escrow allowance."""
     return 0 < allowance <= 2 * voided
-
-
-def convert_to_epsilon(accountant: Accountant, cost: int, budget: int) -> int:
-    """Return cost's share of the cap as a share of budget, in units of 1e-9, for display.
-
-    Under zcdp this is not the privacy loss so far: a filter bounds only the loss at its cap.
-    """
-    if accountant == "basic":
-        return cost
-    return -(-cost * budget // max(compute_cap(accountant, budget), 1))
 
 
 @functools.lru_cache(maxsize=64)

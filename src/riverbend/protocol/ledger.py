@@ -17,6 +17,13 @@ DEFAULT_BUDGET = 10 * 10**9
 NAMED_CAP_PREFIX = "named_caps."
 
 
+class ZcdpMove(msgspec.Struct, frozen=True):
+    """The epsilon that was spent, and that remained, when a year with debits moved to zCDP."""
+
+    spent: Count
+    remaining: Count
+
+
 class Policy(msgspec.Struct, frozen=True):
     """A dataset's limits for one year, as epsilon in units of 1e-9."""
 
@@ -30,6 +37,17 @@ class Policy(msgspec.Struct, frozen=True):
     # By researcher, in place of researcher_cap. UNSET is not encoded, so the hash of a record
     # from before this field stays the same.
     named_caps: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
+    # Set by the hospital, not by a change, and only for the year of the move.
+    zcdp_move: ZcdpMove | msgspec.UnsetType = msgspec.UNSET
+
+    def clear_move(self) -> "Policy":
+        """Return the policy that a later year continues."""
+        return msgspec.structs.replace(self, zcdp_move=msgspec.UNSET)
+
+    def list_fields(self) -> tuple[str, ...]:
+        """Return the names that get_field has a value for."""
+        names = [name for name in self.__struct_fields__ if name not in ("named_caps", "zcdp_move")]
+        return (*names, *(NAMED_CAP_PREFIX + name for name in self.named_caps or ()))
 
     def get_researcher_cap(self, researcher: str) -> int | None:
         """Return the cap that applies to researcher."""
@@ -45,21 +63,23 @@ class Policy(msgspec.Struct, frozen=True):
         """Return the policy with some fields replaced. NAMED_CAP_PREFIX + NAME is one named cap."""
         fields = msgspec.structs.asdict(self)
         caps = dict(fields.pop("named_caps") or {})
+        del fields["zcdp_move"]
         for name, value in changes.items():
             if name.startswith(NAMED_CAP_PREFIX):
                 caps[name.removeprefix(NAMED_CAP_PREFIX)] = value
             elif name == "named_caps" and isinstance(value, dict | msgspec.UnsetType):
                 caps = dict(value or {})
-            elif name in fields:
+            elif name in self.list_fields():
                 fields[name] = value
             else:
                 raise InvalidRequestError(f"a policy has no field {name!r}")
         if caps := {name: caps[name] for name in sorted(caps) if caps[name] is not None}:
             fields["named_caps"] = caps
         try:
-            return msgspec.convert(fields, Policy)
+            policy = msgspec.convert(fields, Policy)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"invalid policy: {error}") from None
+        return msgspec.structs.replace(policy, zcdp_move=self.zcdp_move)
 
     def get_escrow_allowance(self) -> int:
         """Return the allowance with its default resolved."""
@@ -160,6 +180,12 @@ class HoldEntry(_Entry, frozen=True):
     commitment: bytes
 
 
+class ZcdpHoldEntry(HoldEntry, frozen=True):
+    """A debit whose cost is the sum of the squares of its components' epsilons."""
+
+    zcdp_move: ZcdpMove | None
+
+
 class SettlementEntry(_Entry, frozen=True):
     """The run ids of the debits that the hub accepted and refused."""
 
@@ -217,6 +243,7 @@ LedgerEntry = (
     | DecisionEntry
     | IntegrationEntry
     | HoldEntry
+    | ZcdpHoldEntry
     | SettlementEntry
     | OutcomeEntry
     | SupersessionEntry

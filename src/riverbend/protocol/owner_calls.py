@@ -13,7 +13,7 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import BudgetStatus, PageSize
-from riverbend.protocol.ledger import DecisionEntry, HoldEntry
+from riverbend.protocol.ledger import DecisionEntry, HoldEntry, ZcdpHoldEntry
 
 SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 
@@ -94,7 +94,7 @@ class DebitRow(msgspec.Struct, frozen=True, array_like=True):
     position: int
     recorded_at: int
     state: DebitState
-    hold: HoldEntry
+    hold: HoldEntry | ZcdpHoldEntry
     plaintext: bytes | None
 
 

@@ -18,7 +18,6 @@ from riverbend.owner.state import release
 from riverbend.owner.state.commands import Hold
 from riverbend.owner.state.earlier_runs import compute_inputs_id
 from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.accountant import compute_cost
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError
 from riverbend.system.timers import Timer
@@ -78,7 +77,7 @@ class HoldQueue:
             terms, allows_strict = queued.hold.terms, now >= queued.strict_time
             if allows_strict or terms.dataset not in full_datasets:
                 budget = self._state.budgets.get_budget(terms.dataset)
-                cost = compute_cost(budget.policy.accountant, terms.epsilon)
+                cost = self._state.release.compute_cost(budget.policy, terms)
                 mode = release.choose_mode(budget, cost, proposed_costs[terms.dataset])
                 if allows_strict or mode != "wait":
                     proposed_costs[terms.dataset] += cost

@@ -60,7 +60,7 @@ class Scheduler:
         if len(datasets) == 1 and run_id not in self._pull_times and deadline > self._loop.time():
             self._pull_times[run_id] = self._loop.time()
             terms = commands.RunTerms(
-                run_id, run.request_id, datasets[0], run.researcher, run.epsilon
+                run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
             )
             self._session.start_task(self._serve_run(signed, run, terms, deadline))
         return run_id

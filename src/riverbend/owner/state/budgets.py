@@ -7,10 +7,15 @@ import msgspec
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy.accountant import compute_cap, convert_to_epsilon
+from riverbend.privacy.accountant import (
+    compute_cap,
+    compute_share,
+    convert_to_epsilon,
+    move_to_zcdp,
+)
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import DEFAULT_BUDGET, HoldEntry, Policy, PolicyEntry, YearEntry
+from riverbend.protocol.ledger import HoldEntry, Policy, PolicyEntry, YearEntry
 from riverbend.protocol.owner_calls import PolicyChanges
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 
@@ -26,11 +31,6 @@ CREATE TABLE spending (
 MAX_NAMED_CAP_COUNT = 200
 # This keeps escrow_voided within a Count.
 _MAX_FORFEITED_COST = 2**61
-
-
-def compute_share(policy: Policy, epsilon: int) -> int:
-    """Return the cost that is the same share of the policy's cap as epsilon is of its budget."""
-    return compute_cap(policy.accountant, policy.budget) * epsilon // max(policy.budget, 1)
 
 
 class Budgets:
@@ -60,7 +60,11 @@ class Budgets:
         if row is None:
             return None
         budget = decode(row[0], BudgetStatus)
-        return budget if budget.year == year else BudgetStatus(dataset, year, budget.policy)
+        return (
+            budget
+            if budget.year == year
+            else BudgetStatus(dataset, year, budget.policy.clear_move())
+        )
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         """Return a dataset's budget in year, by default the open one."""
@@ -85,12 +89,16 @@ class Budgets:
         if entry.policy.accountant != budget.policy.accountant and not budget.debit_count:
             # Only a recovery voids escrow before the first debit. Its share of the budget stays.
             policies = (budget.policy, entry.policy)
-            old_cap, new_cap = (compute_cap(item.accountant, DEFAULT_BUDGET) for item in policies)
+            old_cap, new_cap = (
+                compute_cap(Policy(accountant=item.accountant)) for item in policies
+            )
             cost = min(-(-cost * new_cap // old_cap), _MAX_FORFEITED_COST)
         self.save_budget(msgspec.structs.replace(budget, policy=entry.policy, escrow_voided=cost))
         self._ledger.append_entry(entry)
 
-    def change_policy(self, author: str, dataset: str, changes: PolicyChanges) -> None:
+    def change_policy(
+        self, author: str, dataset: str, changes: PolicyChanges, allows_move: bool
+    ) -> None:
         """Change the named fields of a dataset's policy."""
         budget = self.get_budget(dataset)
         policy = budget.policy.apply_changes(changes)
@@ -100,9 +108,13 @@ class Budgets:
             if isinstance(value, int):
                 validate_epsilon(value, name, allow_zero=True)
         if policy.accountant != budget.policy.accountant and budget.debit_count:
-            raise ConflictError(f"the accountant is fixed for {budget.year}, which has a debit")
-        if compute_cap(policy.accountant, policy.budget) < budget.spent:
-            spent = convert_to_epsilon(policy.accountant, budget.spent, budget.policy.budget)
+            if policy.accountant == "basic" or not allows_move:
+                raise ConflictError(f"the accountant is fixed for {budget.year}, which has a debit")
+            policy = move_to_zcdp(policy, budget.spent)
+            if compute_cap(policy) == budget.spent:
+                raise ConflictError("too little of the budget remains to move to zcdp")
+        if compute_cap(policy) < budget.spent:
+            spent = convert_to_epsilon(budget.policy, budget.spent)
             raise ConflictError(
                 f"budget {format_epsilon(policy.budget)} is below what is already spent, "
                 f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}"
@@ -124,7 +136,9 @@ class Budgets:
     def forfeit_escrow(self, dataset: str, policy: Policy) -> None:
         """Count the whole escrow allowance of policy as voided in the open year."""
         budget = self.get_budget(dataset)
-        policy = msgspec.structs.replace(policy, accountant=budget.policy.accountant)
+        policy = msgspec.structs.replace(
+            budget.policy, budget=policy.budget, escrow_allowance=policy.escrow_allowance
+        )
         # Debits in flight cannot have exceeded the budget, whatever the allowance.
         cost = compute_share(policy, min(policy.get_escrow_allowance(), policy.budget))
         cost = max(budget.escrow_voided, min(cost, _MAX_FORFEITED_COST))

@@ -95,4 +95,4 @@ class Changes:
             case commands.SetPolicy():
                 name, dataset = command.data_owner, command.dataset
                 self._governance.check_data_owner(name, command.public_key, dataset)
-                self._budgets.change_policy(name, dataset, command.changes)
+                self._budgets.change_policy(name, dataset, command.changes, command.allows_move)

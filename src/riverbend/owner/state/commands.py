@@ -87,6 +87,8 @@ class SetPolicy(Change, frozen=True):
     public_key: bytes
     dataset: Name
     changes: PolicyChanges
+    # False in the log entries of release 0.1, which refused a move to zCDP in a year with debits.
+    allows_move: bool = False
 
     def get_subject(self) -> str:
         return get_policy_subject(self.dataset)
@@ -121,6 +123,8 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     dataset: Name
     researcher: Name
     epsilon: Count
+    # False in the log entries of release 0.1, in which a zCDP run cost as much as one component.
+    is_itemized: bool = False
 
 
 class Candidate(msgspec.Struct, frozen=True, array_like=True):

@@ -8,17 +8,28 @@ In escrow release the sealed partial travels with the claim. In strict release i
 after the settlement is committed. Everything here reads or changes committed state alone.
 """
 
+import functools
 from collections.abc import Container
+from fractions import Fraction
 from typing import Literal
 
-from riverbend.owner.state.budgets import Budgets, compute_share
+import msgspec
+
+from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.commands import Hold, RunTerms, Settle
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.outbox import OpenDebit
-from riverbend.privacy.accountant import compute_cap, compute_cost
+from riverbend.privacy.accountant import (
+    compute_cap,
+    compute_cost,
+    compute_share,
+    sum_squared_shares,
+)
+from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import (
     ANSWERED_REASON,
     RESTORED_REASON,
@@ -26,7 +37,7 @@ from riverbend.protocol.hub_calls import (
     BudgetStatus,
     Outcome,
 )
-from riverbend.protocol.ledger import HoldEntry, SettlementEntry, UnsentEntry
+from riverbend.protocol.ledger import HoldEntry, Policy, SettlementEntry, UnsentEntry, ZcdpHoldEntry
 
 # Results of hold_debit. Any other result is the reason for declining the run.
 HELD = "held"
@@ -67,6 +78,18 @@ class ReleaseRule:
         self._budgets = budgets
         self._debits = debits
         self._earlier_runs = earlier_runs
+        self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
+
+    def compute_cost(self, policy: Policy, run: RunTerms) -> int:
+        """Return the cost of a run of an integrated request, by the shares in its integration."""
+        if policy.accountant == "basic" or not run.is_itemized:
+            return compute_cost(policy, run.epsilon)
+        squared_shares = self._get_squared_shares(run.request_id, run.dataset)
+        return compute_cost(policy, run.epsilon, squared_shares)
+
+    def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
+        payload = self._governance.read_integrated_request(request_id, dataset)
+        return sum_squared_shares(decode(payload, RequestDocument).release)
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why the run cannot be debited now, or None if it can."""
@@ -90,8 +113,8 @@ class ReleaseRule:
     def _find_exceeded_limit(self, run: RunTerms) -> str | None:
         budget = self._budgets.get_budget(run.dataset)
         policy = budget.policy
-        cost = compute_cost(policy.accountant, run.epsilon)
-        if budget.spent + cost > compute_cap(policy.accountant, policy.budget):
+        cost = self.compute_cost(policy, run)
+        if budget.spent + cost > compute_cap(policy):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
@@ -113,7 +136,7 @@ class ReleaseRule:
         if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):
             return RESTORED_REASON
         budget = self._budgets.get_budget(run.dataset)
-        cost = compute_cost(budget.policy.accountant, run.epsilon)
+        cost = self.compute_cost(budget.policy, run)
         mode = choose_mode(budget, cost)
         if mode == "wait" and not hold.allows_strict:
             return ESCROW_FULL
@@ -130,6 +153,9 @@ class ReleaseRule:
             snapshot_id=hold.snapshot_id,
             commitment=hold.candidate.commitment,
         )
+        if budget.policy.accountant == "zcdp" and run.is_itemized:
+            move = budget.policy.zcdp_move or None
+            entry = ZcdpHoldEntry(**msgspec.structs.asdict(entry), zcdp_move=move)
         plaintext, partial = hold.candidate.plaintext, hold.candidate.partial
         self._debits.add_debit(entry, plaintext, partial, hold.sender, hold.inputs_id)
         return HELD

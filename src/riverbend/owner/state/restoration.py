@@ -8,6 +8,7 @@ those has been acknowledged, so one that only the restore made possible is undon
 import contextlib
 from collections.abc import Iterator
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.node.store import Store
@@ -241,7 +242,7 @@ class Restoration:
                 self._mark_recovered(get_policy_subject(entry.dataset))
                 if entry.year < self._budgets.year:
                     # The backup held an uncommitted OpenYear, which the lost history applied later.
-                    fields = entries.Policy.__struct_fields__
+                    fields = (*entry.policy.list_fields(), *entry.changed_fields)
                     self._budgets.repeat_change(replace(entry, changed_fields=fields))
                     self._mark_recovered(get_policy_subject(entry.dataset))
             case entries.DataOwnerEntry():
@@ -259,9 +260,13 @@ class Restoration:
 
     def _restore_accountant(self, hold: entries.HoldEntry) -> None:
         """Undo a change of accountant that was possible only because the restore hid this debit."""
-        policy = self._budgets.get_budget(hold.dataset, hold.year).policy
-        if compute_cost(policy.accountant, hold.epsilon) != hold.cost:
-            policy = replace(policy, accountant="zcdp" if policy.accountant == "basic" else "basic")
+        policy = current = self._budgets.get_budget(hold.dataset, hold.year).policy
+        if isinstance(hold, entries.ZcdpHoldEntry):
+            policy = replace(current, accountant="zcdp", zcdp_move=hold.zcdp_move or UNSET)
+        elif current.zcdp_move or compute_cost(current, hold.epsilon) != hold.cost:
+            accountant = "basic" if hold.cost == hold.epsilon else "zcdp"
+            policy = replace(current.clear_move(), accountant=accountant)
+        if policy != current:
             self._budgets.record_policy(
                 entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
             )
