@@ -101,7 +101,7 @@ def wait_until(simulation, is_done, description):
         simulation.run_for(0.05)
 
 
-def _check_convergence(deployment, workload):
+def check_convergence(deployment, workload):
     simulation, checker = deployment.simulation, deployment.checker
     groups = deployment.groups.values()
     for group in groups:
@@ -139,7 +139,7 @@ def run_seed(seed):
         simulation.run_for(FAULT_DURATION_SECONDS)
         faults.stop()
         workload.is_running = False
-        _check_convergence(deployment, workload)
+        check_convergence(deployment, workload)
     return simulation.path_counts
 
 

@@ -113,7 +113,7 @@ class NetworkWorkload:
             "accountant": choose(["basic", "basic", "zcdp"]),
             "escrow_allowance": choose([None, None, 0, _BUDGET]),
         }
-        await self._set_policy(owner, changes)
+        await self.set_policy(owner, changes)
 
     async def _integrate_request(self):
         request_id = await self._submit_request(self._datasets, 1000)
@@ -130,7 +130,7 @@ class NetworkWorkload:
             self._change_policy: self._random.choice([0.2, 1.5]),
             self._read_debits: 1,
             self._read_budget: 1,
-            self._import_rows: 0.2,
+            self.import_rows: 0.2,
         }
         self._checker.on_restore = self._react_to_restore
         deputy_probability = self._random.choice([0, 0.05, 0.3])
@@ -251,6 +251,12 @@ class NetworkWorkload:
         self._checker.first_submission_times[document.compute_id()] = self._simulation.now
         return researcher, document
 
+    def start_run(self, datasets, deadline_milliseconds):
+        """Submit a run of the first request in the background, and return its id."""
+        run = self._create_run(self._request_ids[0], datasets, self._epsilon, deadline_milliseconds)
+        self._start_operation(self._submit_run(*run))
+        return run[1].compute_id()
+
     async def _submit_burst(self):
         choose = self._random.choice
         request_id = choose([self._request_ids[0], choose(self._request_ids)])
@@ -320,7 +326,7 @@ class NetworkWorkload:
         with contextlib.suppress(ConflictError):
             await self._call(credentials, owner, call)
 
-    async def _set_policy(self, owner, changes, may_time_out=False):
+    async def set_policy(self, owner, changes, may_time_out=False):
         def build_call(nonce):
             return owner_calls.SetPolicy(nonce, f"{owner}/visits", changes)
 
@@ -354,7 +360,7 @@ class NetworkWorkload:
             {"accountant": choose(["basic", "zcdp"])},
         ]
         try:
-            await self._set_policy(
+            await self.set_policy(
                 choose(self._deployment.owners), choose(changes), may_time_out=True
             )
         except ConflictError:
@@ -364,11 +370,11 @@ class NetworkWorkload:
         self._deployment.client_process.activate()
         self._start_operation(self._read_budget(owner, read_count=10))
         if self._simulation.draw_chance(0.4):
-            self._start_operation(self._import_rows(owner))
+            self._start_operation(self.import_rows(owner))
 
-    async def _import_rows(self, owner=None):
+    async def import_rows(self, owner=None, snapshot_id=None):
         owner = owner or self._random.choice(self._deployment.owners)
-        fields = (f"{owner}/visits", self._random.choice(SNAPSHOT_IDS), _BUDGET)
+        fields = (f"{owner}/visits", snapshot_id or self._random.choice(SNAPSHOT_IDS), _BUDGET)
         call_hospital = functools.partial(self._call, _create_operator(owner), owner)
         with contextlib.suppress(ConflictError):
             await make_change(
@@ -403,7 +409,7 @@ class NetworkWorkload:
         for owner in self._deployment.owners:
             await self._call(_ADMIN, "hub", hub_calls.SetOwnerRemoved(owner, False))
         changes = {"budget": 10 * _BUDGET, "request_cap": None, "researcher_cap": None}
-        await asyncio.gather(*(self._set_policy(item, changes) for item in self._deployment.owners))
+        await asyncio.gather(*(self.set_policy(item, changes) for item in self._deployment.owners))
         request_id = await self._integrate_request()
         run = self._create_run(request_id, self._datasets, self._epsilon, 30_000)
         # Submissions from before the repair can fill the limit on open runs until they time out.

@@ -1,0 +1,188 @@
+"""Scripted faults between a hold and its envelope, which random histories reach too rarely."""
+
+import contextlib
+import functools
+from unittest import mock
+
+import pytest
+
+from riverbend.owner.leader.envelopes import OpenRuns, Sender
+from riverbend.owner.leader.reports import ReportBuilder
+from riverbend.owner.state.earlier_runs import EarlierRuns
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import Report
+from tests.simulation.connection import SimulatedConnection
+from tests.simulation.deployment import Deployment
+from tests.simulation.fakes import SNAPSHOT_IDS, install_fakes
+from tests.simulation.mutations import mutate_function
+from tests.simulation.network_campaign import check_convergence, wait_until
+from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.scheduler import Simulation
+
+OWNER, DATASET = "hospital-1", "hospital-1/visits"
+SEEDS = range(4)
+DEADLINE_SECONDS = 20
+
+
+class Scenario:
+    """A network without random faults. A call is lost if is_lost accepts its encoded form."""
+
+    def __init__(self, deployment):
+        self.deployment, self.simulation = deployment, deployment.simulation
+        self.workload = NetworkWorkload(deployment)
+        self.is_lost = lambda body: False
+
+    def run_task(self, coroutine):
+        task = self.workload.start_task(coroutine)
+        wait_until(self.simulation, task.done, coroutine.__name__)
+        return task.result()
+
+    def start_run(self, on_hold=lambda: None):
+        """Submit a run, and call on_hold at the instant at which its debit is committed."""
+        checker = self.deployment.checker
+
+        def handle_transition(_):
+            checker.on_transition = lambda _: None
+            on_hold()
+
+        checker.on_transition = handle_transition
+        self._run_id = self.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        wait_until(self.simulation, lambda: checker.ledgers[OWNER].debits, "the hold")
+        self.simulation.run_for(0.5)
+
+    def outlast_deadline(self):
+        self.simulation.run_for(DEADLINE_SECONDS + 5)
+        for replica in self.deployment.groups[OWNER].replicas.values():
+            replica.resume()
+
+    def finish(self):
+        """Return the hospital's answer to the run, and whether it lost escrow allowance."""
+        self.is_lost = lambda body: False
+        check_convergence(self.deployment, self.workload)
+        checker = self.deployment.checker
+        debit = checker.ledgers[OWNER].debits.get(self._run_id)
+        budgets = self.deployment.get_leader_state(OWNER).budgets
+        budget = budgets.get_budget(DATASET, debit and debit.hold.year)
+        return checker.answers[self._run_id][OWNER], budget.escrow_voided > 0
+
+
+@contextlib.contextmanager
+def open_scenario(seed):
+    def send_call(connection, call_id, body, send=SimulatedConnection._send_call):
+        if body is None or not scenario.is_lost(body):
+            send(connection, call_id, body)
+
+    simulation = Simulation(seed)
+    with (
+        install_fakes(simulation),
+        mock.patch.object(SimulatedConnection, "_send_call", send_call),
+        contextlib.closing(Deployment(simulation)) as deployment,
+    ):
+        scenario = Scenario(deployment)
+        deployment.start()
+        scenario.run_task(scenario.workload.set_up())
+        # Some seeds start just before a new year.
+        simulation.run_for(15)
+        scenario.run_task(scenario.workload.set_policy(OWNER, {"escrow_allowance": 10**10}))
+        yield scenario
+
+
+def is_report(body):
+    return body.startswith(encode(Report.__name__), 1)
+
+
+def has_envelope(body):
+    return is_report(body) and any(answer.partial for answer in decode(body, Report).answers)
+
+
+def check_paused_hospital(scenario):
+    replicas = scenario.deployment.groups[OWNER].replicas.values()
+    scenario.start_run(lambda: [replica.pause() for replica in replicas])
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", False)
+
+
+def check_paused_leader(scenario):
+    scenario.start_run(scenario.deployment.groups[OWNER].find_leader().pause)
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("delivered", False)
+
+
+def check_lost_envelope_of_the_next_leader(scenario):
+    scenario.is_lost = has_envelope
+    scenario.start_run(scenario.deployment.groups[OWNER].find_leader().pause)
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", True)
+
+
+def check_restore(import_time, expected_answer, scenario):
+    """Restore the hospital while a run's report is in flight."""
+    deployment = scenario.deployment
+    backup = deployment.create_backup(OWNER)
+    if import_time == "before":
+        scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    scenario.is_lost = is_report
+    scenario.start_run()
+    scenario.is_lost = lambda body: body.startswith(encode("OpenSession"), 1)
+    deployment.restore_backup(OWNER, backup)
+    if import_time == "after":
+        scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    assert scenario.finish()[0] == expected_answer
+    repetition_count = scenario.simulation.path_counts["envelope repeated after a restore"]
+    assert repetition_count == (import_time == "never")
+
+
+SCENARIOS = {
+    "paused hospital": check_paused_hospital,
+    "paused leader": check_paused_leader,
+    "lost envelope of the next leader": check_lost_envelope_of_the_next_leader,
+    "restore": functools.partial(check_restore, "never", "delivered"),
+    "import and restore": functools.partial(check_restore, "before", "delivered"),
+    "restore and import": functools.partial(check_restore, "after", "restored"),
+}
+# For each bug: its scenario, the violation, and mutate_function's arguments.
+BUGS = {
+    "sending an envelope without evidence": (
+        "paused hospital",
+        "left after its run had closed",
+        (OpenRuns, "is_run_open", "return ", "return True or "),
+    ),
+    "sending the envelope of another process": (
+        "lost envelope of the next leader",
+        "refunded envelope was sent",
+        (Sender, "may_send", "return is_allowed and", "return"),
+        (ReportBuilder, "record_reply", "Outcome.OPEN and is_own", "Outcome.OPEN"),
+    ),
+    "noising an earlier run under new inputs": (
+        "restore and import",
+        "two values of one run",
+        (EarlierRuns, "allows_inputs", "return ", "return True or "),
+    ),
+    "sending an envelope before the hub knows its inputs": (
+        "import and restore",
+        "two values of one run",
+        (ReportBuilder, "_may_send_envelope", "return is_traceable and", "return"),
+    ),
+}
+
+
+def run_seeds(name):
+    for seed in SEEDS:
+        with open_scenario(seed) as scenario:
+            SCENARIOS[name](scenario)
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario_has_the_expected_outcome(name):
+    run_seeds(name)
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_scenario_catches_deliberate_bug(bug):
+    name, violation, *mutations = BUGS[bug]
+    with contextlib.ExitStack() as stack:
+        for mutation in mutations:
+            stack.enter_context(mutate_function(*mutation))
+        error = pytest.RaisesExc(AssertionError, match=violation)
+        with pytest.RaisesGroup(error, allow_unwrapped=True, flatten_subgroups=True):
+            run_seeds(name)
