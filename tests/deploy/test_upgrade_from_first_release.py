@@ -1,0 +1,82 @@
+"""Follows docs/upgrade.md on a network that release 0.1 has deployed and used."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.deploy.machines import DOCS_DIRECTORY, read_sections
+from tests.deploy.network import OPERATOR, Network, deploy_network
+
+FIRST_RELEASE_COMMIT = "867ad61"
+UPGRADE = read_sections("upgrade.md")
+SECOND_REQUEST_SCRIPT = """
+# On rika
+sed 's/max_runs = 1/max_runs = 5/' count.toml > second.toml
+riverbend request submit second.toml
+# On hospital-01-owner-1
+riverbend request approve REQUEST_ID
+"""
+
+
+class UpgradingNetwork(Network):
+    """A machine runs old_source, unless its name starts with one of upgraded_prefixes."""
+
+    old_source = None
+    upgraded_prefixes = next_prefixes = ()
+
+    def get_import_path(self, machine):
+        if machine.startswith(self.upgraded_prefixes):
+            return super().get_import_path(machine)
+        return {"PYTHONPATH": str(self.old_source)}
+
+    def run_as_root(self, commands):
+        self.upgraded_prefixes += self.next_prefixes
+
+    def upgrade_machines(self, heading, *prefixes):
+        self.next_prefixes = prefixes
+        self.run_script(UPGRADE[heading])
+
+
+def build_first_release(directory):
+    command = ["git", "archive", FIRST_RELEASE_COMMIT]
+    archive = subprocess.run(command, cwd=DOCS_DIRECTORY.parent, capture_output=True)
+    if archive.returncode:
+        pytest.skip(f"this checkout lacks commit {FIRST_RELEASE_COMMIT}")
+    directory.mkdir()
+    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=directory, check=True)
+    command = [sys.executable, "setup.py", "--quiet", "build_ext", "--inplace"]
+    subprocess.run(command, cwd=directory, env=os.environ | {"CFLAGS": "-g0"}, check=True)
+    return directory / "src"
+
+
+def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path):
+    network = UpgradingNetwork(tmp_path / "machines")
+    network.old_source = build_first_release(tmp_path / "old")
+
+    def read_json(machine, arguments):
+        return json.loads(network.run_commands(machine, f"riverbend {arguments} --format json"))
+
+    with deploy_network(network):
+        assert {row["version"] for row in network.get_group().values()} == {"0.1.0"}
+        (old_run,) = read_json("rika", "run list")
+        old_rows = read_json("rika", f"run wait {old_run['id']}")["rows"]
+        network.run_script(SECOND_REQUEST_SCRIPT)
+        old_budget = read_json(OPERATOR, "dataset budget")
+
+        network.upgrade_machines("Upgrade the hub", "hub-", "admin", "rika")
+        with network.connect("rika") as rika:
+            earlier = rika.wait_for_result(old_run["id"])
+            assert earlier.rows == old_rows
+            request_id = network.request_id
+            result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=2).id)
+            assert result.excluded == {"hospital-01": "not_upgraded"}
+            assert read_json(OPERATOR, "dataset budget") == old_budget
+
+            network.upgrade_machines("Upgrade a hospital", "hospital-01")
+            assert network.get_spent() == earlier.run.epsilon
+            run = rika.submit_run(request_id, deadline_seconds=120)
+            assert rika.wait_for_result(run.id).state == "complete"
+            assert network.get_spent() == 2 * earlier.run.epsilon
