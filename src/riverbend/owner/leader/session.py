@@ -12,6 +12,7 @@ from riverbend.engine.version import ENGINE_VERSION
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.leader.envelopes import OpenRuns
 from riverbend.owner.leader.holds import HoldQueue
+from riverbend.owner.leader.pulls import PullStream
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.leader.reports import PendingReport, ReportBuilder
@@ -32,12 +33,8 @@ _SESSION_RETRY_SECONDS = 0.2
 _CALL_TIMEOUT_SECONDS = 10.0
 # A report's envelopes are repeated for this long at most. Then their runs are checked again.
 _ENVELOPE_TIMEOUT_SECONDS = 2.0
-_PULL_TIMEOUT_SECONDS = 4.0
-# How long a pull waits at the hub for a run, and how much longer before another replica is asked.
-_PULL_WAIT_SECONDS, _PULL_HEDGE_SECONDS = 0.5, 0.4
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
 _ENVELOPE_MARGIN_SECONDS = 0.05
-_MAX_OUTSTANDING_REPORT_COUNT = 3
 
 
 async def serve_as_leader(node: "OwnerNode") -> None:
@@ -105,11 +102,23 @@ class HubSession:
         self._reports = ReportBuilder(
             state, session.number, receipts, self._open_runs, node.settlements, self._loop.time
         )
+        for run_id in session.undelivered_run_ids:
+            # Restores of both the hub and this hospital have lost the debit.
+            if not state.debits.find_state(run_id):
+                self._reports.decline_run(run_id, hub_calls.RESTORED_REASON)
         node.on_ledger_change = self._has_news.set
         node.settlements.on_finished = self._resume_work
         _logger.info("opened a hub session", extra={"session": session.number})
+        self._pulls = PullStream(
+            node.hub,
+            session.number,
+            lambda: state.store.revocations.number,
+            self._open_runs.record_answer,
+            self._handle_work,
+            self.start_task,
+        )
         async with self._tasks:
-            self.start_task(self._pull_work())
+            self._pulls.start_pulls(1)
             self.start_task(self._send_reports())
 
     async def call_hub(self, call: Call[Reply]) -> Reply:
@@ -139,41 +148,18 @@ class HubSession:
         ]
         settlements.add_verdicts(verdicts, 0, is_urgent=True)
 
-    async def _pull_work(self) -> None:
+    async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         node = self.node
-        run_sequence = outcome_sequence = 0
-
-        async def send_pull() -> tuple[float, hub_calls.Work]:
-            pull = hub_calls.PullWork(
-                run_sequence,
-                outcome_sequence,
-                node.state.store.revocations.number,
-                _PULL_WAIT_SECONDS,
-                self._reports.session,
-            )
-            hedge_seconds = _PULL_WAIT_SECONDS + _PULL_HEDGE_SECONDS
-            return self._loop.time(), await node.hub.call(
-                pull, _PULL_TIMEOUT_SECONDS, hedge_seconds
-            )
-
-        while True:
-            sent_at, work = await retry_while_unavailable(send_pull)
-            # The reply was written no earlier than this, however long it then lay in a buffer.
-            answered_at = min(sent_at + work.waited_seconds, self._loop.time())
-            if not self._open_runs.record_answer(answered_at):
-                continue
-            node.hub_answered_at = answered_at
-            node.hub.prefer_address(work.preferred_address)
-            if work.revocation_list:
-                await node.commit_revocations(work.revocation_list)
-            self._check_year(work.clock)
-            for open_run in work.runs:
-                run_sequence = open_run.sequence
-                self._add_run(open_run, answered_at)
-            outcome_sequence = work.last_outcome_sequence
-            if work.outcomes:
-                self.start_task(self._record_outcomes(work.outcomes))
-            self._resume_work()
+        node.hub_answered_at = max(node.hub_answered_at, answered_at)
+        node.hub.prefer_address(work.preferred_address)
+        if work.revocation_list:
+            await node.commit_revocations(work.revocation_list)
+        self._check_year(work.clock)
+        for open_run in work.runs:
+            self._add_run(open_run, answered_at)
+        if work.outcomes:
+            self.start_task(self._record_outcomes(work.outcomes))
+        self._resume_work()
 
     async def _record_outcomes(self, entries: list[OutcomeEntry]) -> None:
         request_ids = [entry.subject_id for entry in entries if entry.outcome == "integrated"]
@@ -208,7 +194,7 @@ class HubSession:
     async def _send_reports(self) -> None:
         while True:
             self._has_news.clear()
-            while self._outstanding_report_count < _MAX_OUTSTANDING_REPORT_COUNT and (
+            while self._outstanding_report_count < self._pulls.get_window_size() and (
                 pending := self._reports.build_report()
             ):
                 self._outstanding_report_count += 1
