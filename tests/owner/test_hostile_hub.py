@@ -82,6 +82,7 @@ class Scenario:
             decode(self.released_run.payload, RunDocument),
             request_id=self.request_ids[approvers],
             idempotency_key=str(next(self.keys)),
+            defaults=(),
             **changes,
         )
         return self.sign(signer, "run", run)

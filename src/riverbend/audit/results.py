@@ -30,6 +30,7 @@ from riverbend.protocol.documents import (
     RunDocument,
     RunLimits,
     compute_request_id,
+    extract_signed_part,
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode
@@ -130,7 +131,7 @@ class ResultVerification:
         require_condition(signer.name == request.author, f"{request.author} did not sign it")
         signed_run = self._read_document("run")
         run = decode(signed_run.payload, RunDocument)
-        signer = verifier.verify("run", signed_run)
+        signer = verifier.verify("run", extract_signed_part(signed_run))
         require_condition(signer.name == run.researcher, f"{run.researcher} did not sign it")
         request_id = compute_request_id(signed_request.payload)
         require_condition(run.request_id == request_id, "the run is of another request")

@@ -24,7 +24,7 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.text import quote_value
-from riverbend.transport.endpoint import Endpoint
+from riverbend.transport.endpoint import Endpoint, discard_outcome
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 from riverbend.transport.identity import Credentials, Role
 
@@ -78,7 +78,7 @@ class BaseClient:
             )
         self._requests: dict[str, tuple[Signed, RunLimits]] = {}
         self._integrated_request_ids: set[str] = set()
-        self._fetches: dict[str, asyncio.Future[Signed]] = {}
+        self._fetches: dict[str, asyncio.Task[tuple[Signed, RunLimits]]] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -147,11 +147,18 @@ class BaseClient:
         """Return a request's document, checked against its id. Concurrent callers share a fetch."""
         if request_id in self._requests:
             return self._requests[request_id]
+        return await asyncio.shield(self._start_fetch(request_id))
+
+    def _start_fetch(self, request_id: str) -> "asyncio.Task[tuple[Signed, RunLimits]]":
+        async def fetch_request() -> tuple[Signed, RunLimits]:
+            signed = await self.call_hub(hub_calls.GetRequestDocument(request_id))
+            return self._cache_request(request_id, signed)
+
         if request_id not in self._fetches:
-            fetch = asyncio.ensure_future(self.call_hub(hub_calls.GetRequestDocument(request_id)))
+            fetch = self._fetches[request_id] = asyncio.create_task(fetch_request())
             fetch.add_done_callback(lambda _: self._fetches.pop(request_id))
-            self._fetches[request_id] = fetch
-        return self._cache_request(request_id, await asyncio.shield(self._fetches[request_id]))
+            fetch.add_done_callback(discard_outcome)
+        return self._fetches[request_id]
 
     def _cache_request(self, request_id: str, signed: Signed) -> tuple[Signed, RunLimits]:
         if request_id not in self._requests:

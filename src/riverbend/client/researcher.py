@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import numbers
+import os
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from decimal import Decimal
@@ -29,12 +30,11 @@ from riverbend.model.request_file import (
     parse_dataset_names,
 )
 from riverbend.model.schema import Schema
-from riverbend.model.statistic import check_count, encode_parameters
+from riverbend.model.statistic import check_count, encode_parameters, guess_encoding
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import (
-    ConflictError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
@@ -159,7 +159,7 @@ class ResearcherClient(BaseClient):
         await self.call_hub(hub_calls.WithdrawRequest(request_id))
         return await self.get_request(request_id)
 
-    async def _build_run(
+    def _build_run(
         self,
         request_id: str,
         parameters: Mapping[str, object] | None,
@@ -168,6 +168,7 @@ class ResearcherClient(BaseClient):
         deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
         idempotency_key: str | None = None,
     ) -> RunDocument:
+        """Return a run without what depends on its request: the parameters and the defaults."""
         partial_key = self._partial_key.public_key().public_bytes_raw()
         datasets = None if datasets is None else parse_dataset_names(datasets)
         if not isinstance(parameters or {}, Mapping):
@@ -181,32 +182,55 @@ class ResearcherClient(BaseClient):
             raise InvalidRequestError("idempotency_key must be text")
         check_count(len(idempotency_key), "the length of idempotency_key", 200)
         check_prose(idempotency_key, "idempotency_key")
-        request_id = await self.resolve_id("request", request_id)
-        _, limits = await self._load_request(request_id)
-        draft = limits.request.draft
-        run = RunDocument(
+        arguments: dict[documents.RunField, object] = {"datasets": datasets, "epsilon": epsilon}
+        return RunDocument(
             researcher=self.name,
             request_id=request_id,
             idempotency_key=idempotency_key,
-            parameters=encode_parameters(draft.statistic.parameters, parameters or {}),
-            datasets=draft.datasets if datasets is None else tuple(sorted(datasets)),
-            epsilon=draft.epsilon if epsilon is None else parse_epsilon(epsilon),
+            parameters={},
+            datasets=tuple(sorted(datasets or ())),
+            epsilon=0 if epsilon is None else parse_epsilon(epsilon),
             deadline_milliseconds=round(float(deadline_seconds) * 1000),
             partial_key=partial_key,
+            defaults=tuple(name for name, value in arguments.items() if value is None),
         )
+
+    async def _complete_run(
+        self, run: RunDocument, parameters: Mapping[str, object]
+    ) -> RunDocument:
+        _, limits = await self._load_request(run.request_id)
+        encoded = encode_parameters(limits.request.draft.statistic.parameters, parameters)
+        run = limits.fill_defaults(msgspec.structs.replace(run, parameters=encoded))
         limits.check_run(run)
         return run
 
-    async def _check_integrated(self, request_id: str) -> None:
-        """A run is never sent earlier: a delayed copy of a refused one could still be admitted."""
-        if request_id in self._integrated_request_ids:
-            return
-        state, _ = await asyncio.gather(
-            self.call_hub(hub_calls.GetRequestState(request_id)), self._load_request(request_id)
-        )
-        if state != "integrated":
-            raise ConflictError(f"the request is {state}, and only an integrated request can run")
-        self._integrated_request_ids.add(request_id)
+    async def _send_run(
+        self, run: RunDocument, started_at: float, non_text_names: Sequence[str] = ()
+    ) -> hub_calls.RunStatus:
+        signed = self.credentials.sign("run", run.encode_for_signature())
+        waited_milliseconds = int((time.monotonic() - started_at) * 1000)
+        attempt_id = b"" if run.request_id in self._integrated_request_ids else os.urandom(16)
+        call = hub_calls.SubmitRun(signed, waited_milliseconds, attempt_id, list(non_text_names))
+        status = await self.call_hub(call)
+        self._integrated_request_ids.add(run.request_id)
+        if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
+            self._own_runs.clear()
+        self._own_runs[run.compute_id()] = signed
+        return status
+
+    async def _submit_run(
+        self, run: RunDocument, parameters: Mapping[str, object], started_at: float
+    ) -> hub_calls.RunStatus:
+        """Fetch an unknown request beside the submission, which saves a round trip."""
+        if run.request_id not in self._requests:
+            self._start_fetch(run.request_id)
+            # The hub refuses every copy of an invalid run. The request then gives the canonical
+            # encoding, or the precise error.
+            with contextlib.suppress(InvalidRequestError):
+                encoded, non_text_names = guess_encoding(parameters)
+                guess = msgspec.structs.replace(run, parameters=encoded)
+                return await self._send_run(guess, started_at, non_text_names)
+        return await self._send_run(await self._complete_run(run, parameters), started_at)
 
     async def submit_run(
         self,
@@ -221,15 +245,12 @@ class ResearcherClient(BaseClient):
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
-        await self._check_integrated(request_id)
-        document = await self._build_run(
+        document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
         run_id = document.compute_id()
-        signed = self.credentials.sign("run", encode(document))
-        waited_milliseconds = int((time.monotonic() - started_at) * 1000)
         try:
-            status = await self.call_hub(hub_calls.SubmitRun(signed, waited_milliseconds))
+            status = await self._submit_run(document, parameters or {}, started_at)
         except UnavailableError as error:
             if idempotency_key is not None or type(error) is not UnavailableError:
                 raise
@@ -240,9 +261,6 @@ class ResearcherClient(BaseClient):
         if self._has_submitted_run:
             self._hub.prefer_address(status.preferred_address)
         self._has_submitted_run = True
-        if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
-            self._own_runs.clear()
-        self._own_runs[run_id] = signed
         return self._read_run(run_id, status)
 
     async def find_earlier_run(
@@ -257,7 +275,9 @@ class ResearcherClient(BaseClient):
         An incomplete run is returned only if there is no other. A run of more datasets counts if
         exactly the given ones contributed to it.
         """
-        question = await self._build_run(request_id, parameters, datasets, epsilon)
+        request_id = await self.resolve_id("request", request_id)
+        question = self._build_run(request_id, parameters, datasets, epsilon)
+        question = await self._complete_run(question, parameters or {})
         owners = set(map(documents.get_owner, question.datasets))
         incomplete_ids = []
         async for row, earlier in self._scan_similar_runs(question):
@@ -351,11 +371,15 @@ class ResearcherClient(BaseClient):
                 + (f"; it awaits {', '.join(awaited)}" if awaited else "")
             ) from None
         verifier = self.credentials.verifier
-        is_own_run = status.run == self._own_runs.pop(run_id, None)
-        if not is_own_run and verifier.verify("run", status.run).name != self.name:
+        signed_part = documents.extract_signed_part(status.run)
+        is_own_run = signed_part == self._own_runs.pop(run_id, None)
+        if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         check_partial_signers(self.credentials, status)
         signed_request, limits = await self._load_request(run.request_id)
+        document = decode(status.run.payload, RunDocument)
+        if document != limits.fill_defaults(document):
+            raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
         return Result(
             run, status, signed_request, limits.request, verifier, self._partial_key, self.combiner
         )

@@ -45,6 +45,13 @@ CALENDAR_STEPS = (*_STEP_DAYS, *_STEP_MONTHS)
 _Number = TypeVar("_Number", int, Decimal)
 ParameterValue = Scalar | tuple[Scalar, ...]
 EncodedParameters = dict[str, str | list[str]]
+_SCALAR_TYPES: dict[type, ScalarType] = {
+    int: "int",
+    float: "decimal",
+    Decimal: "decimal",
+    bool: "boolean",
+    datetime.date: "date",
+}
 
 
 class ParameterDomain(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -271,6 +278,28 @@ def encode_parameters(
         encoded[name] = texts if domain.is_list else texts[0]
     decode_parameters(domains, encoded)
     return encoded
+
+
+def guess_encoding(user_values: Mapping[str, object]) -> tuple[EncodedParameters, list[str]]:
+    """Encode values without their domains. Also return the names of those that are not text.
+
+    If decode_parameters accepts the encoding, and none of those names has the type text, then
+    encode_parameters gives the same. Raise InvalidRequestError for a value of any other class.
+    """
+    encoded: EncodedParameters = {}
+    non_text_names = []
+    for key, value in user_values.items():
+        name = str(parse_scalar("text", key, "a parameter's name"))
+        is_list = isinstance(value, list | tuple)
+        items = _split_list(value, name) if is_list else [value]
+        types = [_SCALAR_TYPES.get(type(item), "text") for item in items]
+        texts = [
+            format_scalar(parse_scalar(*pair, name)) for pair in zip(types, items, strict=True)
+        ]
+        encoded[name] = texts if is_list else texts[0]
+        if set(types) != {"text"}:
+            non_text_names.append(name)
+    return encoded, non_text_names
 
 
 def _split_list(value: object, name: str) -> list[object]:

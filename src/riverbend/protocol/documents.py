@@ -9,7 +9,7 @@ from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.statistic import EncodedParameters, ParameterValue, decode_parameters
-from riverbend.protocol.encoding import Count, Name, Reason, Signed, encode
+from riverbend.protocol.encoding import Count, Name, Reason, Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.system.text import quote_value
 
@@ -18,6 +18,8 @@ MAX_DEADLINE_SECONDS = 86_400
 MAX_RUN_BYTES = 64 * 1024
 
 DecisionKind = Literal["approve", "reject", "revoke"]
+RunField = Literal["datasets", "epsilon"]
+_EMPTY_RUN_FIELDS: dict[str, object] = {"datasets": (), "epsilon": 0}
 
 
 def get_owner(dataset: str) -> str:
@@ -64,8 +66,13 @@ class EndorsementDocument(Document, frozen=True, kw_only=True):
 
 
 class RunDocument(Document, frozen=True, kw_only=True):
-    """One execution of a request."""
+    """One execution of a request.
 
+    A client can sign it without having the request. The signature covers the fields in defaults as
+    empty, the hub fills them in, and everyone checks them against the request.
+    """
+
+    format_version: Literal[1, 2] = 2  # type: ignore[assignment]
     researcher: Name
     request_id: Name
     idempotency_key: Name
@@ -75,6 +82,13 @@ class RunDocument(Document, frozen=True, kw_only=True):
     deadline_milliseconds: Count
     # The X25519 public key to which partials are sealed.
     partial_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    # The fields that have the request's value. Version 1 has none.
+    defaults: tuple[RunField, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def encode_for_signature(self) -> bytes:
+        """Return the bytes that the researcher signs."""
+        empty_fields = {str(name): _EMPTY_RUN_FIELDS[name] for name in self.defaults or ()}
+        return encode(msgspec.structs.replace(self, **empty_fields))
 
     def compute_id(self) -> str:
         """Return the run id, which only the researcher, request and idempotency key determine."""
@@ -92,6 +106,17 @@ class RunDocument(Document, frozen=True, kw_only=True):
         }
         fields = (self.request_id, parameters, self.datasets, self.epsilon, self.partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
+
+
+def extract_signed_part(run: Signed) -> Signed:
+    """Return a run as its researcher signed it."""
+    document = decode(run.payload, RunDocument)
+    if not document.defaults:
+        return run
+    # Otherwise one signature would cover several payloads, each with its own noise.
+    if encode(document) != run.payload:
+        raise InvalidRequestError("a run with defaults must be in canonical encoding")
+    return Signed(document.encode_for_signature(), run.certificate, run.signature)
 
 
 class PartialDocument(Document, frozen=True, kw_only=True):
@@ -113,6 +138,11 @@ class RunLimits:
         self._runners = frozenset((request.author, *request.draft.collaborators))
         self._datasets = frozenset(request.draft.datasets)
 
+    def fill_defaults(self, run: RunDocument) -> RunDocument:
+        """Return run with the request's value in each field that run.defaults names."""
+        fields = {str(name): getattr(self.request.draft, name) for name in run.defaults or ()}
+        return msgspec.structs.replace(run, **fields)
+
     def check_run(self, run: RunDocument) -> dict[str, ParameterValue]:
         """Return the run's typed parameters, or raise if the request does not allow the run."""
         draft = self.request.draft
@@ -120,6 +150,8 @@ class RunLimits:
             raise PermissionDeniedError(
                 f"{run.researcher} is neither the author nor a collaborator of the request"
             )
+        if run.defaults and run != self.fill_defaults(run):
+            raise PermissionDeniedError(f"{' or '.join(run.defaults)} differs from the request's")
         if not self._datasets.issuperset(run.datasets):
             unknown_dataset = min(set(run.datasets) - self._datasets)
             raise InvalidRequestError(

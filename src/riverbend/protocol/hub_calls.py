@@ -168,6 +168,11 @@ class SubmitRun(Call[RunStatus], frozen=True):
     run: Signed
     # How long the researcher has waited already, for example for the connection.
     waited_milliseconds: Count = 0
+    # Random, from a client that has not read the request's state. If the call is refused because
+    # the request is pending, so is every delayed copy of it.
+    attempt_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
+    # The parameters that were given as numbers, dates or Booleans. None may be of type text.
+    non_text_parameters: list[Name] = []
 
 
 class GetRunStatus(Call[RunStatus], frozen=True):

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import cast
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
@@ -20,8 +21,8 @@ from riverbend.node.service import LargeReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.encoding import Signed, decode
-from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.transport.identity import Identity
 
 _BATCH_PERIOD_SECONDS = 0.005
@@ -82,15 +83,25 @@ class RunApi:
         started_at = self._loop.time() - call.waited_milliseconds / 1000
         document = decode(call.run.payload, RunDocument)
         await self._link.check_caller(caller)
-        (await self._requests.load_request(caller, document.request_id)).limits.check_run(document)
+        limits = (await self._requests.load_request(caller, document.request_id)).limits
+        signed = call.run
+        if document.defaults:
+            document = limits.fill_defaults(document)
+            signed = replace(signed, payload=encode(document))
+        values = limits.check_run(document)
+        domains = limits.request.draft.statistic.parameters
+        for name in values.keys() & call.non_text_parameters:
+            if domains[name].type == "text":
+                raise InvalidRequestError(f"parameter {name} must be text")
         while True:
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,
                 document.deadline_milliseconds * _MAX_WAITED_SHARE,
             )
             admission = Admission.from_document(
-                call.run, document, self._get_unix_milliseconds(), int(waited_milliseconds)
+                signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
             )
+            admission = replace(admission, attempt_id=call.attempt_id)
             if found := await self._admissions.submit_input(admission):
                 run = await self._load_run(caller, admission.run_id, found)
                 return self._prepare_status(run, self._preferred_address)

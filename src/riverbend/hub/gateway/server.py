@@ -24,7 +24,12 @@ from riverbend.model.statistic import check_count
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service, limit_connection
 from riverbend.protocol import calls, hub_calls
-from riverbend.protocol.documents import MAX_RUN_BYTES, RequestDocument, RunDocument
+from riverbend.protocol.documents import (
+    MAX_RUN_BYTES,
+    RequestDocument,
+    RunDocument,
+    extract_signed_part,
+)
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
@@ -117,7 +122,8 @@ def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, na
 
 def _check_run(connection: Connection, run: Signed) -> None:
     check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
-    _check_signer(connection, "run", run, decode(run.payload, RunDocument).researcher)
+    researcher = decode(run.payload, RunDocument).researcher
+    _check_signer(connection, "run", extract_signed_part(run), researcher)
 
 
 def _check_request(connection: Connection, request: Signed) -> None:

@@ -44,6 +44,7 @@ class Admission(_Record, frozen=True):
     deadline_milliseconds: Count
     # The part of the deadline that had passed before the admission was proposed.
     waited_milliseconds: Count
+    attempt_id: bytes = b""
 
     @classmethod
     def from_document(

@@ -164,6 +164,8 @@ class HubState:
                 "none of the run's hospitals has connected since the whole hub restarted, and "
                 "their ledgers may show that the run has had a result"
             )
+        if admission.attempt_id:
+            self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()
         run = self.runs.add_run(admission, quota.sequence)
         self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)

@@ -31,6 +31,7 @@ from riverbend.system.errors import (
 
 # deferred_reports has the endorsements and outcomes of requests that are unknown or in doubt.
 TABLES = """
+CREATE TABLE refused_attempts (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS requests (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
     epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,
@@ -106,6 +107,14 @@ class RequestTable:
         """Return the state of a request without any tentative outcome, or None if it is unknown."""
         row = self._execute("SELECT state FROM requests WHERE id = ?", (request_id,)).fetchone()
         return row[0] if row else None
+
+    def check_attempt(self, attempt_id: bytes, state: str) -> None:
+        """Refuse every copy of a submission that has once found its request pending."""
+        query = "SELECT 1 FROM refused_attempts WHERE id = ?"
+        if state == "pending":
+            self._execute("INSERT OR IGNORE INTO refused_attempts VALUES (?)", (attempt_id,))
+        elif self._execute(query, (attempt_id,)).fetchone():
+            raise ConflictError("the request was pending, and only an integrated request can run")
 
     def find_tentative_outcome(self, request_id: str) -> RequestState | None:
         """Return the outcome that the log has decided and no hospital has reported yet."""

@@ -29,7 +29,7 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
-from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import RECURSION_LIMIT
@@ -176,7 +176,7 @@ class _Worker:
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""
-        signer = self._credentials.verifier.verify("run", signed)
+        signer = self._credentials.verifier.verify("run", extract_signed_part(signed))
         self._credentials.revocations.check_identity(signer)
         run = decode(signed.payload, RunDocument)
         if signer.name != run.researcher:
