@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -76,7 +77,8 @@ def write_part(directory: Path, file_format: str, row_count: int, seed: int) -> 
     """Write one input file, and return its checksums."""
     rows = pa.Table.from_batches(generate_batches(load_default_schema(), row_count, seed))
     write_rows = pq.write_table if file_format == "parquet" else pyarrow.csv.write_csv
-    write_rows(rows.combine_chunks().sort_by("admit_date"), directory / f"{seed}.{file_format}")
+    order = np.argsort(rows["admit_date"].to_numpy().astype(np.int16), kind="stable")
+    write_rows(rows.combine_chunks().take(order), directory / f"{seed}.{file_format}")
     return compute_checksums(rows)
 
 

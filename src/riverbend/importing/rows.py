@@ -216,7 +216,11 @@ class _FileReader:
         rows = pa.RecordBatch.from_pydict(arrays)
         result.rows = rows if is_valid.all() else rows.filter(is_valid)
         for name in self._text_names:
-            result.texts[name] = result.rows[name].unique().dictionary_decode().drop_null()
+            texts = result.rows[name]
+            is_whole = result.rows is rows and len(rows)
+            result.texts[name] = (
+                texts.dictionary if is_whole else texts.unique().dictionary_decode().drop_null()
+            )
         result.end_position = batch.end_position
         result.problems = list(problems.items())
         result.skipped_row_count = len(rows) - len(result.rows) + batch.malformed_record_count

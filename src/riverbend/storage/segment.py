@@ -27,7 +27,6 @@ from riverbend.storage.format import (
     StoredArray,
 )
 from riverbend.storage.layout import Layout
-from riverbend.storage.snapshot import compute_ordinals
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
 from riverbend.system.threads import ThreadPool
@@ -162,7 +161,7 @@ class _TableBuilder:
             offsets is not None
             and name in self.increasing_identifiers
             and not stored.has_nulls
-            and np.array_equal(codes, compute_ordinals(offsets))
+            and np.array_equal(codes.take(offsets[1:] - 1), np.diff(offsets) - 1)
         ):
             return {}
         arrays = build_column_arrays(stored, codes, len(codes))

@@ -28,8 +28,8 @@ from riverbend.system.files import replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
 SEGMENT_ROW_COUNT = 8_000_000
-# Rows that are encoded together. Their temporary arrays stay in the processor's caches.
-_BLOCK_ROW_COUNT = 1 << 17
+# Rows that are encoded together. Fewer would contend for the interpreter lock, more miss caches.
+_BLOCK_ROW_COUNT = 1 << 18
 # Each block reads from every run of the spill, so larger inputs have larger blocks.
 _MAX_BLOCK_COUNT = 1 << 10
 # Writing a full segment takes about half of this.
