@@ -2,12 +2,13 @@
 
     python -m tests.engine.neighbours FIRST_SEED SEED_COUNT
 
-Each seed has DATASET_COUNT datasets and STATISTIC_COUNT statistics. A case is one statistic on one
-dataset, on one more patient, and on both together, each in a snapshot of its own.
+Each seed has some datasets, as many further patients, and STATISTIC_COUNT statistics. A case is one
+statistic on one dataset, on one of the patients, and on both, each in a snapshot of its own.
 """
 
 import collections
 import contextlib
+import functools
 import itertools
 import random
 import sys
@@ -22,13 +23,14 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
 from riverbend.engine.operators import ranges
+from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.storage.format import get_bit_width
 from tests.engine.neighbour_statistics import RARE_CODES, generate_statistic
 from tests.query.generator import generate_rows, write_rows
 
-DATASET_COUNT = 5
+DATASET_COUNT = 4
 STATISTIC_COUNT = 40
 # Every internal limit on a dictionary or on a patient's rows is at or next to a power of two.
 SIZE_EXPONENTS = (*range(1, 10), *range(1, 13), *range(1, 17), 3, 3, 8, 8)
@@ -60,45 +62,50 @@ def draw_size(source):
     return 2 ** source.choice(SIZE_EXPONENTS) - source.randint(0, 1)
 
 
-def generate_patients(seed):
-    """Return lists of rows of distinct patients. The last is one patient with rare values."""
-    source, rows_by_patient = random.Random(f"patients/{seed}"), collections.defaultdict(list)
-    for row in generate_rows(seed, source.choice([2, 4, 7])):
-        rows_by_patient[row["patient_id"]].append(row)
-    *parts, patient = rows_by_patient.values()
-    column = source.choice(["diagnosis_code", "diagnosis_code", "procedure_code"])
+def generate_parts(source, column):
+    """Return a dataset as lists of rows of distinct patients."""
+    rows = generate_rows(source.random(), source.choice([1, 3, 6]))
+    parts = [list(group) for _, group in itertools.groupby(rows, lambda row: row["patient_id"])]
     if source.random() < 0.5:
-        # Patients of one row fill the dictionary up to a limit, which the rare codes then pass.
-        code_count = len({row[column] for rows in parts for row in rows} - {None})
-        parts.append(
-            [
-                parts[0][0] | {"patient_id": 10**6 + index, "visit_id": index, column: f"K{index}"}
-                for index in range(draw_size(source) - code_count)
-            ]
-        )
-    elif source.random() < 0.5:
-        rows = itertools.islice(itertools.cycle(patient), draw_size(source) + 1)
-        patient = [row | {"visit_id": index} for index, row in enumerate(rows)]
-    for row, code in zip(patient, source.sample(RARE_CODES, source.choice([1, 9])), strict=False):
+        # Patients of one row fill the dictionary up to a limit, which a rare code then passes.
+        missing_count = draw_size(source) - len({row[column] for row in rows} - {None})
+        changes = ({"patient_id": 10**6 + i, column: f"K{i}"} for i in range(missing_count))
+        parts.append([rows[0] | change for change in changes])
+    return list(filter(None, parts))
+
+
+def generate_rare_patient(source, column):
+    rows = generate_rows(source.random(), 1)
+    if source.random() < 0.25:
+        repeated_rows = itertools.islice(itertools.cycle(rows), draw_size(source) + 1)
+        rows = [row | {"visit_id": index} for index, row in enumerate(repeated_rows)]
+    for row, code in zip(rows, source.sample(RARE_CODES, source.choice([1, 9])), strict=False):
         row[column] = code
-    return [*filter(None, parts), patient]
+    return [row | {"patient_id": 10**7} for row in rows]
 
 
 def write_neighbours(seed, directory):
-    *parts, patient = generate_patients(seed)
-    rows, numbers = list(itertools.chain(*parts)), itertools.count()
+    """Return each of DATASET_COUNT datasets with each of as many patients."""
+    source, numbers = random.Random(f"patients/{seed}"), itertools.count()
+    column = source.choice(["diagnosis_code", "diagnosis_code", "procedure_code"])
 
     def write_snapshot(rows):
-        path = directory / f"{seed}-{next(numbers)}"
+        path = directory / str(next(numbers))
         path.mkdir()
         return write_rows(rows, path, segment_row_count=max(len(rows) // (1 + seed % 3), 20))
 
-    return Neighbours(
-        list(map(write_snapshot, parts)), *map(write_snapshot, (rows, patient, rows + patient))
-    )
+    patients = [generate_rare_patient(source, column) for _ in range(DATASET_COUNT)]
+    patient_snapshots, neighbours = list(map(write_snapshot, patients)), []
+    for _ in range(DATASET_COUNT):
+        parts = generate_parts(source, column)
+        rows = list(itertools.chain(*parts))
+        snapshots = list(map(write_snapshot, parts)), write_snapshot(rows)
+        for patient, snapshot in zip(patients, patient_snapshots, strict=True):
+            neighbours.append(Neighbours(*snapshots, snapshot, write_snapshot(rows + patient)))
+    return neighbours
 
 
-def observe_run(plan, snapshot, parameters):
+def observe_run(plan, parameters, snapshot):
     shape, duckdb_calls = [], []
 
     def record_calls(owner, name, calls):
@@ -110,7 +117,16 @@ def observe_run(plan, snapshot, parameters):
 
         return mock.patch.object(owner, name, record_call)
 
+    def add_unrecorded_block(aggregation, block, add_block=Aggregation.add_block):
+        # The number of blocks grows with the rows.
+        length = len(shape)
+        try:
+            add_block(aggregation, block)
+        finally:
+            del shape[length:]
+
     with (
+        mock.patch.object(Aggregation, "add_block", add_unrecorded_block),
         record_calls(reference.ReferenceStatistic, "__init__", duckdb_calls),
         record_calls(Operand, "__init__", shape),
         record_calls(Predicate, "__init__", shape),
@@ -132,9 +148,9 @@ def require_equal(name, actual, expected):
         raise LeakError(name, actual, expected)
 
 
-def check_neighbours(plan, parameters, neighbours):
+def check_neighbours(observe_snapshot, neighbours):
     """Raise LeakError if the patient changes more than her contribution, or else return that."""
-    smaller, patient, larger = (observe_run(plan, item, parameters) for item in neighbours[1:])
+    smaller, patient, larger = map(observe_snapshot, neighbours[1:])
     require_equal("additivity", smaller.values + patient.values, larger.values)
     require_equal("executor", [smaller.uses_duckdb, patient.uses_duckdb], [larger.uses_duckdb] * 2)
     if describe_layout(neighbours.smaller) == describe_layout(neighbours.larger):
@@ -163,19 +179,18 @@ def check_variants(plan, batch, neighbours, seed):
 
 def check_seed(seed, directory, statistic_count=STATISTIC_COUNT):
     """Yield the outcome of each case, and a description if it is a failure."""
-    datasets = [
-        write_neighbours(seed * DATASET_COUNT + index, directory) for index in range(DATASET_COUNT)
-    ]
+    datasets = write_neighbours(seed, directory)
     for number in range(statistic_count):
         statistic, plan, batch = generate_statistic(f"{seed}/{number}")
         # The generator calls the second table of a join or a subquery b.
         may_list_pairs = "b.patient_id" in statistic.sql or " OVER " in statistic.sql
+        observe_snapshot = functools.cache(functools.partial(observe_run, plan, batch[0]))
         for index, neighbours in enumerate(datasets):
             if may_list_pairs and neighbours.patient.row_count > MAX_PAIRED_ROW_COUNT:
                 continue
             try:
-                contribution = check_neighbours(plan, batch[index % 2], neighbours)
-                if index == number % DATASET_COUNT:
+                contribution = check_neighbours(observe_snapshot, neighbours)
+                if index == number % len(datasets):
                     check_variants(plan, batch, neighbours, number)
                 yield "nonzero" if contribution.any() else "zero", ""
             except Exception as error:

@@ -232,11 +232,13 @@ class ReductionBinder:
         table = to_table(term)
         if (
             table is None
-            or table.is_private
+            or (table.is_private and table.array.values.dtype != np.bool_)
             or function not in ("min", "max", "sum")
             or table.array.values.dtype.kind not in "bi"
         ):
             return None
+        if table.is_private:
+            return self._bind_flag(function, to_operand(table), conjuncts)
         values, nulls = table.array.values, table.array.nulls
         present = values[~np.broadcast_to(nulls, values.shape)]
         if not len(present):
