@@ -31,6 +31,7 @@ from riverbend.query.binder.sources import check_table_names
 from riverbend.query.binder.subqueries import bind_subquery
 from riverbend.query.optimizer import passes as optimizer
 from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_patient_joins
+from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.rewriting import list_expressions
@@ -71,7 +72,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     columns_read = _list_columns_read(aggregations, schema)
     memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
     duckdb_reason = memory.find_duckdb_reason()
-    costs = CostAnalysis(schema, compilation.cardinalities)
+    costs = CostAnalysis(compilation.cardinalities)
     return Plan(
         tuple(aggregations),
         _build_release(query, aggregations, compilation),
@@ -123,8 +124,13 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     names = get_column_names(*list_expressions(aggregation))
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
+    aggregation = replace(aggregation, input=relation)
+    # A request of version 1 keeps its joins, since they decide which patients it leaves out.
+    if not compilation.declarations.is_version_1:
+        rewriter = PairRewriter(compilation.cardinalities, compilation.inference)
+        aggregation = rewriter.rewrite_aggregation(aggregation)
     return add_row_limits(
-        replace(aggregation, input=relation),
+        aggregation,
         compilation.cardinalities,
         compilation.checks.text_lengths,
         compilation.declarations.is_version_1,

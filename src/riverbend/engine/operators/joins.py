@@ -36,6 +36,8 @@ from riverbend.engine.scalars.operands import (
 )
 from riverbend.engine.vectors import broadcast_vector, convert_vector, invert_bits
 from riverbend.model import relations
+from riverbend.model.expressions import Expression, Operation
+from riverbend.query.builders import NEGATED_COMPARISONS, split_connective
 
 
 class Join(Operator):
@@ -55,7 +57,7 @@ class Join(Operator):
 
     @cached_property
     def _search(self) -> RangeSearch:
-        return RangeSearch(self.right, self.conjuncts)
+        return RangeSearch(self.right, self.conjuncts, isinstance(self, InnerJoin | LeftJoin))
 
     @cached_property
     def _merged_conjuncts(self) -> list[Predicate]:
@@ -259,11 +261,21 @@ _JOIN_TYPES: dict[str, Callable[[Operator, Operator, Sequence[Predicate]], Join]
 }
 
 
+def _bind_conjunct(binder: Binder, expression: Expression) -> Predicate:
+    predicate = binder.bind_condition(expression)
+    if isinstance(expression, Operation) and expression.operator in NEGATED_COMPARISONS:
+        a, b = map(binder.bind_operand, expression.arguments)
+        for item in list_conjuncts([predicate]):
+            if a.tokens and b.tokens and not (item.tokens <= a.tokens or item.tokens <= b.tokens):
+                item.comparison = expression.operator, a, b
+    return predicate
+
+
 def bind_join(binder: Binder, join: relations.Join, left: Operator, right: Operator) -> Operator:
     """Return the operator of join, and define its columns."""
-    operator = _JOIN_TYPES[join.kind](
-        left, right, list_conjuncts([binder.bind_condition(join.condition)])
-    )
+    parts = split_connective("and", join.condition)
+    conjuncts = list_conjuncts(_bind_conjunct(binder, part) for part in parts)
+    operator = _JOIN_TYPES[join.kind](left, right, conjuncts)
     if isinstance(operator, LeftJoin | MarkJoin | AggregateJoin):
         operator.define_columns(binder, join)
     return operator

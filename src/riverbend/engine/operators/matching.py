@@ -1,17 +1,16 @@
 """Finds the pairs of a patient's left and right rows that satisfy a join's condition.
 
 A side with one row per patient is attached to the other side's rows. Otherwise each left row gets
-a range of right rows, which comparisons with a sorted right column narrow by search.
+a range of right rows, which comparisons narrow by search (see query/analysis/join_search.py).
 """
 
+import dataclasses
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.ordering import sort_rows
 from riverbend.engine.operators.ranges import Ranges
 from riverbend.engine.operators.reductions import EXISTS, Reducer, Reduction
 from riverbend.engine.operators.rows import (
@@ -24,9 +23,8 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
     select_rows,
 )
+from riverbend.engine.operators.searches import POSITION, SearchMethod, find_test
 from riverbend.engine.scalars.arithmetic import (
-    add_constant,
-    clamp_operand,
     combine_terms,
     get_linear_form,
     match_values,
@@ -39,7 +37,7 @@ from riverbend.engine.scalars.operands import (
     get_validity,
     list_conjuncts,
 )
-from riverbend.engine.vectors import broadcast_vector, convert_vector, create_ones
+from riverbend.engine.vectors import broadcast_vector, create_ones
 
 
 class Matches:
@@ -186,23 +184,24 @@ class PatientPairs(Rows):
 
 
 class RangeMatches(Matches):
-    """The pairs of `ranges` that satisfy conjuncts. `candidates` marks its rows among `left`."""
+    """The matches that `search` finds."""
 
-    def __init__(
-        self, left: Rows, candidates: Vector, ranges: Ranges, conjuncts: Sequence[Predicate]
-    ) -> None:
+    def __init__(self, search: "RangeSearch", left: Rows, right: Rows) -> None:
+        self._search = search
         self._left = left
-        self._candidates = candidates
-        self._ranges = ranges
-        self._conjuncts = tuple(conjuncts)
+        self._right = right
+        self._candidate_rows = filter_rows(restrict_rows(left, right.groups), search.left_conjuncts)
+        self._candidates = find_mask(self._candidate_rows, left)
+        self._ranges = search.method.find_ranges(self._candidate_rows, right)
+
+    @cached_property
+    def _excluded_ranges(self) -> Ranges:
+        assert self._search.exclusion is not None
+        return self._search.exclusion.find_ranges(self._candidate_rows, self._right)
 
     @cached_property
     def matched(self) -> Vector:
-        ranges = self._ranges
-        matched = (
-            ranges.reduce_pairs(EXISTS, self._conjuncts) if self._conjuncts else ranges.nonempty
-        )
-        return kernels.expand_vector(matched, self._candidates, 0)
+        return self.compute_result(EXISTS)
 
     @property
     def by_patient(self) -> Rows:
@@ -211,93 +210,57 @@ class RangeMatches(Matches):
 
     @cached_property
     def by_left_row(self) -> Rows:
-        return Regrouped(self._ranges.list_pairs(self._conjuncts), None, self.matched)
+        return Regrouped(self._ranges.list_pairs(self._search.pair_conjuncts), None, self.matched)
 
     def compute_result(self, reduction: Reduction) -> Vector:
-        if self._conjuncts:
-            values = self._ranges.reduce_pairs(reduction, self._conjuncts + reduction.conjuncts)
+        search, ranges = self._search, self._ranges
+        if not search.method.keeps_order:
+            keys = [*reduction.sort_keys, POSITION] if reduction.function == "first" else []
+            reduction = dataclasses.replace(reduction, is_sorted=False, sort_keys=keys)
+        if not search.pair_conjuncts:
+            values = ranges.compute_result(reduction)
+        elif (
+            search.exclusion
+            and reduction.function in ("exists", "count", "sum")
+            and not ranges.has_few_pairs
+        ):
+            values = ranges.subtract_ranges(self._excluded_ranges, reduction)
+        elif search.extreme_limit and reduction.function == "exists" and not ranges.has_few_pairs:
+            values = search.extreme_limit.test_extreme(ranges, self._candidate_rows)
         else:
-            values = self._ranges.compute_result(reduction)
+            values = ranges.reduce_pairs(reduction, search.pair_conjuncts + reduction.conjuncts)
         return reduction.expand_result(values, self._candidates)
 
 
-class Limit(NamedTuple):
-    """One end of the range: the first right row whose `key` has at least the code `target`."""
-
-    key: Operand
-    target: Operand
-    is_upper: bool
-
-
 class RangeSearch:
-    """Splits a condition into tests of the left row, limits of its range, and tests of pairs."""
+    """Splits a condition into tests of one side, limits of a range, and tests of pairs."""
 
-    def __init__(self, right: Operator, conjuncts: Sequence[Predicate]) -> None:
-        self._right_tokens = right.tokens
-        self._left_conjuncts = [item for item in conjuncts if item.tokens.isdisjoint(right.tokens)]
-        limits = {
-            item: _find_limits(item, right.tokens)
-            for item in conjuncts
-            if item not in self._left_conjuncts
-        }
-        usable = {
-            item: ends for item, ends in limits.items() if ends and right.is_sorted(ends[0].key)
-        }
-        self._limits = [limit for ends in usable.values() for limit in ends]
-        self._sort_keys: list[Operand] = []
-        equalities = (
-            item
-            for item in limits
-            if item.value_range and item.value_range[1] == item.value_range[2]
+    def __init__(self, right: Operator, conjuncts: Sequence[Predicate], keeps_order: bool) -> None:
+        """If keeps_order, the rows of each range stay in row order."""
+        pair_conjuncts = [item for item in conjuncts if item.tokens & right.tokens]
+        tests = {item: test for item in pair_conjuncts if (test := find_test(item, right.tokens))}
+        validity = list_conjuncts(item for test in tests.values() for item in test.validity)
+        self.left_conjuncts = list_conjuncts(
+            item for item in (*conjuncts, *validity) if item.tokens.isdisjoint(right.tokens)
         )
-        equality = next((item for item in equalities if limits[item] and item not in usable), None)
-        if equality and len({limit.is_upper for limit in self._limits}) < 2:
-            # The sort is stable, so rows with equal keys stay sorted by the other limits' keys.
-            self._sort_keys = [limits[equality][0].key]
-            self._limits = limits[equality] + self._limits
-            usable[equality] = limits[equality]
-        self._pair_conjuncts = [item for item in limits if item not in usable]
+        self._right_conjuncts = [item for item in validity if item.tokens <= right.tokens]
+        equalities = [test for test in tests.values() if test.kind == "equal"]
+        orderings = [test for test in tests.values() if test.kind == "ordering"]
+        options = [[test for test in orderings if right.is_sorted(test.key)]]
+        if not keeps_order:
+            options += ([item for item in orderings if item.has_key_of(test)] for test in orderings)
+        orderings = max(options, key=len)
+        self.method = SearchMethod(right, equalities, orderings)
+        self.pair_conjuncts = tuple(
+            item for item in pair_conjuncts if tests.get(item) not in (*equalities, *orderings)
+        )
+        self.exclusion, self.extreme_limit = None, None
+        if len(self.pair_conjuncts) == 1 and (test := tests.get(self.pair_conjuncts[0])):
+            if test.kind == "not_equal":
+                self.exclusion = SearchMethod(right, [*equalities, test], orderings)
+            elif len(test.limits) == 1:
+                self.extreme_limit = test.limits[0]
 
     def find_matches(self, left: Rows, right: Rows) -> Matches:
         """Return the matches in one block."""
-        candidates = filter_rows(restrict_rows(left, right.groups), self._left_conjuncts)
-        runs = kernels.compress_vector(candidates.groups, right.groups)
-        lows, highs = (
-            kernels.broadcast_runs(kernels.compress_vector(ends, runs), candidates.starts)
-            for ends in (right.offsets, right.limits)
-        )
-        right = sort_rows(right, self._sort_keys) or right
-        for key, target, is_upper in self._limits:
-            width = key.encoding.bit_width
-            targets = add_constant(candidates.get_vector(target), target.encoding.base, width)
-            found = kernels.search_ranges(
-                convert_vector(right.get_vector(key), width), targets, lows, highs
-            )
-            lows, highs = (lows, found) if is_upper else (found, highs)
-        ranges = Ranges(candidates, right, self._right_tokens, lows, highs)
-        return RangeMatches(left, find_mask(candidates, left), ranges, self._pair_conjuncts)
-
-
-def _find_limits(predicate: Predicate, right_tokens: Tokens) -> list[Limit]:
-    """Return the limits that are equivalent to predicate, or none."""
-    if predicate.value_range is None:
-        return []
-    operand, minimum, maximum = predicate.value_range
-    factors, constant = get_linear_form(operand)
-    keys = [term for term in factors if not term.tokens.isdisjoint(right_tokens)]
-    if len(keys) != 1 or abs(factors[keys[0]]) != 1 or not keys[0].tokens <= right_tokens:
-        return []
-    key, sign = keys[0], factors[keys[0]]
-    others = [(term, -sign * factor) for term, factor in factors.items() if term is not key]
-    ends = [
-        (minimum, operand.encoding.base, sign < 0),
-        (maximum, operand.encoding.maximum, sign > 0),
-    ]
-    limits = []
-    for value, extreme, is_upper in ends:
-        if value != extreme:
-            target = combine_terms(others, sign * (value - constant) + is_upper - key.encoding.base)
-            if target is None:
-                return []
-            limits.append(Limit(key, clamp_operand(target, 0, key.encoding.count), is_upper))
-    return limits
+        return RangeMatches(self, left, filter_rows(right, self._right_conjuncts))

@@ -7,7 +7,13 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.reductions import Reduction, read_addends, reduce_groups
+from riverbend.engine.operators.ordering import pack_keys, select_distinct, sort_rows
+from riverbend.engine.operators.reductions import (
+    SCAN_OPERATORS,
+    Reduction,
+    read_addends,
+    reduce_groups,
+)
 from riverbend.engine.operators.rows import (
     Extended,
     Regrouped,
@@ -18,21 +24,29 @@ from riverbend.engine.operators.rows import (
     select_rows,
 )
 from riverbend.engine.scalars.arithmetic import add_constant
+from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Predicate, Tokens
 from riverbend.engine.vectors import (
-    SCAN_MAX,
-    SCAN_MIN,
+    SCAN_SUM,
     BlockTooLargeError,
     add_vectors,
     compute_offsets,
     concatenate_vectors,
     convert_vector,
     create_ones,
+    create_sequence,
+    from_numpy,
+    invert_bits,
+    match_equal,
     match_less,
     to_numpy,
     widen_vector,
 )
 from riverbend.query.limits import MAX_LISTED_PAIRS
+
+# Up to this many pairs for each left row, testing them costs less than a second search.
+MAX_TESTED_PAIRS_PER_ROW = 4
+_COUNT_ENCODING = get_integer_encoding(0, 2**31, False)
 
 
 def mark_run_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
@@ -87,6 +101,11 @@ class Ranges:
     @cached_property
     def _lengths(self) -> Vector:
         return kernels.blend_values(32, self.nonempty, add_vectors(self.highs, self.lows, -1), 0)
+
+    @cached_property
+    def has_few_pairs(self) -> bool:
+        """Whether the mean range is short."""
+        return kernels.sum_values(self._lengths) <= MAX_TESTED_PAIRS_PER_ROW * self.lows.length
 
     @cached_property
     def _is_small(self) -> bool:
@@ -156,7 +175,7 @@ class Ranges:
 
     def compute_result(self, reduction: Reduction, is_cumulative: bool = False) -> Vector:
         """Return reduction over each range. If is_cumulative, each starts where a run does."""
-        if reduction.sort_keys or not reduction.tokens <= self._right_tokens:
+        if not reduction.tokens <= self._right_tokens:
             return self.reduce_pairs(reduction, reduction.conjuncts)
         ranges, right = self, filter_rows(self._right, reduction.conjuncts)
         if right is not self._right:
@@ -172,8 +191,28 @@ class Ranges:
             return ranges.reduce_pairs(reduction, ())
         return reduction.expand_result(values, ranges.nonempty)
 
+    def subtract_ranges(self, excluded: "Ranges", reduction: Reduction) -> Vector:
+        """Return a count, sum or `exists` over each range without the rows of `excluded`."""
+
+        def subtract_results(reduction: Reduction) -> Vector:
+            total, part = (item.compute_result(reduction) for item in (self, excluded))
+            width, zero = total.bit_width, -reduction.encoding.base
+            if reduction.encoding.nullable:
+                is_empty = kernels.match_range(
+                    width, part, 0, reduction.empty_code, reduction.empty_code, 0
+                )
+                part = kernels.blend_values(width, is_empty, zero % 2**width, part)
+            return kernels.combine_values(width, total, 1, part, -1, zero, 0)
+
+        counts = subtract_results(Reduction("count", reduction.conjuncts, _COUNT_ENCODING))
+        has_row = invert_bits(match_equal(counts, 0))
+        if reduction.function != "sum":
+            return has_row if reduction.function == "exists" else counts
+        sums = subtract_results(reduction)
+        return kernels.blend_values(sums.bit_width, has_row, sums, reduction.empty_code)
+
     def _reduce_ends(self, reduction: Reduction, is_cumulative: bool) -> Vector | None:
-        """Return the result for each nonempty range if its two ends determine it."""
+        """Return the result for each nonempty range if that needs no pairs."""
         assert reduction.argument is not None
         function, (lows, highs) = reduction.function, self._compress_ends()
         if function == "sum":
@@ -185,14 +224,35 @@ class Ranges:
                 -reduction.encoding.base,
                 width,
             )
-        values = widen_vector(self._right.get_vector(reduction.argument))
+        right, argument = self._right, reduction.argument
+        if function == "count_distinct" and is_cumulative:
+            is_new = find_mask(select_distinct(right, [argument], reduction.is_sorted), right)
+            counts = kernels.scan_runs(SCAN_SUM, convert_vector(is_new, 32), right.starts)
+            return kernels.gather_values(counts, add_vectors(highs, -1))
+        values = widen_vector(right.get_vector(argument))
+        if ordered := sort_rows(right, pack_keys(reduction.sort_keys)):
+            ranks = kernels.scatter_values(create_sequence(0, right.length), ordered.permutation)
+            lows = kernels.gather_values(
+                ordered.permutation, _find_extremes(np.minimum, ranks, lows, highs)
+            )
         if function == "first" or (function == "min" and reduction.is_sorted):
             return kernels.gather_values(values, lows)
         if function == "last" or (function == "max" and reduction.is_sorted):
             return kernels.gather_values(values, add_vectors(highs, -1))
-        if is_cumulative and function in ("min", "max"):
-            running = kernels.scan_runs(
-                SCAN_MIN if function == "min" else SCAN_MAX, values, self._right.starts
-            )
+        if function not in ("min", "max"):
+            return None
+        if is_cumulative:
+            running = kernels.scan_runs(SCAN_OPERATORS[function], values, right.starts)
             return kernels.gather_values(running, add_vectors(highs, -1))
-        return None
+        return _find_extremes(np.minimum if function == "min" else np.maximum, values, lows, highs)
+
+
+def _find_extremes(choose: np.ufunc, values: Vector, lows: Vector, highs: Vector) -> Vector:
+    """Return the extreme of each nonempty range, from two spans whose length is a power of two."""
+    spans, firsts, ends = to_numpy(values), to_numpy(lows), to_numpy(highs)
+    lengths, results = ends - firsts, np.empty(len(firsts), spans.dtype)
+    for level in range(int(lengths.max(initial=0)).bit_length()):
+        indexes, span = np.flatnonzero(lengths >> level == 1), 1 << level
+        results[indexes] = choose(spans.take(firsts[indexes]), spans.take(ends[indexes] - span))
+        spans = choose(spans[:-span], spans[span:])
+    return from_numpy(results)

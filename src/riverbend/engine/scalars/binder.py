@@ -372,6 +372,11 @@ def _compare_terms(operator: str, a: Term, b: Term) -> Operand | None:
     operands = [to_operand(a), to_operand(b)]
     if not operands[0].encoding.is_integer:
         operands = [arithmetic.view_codes(item) for item in unify_terms([a, b])]
+    narrow, wide = sorted(operands, key=lambda item: item.encoding.count)
+    if wide.encoding.count >= 2**63 > 4 * narrow.encoding.count:
+        # The clamp changes no comparison, and lets the difference fit 64 bits.
+        limits = narrow.encoding.base - 1, narrow.encoding.maximum + 1
+        operands[operands.index(wide)] = arithmetic.clamp_operand(wide, *limits)
     difference = arithmetic.combine_terms([(operands[0], 1), (operands[1], -1)])
     if difference is None:
         return None

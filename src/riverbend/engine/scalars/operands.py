@@ -87,6 +87,8 @@ class Operand:
     when_valid: "Operand | None" = None
     # An operand of whose codes these codes are a non-decreasing function.
     order_source: "Operand | None" = None
+    # An operand of which this one is a strictly increasing function, where it is not NULL.
+    increasing_source: "Operand | None" = None
     # For a sort key: a sorted operand of whose codes these codes are a decreasing function.
     reversed_operand: "Operand | None" = None
     # Within a patient, rows that are equal in this operand are equal in these columns.
@@ -139,6 +141,8 @@ class Predicate(Operand):
     text_facts = NO_FACTS
     # The predicate holds exactly where this operand is in this inclusive range of values.
     value_range: tuple[Operand, int, int] | None = None
+    # For a conjunct of a join: where neither operand is NULL, it is this comparison of the two.
+    comparison: tuple[str, Operand, Operand] | None = None
 
     def __init__(self, tokens: Tokens, narrow: Callable[[RowSource, Vector | int], Vector]) -> None:
         super().__init__(BIT, tokens, lambda rows: narrow(rows, 0))

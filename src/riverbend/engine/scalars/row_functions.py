@@ -36,6 +36,7 @@ from riverbend.model.expressions import (
     Operation,
     walk_expression,
 )
+from riverbend.query.analysis.join_search import is_shifted_date
 
 Function = Operation | Call
 # A larger definition is not copied into the expressions that read it.
@@ -66,9 +67,12 @@ def create_evaluator(
 def bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
     """Return function of arguments, which replace its own."""
     readers, evaluate = list(map(create_reader, arguments)), create_evaluator(function, arguments)
-    return _create_operand(
+    operand = _create_operand(
         function, arguments, lambda rows: evaluate([read_array(rows) for read_array in readers])
     )
+    if isinstance(function, Operation) and is_shifted_date(function):
+        operand.increasing_source = to_operand(arguments[0])
+    return operand
 
 
 def bind_to_duckdb(function: Function, arguments: Sequence[Term]) -> Operand:
