@@ -104,7 +104,7 @@ class Union(Operator):
             nullable = any(source.encoding.nullable for source in sources)
             column = create_column(sources[0].encoding.with_nullable(nullable))
             self._sources[column] = sources
-            if column.encoding.size == 1:
+            if column.encoding.public_size == 1:
                 self.patient_tokens |= column.tokens
             binder.define_column(output, column)
         self.tokens = merge_tokens(self._sources)

@@ -3,7 +3,7 @@
 A function returns None if its result might not fit 64 bits.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -19,16 +19,19 @@ from riverbend.engine.scalars.operands import (
     Predicate,
     RowSource,
     compose_lookup,
+    create_predicate,
     create_strict_operand,
     create_view,
     get_validity,
     match_all,
+    match_any,
     match_codes,
 )
-from riverbend.engine.vectors import convert_vector, from_numpy
+from riverbend.engine.vectors import UNSIGNED_TYPES, convert_vector, from_numpy, match_equal
 from riverbend.storage.format import get_bit_width
 
 Terms = Sequence[tuple[Operand, int]]
+_MAX_COMPARED_OPTION_COUNT = 6
 
 
 def create_constant(value: int) -> Operand:
@@ -202,15 +205,16 @@ def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
 
 def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool = True) -> Predicate:
     """Return where operand is in the inclusive range or, unless is_inside, outside it."""
-    encoding = operand.encoding
+    encoding, (factors, constant) = operand.encoding, get_linear_form(operand)
+    if list(factors.values()) == [1] and operand not in factors:
+        # The term itself may be stored, and so be tested in place or by an index.
+        return match_values(next(iter(factors)), minimum - constant, maximum - constant, is_inside)
     low, high = max(minimum - encoding.base, 0), min(maximum - encoding.base, encoding.count - 1)
     if low > high or high - low + 1 == encoding.count:
         return match_all(get_validity(operand)) if (low <= high) == is_inside else NEVER
-    factors, constant = get_linear_form(operand)
-    term, factor = next(iter(factors.items()))
     is_least, is_above_least = high == 0, (low, high) == (1, encoding.count - 1)
-    if term.least_value_tests and (len(factors), factor) == (1, 1) and (is_least or is_above_least):
-        return term.least_value_tests[is_least == is_inside]
+    if operand.least_value_tests and (is_least or is_above_least):
+        return operand.least_value_tests[is_least == is_inside]
     if not is_inside:
         low, high = high + 1, low - 1
     predicate = _match_difference(factors, encoding.base - constant, low, high, encoding.bit_width)
@@ -220,6 +224,30 @@ def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool =
     if is_inside:
         predicate.value_range = operand, encoding.base + low, encoding.base + high
     return match_all([*get_validity(operand), predicate]) if needs_validity else predicate
+
+
+def match_options(operand: Operand, options: Iterable[int]) -> Predicate:
+    """Return where operand is one of options."""
+    encoding = operand.encoding
+    values = {item for item in options if encoding.base <= item <= encoding.maximum}
+    if len(values) <= _MAX_COMPARED_OPTION_COUNT:
+        return match_any(match_values(operand, value, value) for value in sorted(values))
+    # A table holds one code for each value of the low 16 bits. Colliding codes need further ones.
+    codes = np.array(
+        [value - encoding.base for value in values], UNSIGNED_TYPES[encoding.bit_width]
+    )
+    tests = []
+
+    def match_entries(table: Vector, rows: RowSource) -> Vector:
+        vector = convert_vector(rows.get_vector(operand), table.bit_width)
+        return match_equal(vector, kernels.gather_values(table, convert_vector(vector, 16)))
+
+    while len(codes):
+        table = np.full(2**16, codes[0])
+        table[codes.astype(np.uint16)] = codes
+        tests.append(create_predicate(operand.tokens, partial(match_entries, from_numpy(table))))
+        codes = codes[table[codes.astype(np.uint16)] != codes]
+    return match_any(tests)
 
 
 def _match_difference(

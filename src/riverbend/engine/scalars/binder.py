@@ -21,6 +21,7 @@ from riverbend.engine.scalars.doubles import bind_doubles
 from riverbend.engine.scalars.encodings import (
     ANY_INTEGER,
     ANY_TEXT,
+    MAX_DOMAIN_SIZE,
 )
 from riverbend.engine.scalars.operands import (
     Operand,
@@ -64,6 +65,8 @@ StaticCache = dict[object, Any]
 
 Result = TypeVar("Result")
 
+# A function without a kernel is tabulated up to this size, which holds 350 years of dates.
+_MAX_WIDE_TABLE_SIZE = 2**17
 _MAX_CACHE_SIZE = 6144
 _INFINITY = 2**65
 # The range of a - b for which each comparison holds, and whether to take its inside.
@@ -188,8 +191,8 @@ class Binder:
         result: Term | None = None if is_linear else self._tabulate(function, arguments)
         if result is None and isinstance(function, Operation):
             result = _bind_to_kernels(function, arguments)
-        if result is None and is_linear:
-            result = self._tabulate(function, arguments)
+        if result is None:
+            result = self._tabulate(function, list(map(_widen_to_table, arguments)))
         types = (item.type.kind for item in (function, *function.arguments))
         if result is None and ("text" in types or isinstance(function, Call)):
             result = self._tabulate_jointly(function, arguments)
@@ -292,6 +295,16 @@ class Binder:
         )
 
 
+def _widen_to_table(term: Term) -> Term:
+    if (
+        isinstance(term, Operand)
+        and term.encoding.is_integer
+        and MAX_DOMAIN_SIZE < term.encoding.count <= _MAX_WIDE_TABLE_SIZE
+    ):
+        return Table(term, term.encoding.get_domain())
+    return term
+
+
 def _list_term(term: Term) -> list[Term]:
     return [term]
 
@@ -333,7 +346,7 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
     if operator in ("least", "greatest"):
         return reduce(partial(_choose_extreme, operator == "least"), arguments)
     if operator == "in":
-        return None
+        return _bind_membership(to_operand(arguments[0]), arguments[1:])
     if operator in _COMPARISONS:
         return _compare_terms(operator, *arguments)
     result = _compute_integer(operation, [to_operand(item) for item in arguments])
@@ -345,6 +358,13 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
     if result and lowest <= result.encoding.base and result.encoding.maximum <= highest:
         return result
     return None
+
+
+def _bind_membership(operand: Operand, options: Sequence[Term]) -> Operand:
+    values = (value for item in options if isinstance(item, Table) for value in item.array.values)
+    is_member = arithmetic.match_options(operand, map(int, values))
+    is_other = match_all([*get_validity(operand), negate_predicate(is_member)])
+    return create_boolean(lambda value: is_member if value else is_other, operand.encoding.nullable)
 
 
 def _compute_integer(operation: Operation, operands: Sequence[Operand]) -> Operand | None:
