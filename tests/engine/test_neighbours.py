@@ -119,6 +119,7 @@ def test_the_kernels_read_as_much_without_a_rare_code(source, snapshots, monkeyp
         f"(SELECT min(total_cost::VARCHAR) AS m {BY_PATIENT}) WHERE m < '3'",
         "(SELECT patient_id, sex FROM visits "
         "UNION SELECT patient_id, total_cost::VARCHAR FROM visits)",
+        "visits WHERE abs(sign(-1e0) - 9223372036854775807) IS NULL",
         "visits WHERE (-9223372036854775807 - length_of_stay) IS NULL",
         "visits WHERE (length_of_stay * -9223372036854775808e0)::BIGINT IS NULL",
         f"(SELECT sum((age - 50) * {10**17}) AS s {BY_PATIENT}) WHERE s IS NULL OR s % 7 = 1",

@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from numpy import ma
 
 from riverbend.engine.scalars.arrays import (
     Array,
@@ -140,5 +141,5 @@ def evaluate_with_duckdb(expression: Expression, columns: Mapping[Column, Array]
         table = {f"array_{index}": np.array(item) for index, item in enumerate(arrays)}
         cursor.register("arrays", table).execute(f"SELECT {sql} FROM (SELECT {inputs} FROM arrays)")
         (result,) = cursor.fetchnumpy().values()
-    values = np.ma.filled(result, empty.values[0]).astype(empty.values.dtype, copy=False)
-    return Array(values, np.ma.getmaskarray(result))
+    values = ma.filled(result, empty.values[0]).astype(empty.values.dtype, copy=False)
+    return Array(values, ma.getmaskarray(result))

@@ -158,7 +158,8 @@ def _render_decimal_text(call: Call, arguments: list[str]) -> str:
 
 def _render_checked_integer(sql: str) -> str:
     """Return SQL that is NULL where `sql` raises an error or is -2**63, which has no negation."""
-    return f"TRY(-(-({sql})))"
+    # DuckDB would widen a negated constant, and xor keeps it from cancelling the subtractions.
+    return f"TRY(0 - xor(0 - ({sql}), 0))"
 
 
 def _make_total(sql: str, value_type: ValueType) -> str:
