@@ -212,9 +212,11 @@ def large_patients(tmp_path_factory):
     ],
 )
 def test_the_join_limit_applies_to_the_rows_that_reach_the_join(large_patients, rows):
+    # The division keeps the join from becoming a search, which would need no limit.
     sql = f"""WITH latest AS (SELECT patient_id, max(admit_date) admit_date FROM visits GROUP BY 1),
         ranked AS (FROM visits QUALIFY hba1c = min(hba1c) OVER (PARTITION BY patient_id))
-        SELECT count(DISTINCT patient_id) AS n FROM {rows} b.admit_date - a.admit_date >= 90"""
+        SELECT count(DISTINCT patient_id) AS n
+        FROM {rows} (b.admit_date - a.admit_date) / 90 >= 1"""
     table, counts = run_statistic(large_patients, sql, 1)
     assert (table.rows, counts) == ([{"n": 10}], {("join", "n"): 0})
 

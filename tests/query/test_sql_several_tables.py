@@ -129,5 +129,6 @@ def test_the_join_limit_multiplies_the_rows_of_both_tables(tmp_path):
     values = assert_same_values(plan, clinic.write_tables(tables, tmp_path), {})
     assert values.tolist() == [60_000, 0, 1]
     plan = compile_sql("""SELECT count(DISTINCT patient_id) FROM visits a JOIN visits b
-        USING (patient_id) JOIN drugs d USING (patient_id) WHERE d.refills >= 0""")
+        USING (patient_id) JOIN drugs d USING (patient_id)
+        WHERE d.refills * a.length_of_stay * b.length_of_stay >= 0""")
     assert assert_same_values(plan, clinic.write_tables(tables, tmp_path), {}).tolist() == [1, 2]

@@ -174,6 +174,12 @@ def get_column_names(*expressions: Expression | None) -> set[str]:
     }
 
 
+def is_shifted_date(operation: Operation) -> bool:
+    """Return whether `operation` moves a date by the same number of days in every row."""
+    is_sum = operation.type == DATE and operation.operator in ("add", "subtract")
+    return is_sum and not get_column_names(operation.arguments[1])
+
+
 def encode_value(value: PythonValue, value_type: ValueType) -> Value:
     """Convert a Python value, such as a parameter's, to the representation of `value_type`."""
     if isinstance(value, date):

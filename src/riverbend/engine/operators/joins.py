@@ -24,6 +24,7 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
     select_rows,
 )
+from riverbend.engine.operators.searches import bind_conjuncts
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import BIT
 from riverbend.engine.scalars.operands import (
@@ -36,8 +37,6 @@ from riverbend.engine.scalars.operands import (
 )
 from riverbend.engine.vectors import broadcast_vector, convert_vector, invert_bits
 from riverbend.model import relations
-from riverbend.model.expressions import Expression, Operation
-from riverbend.query.builders import NEGATED_COMPARISONS, split_connective
 
 
 class Join(Operator):
@@ -261,21 +260,9 @@ _JOIN_TYPES: dict[str, Callable[[Operator, Operator, Sequence[Predicate]], Join]
 }
 
 
-def _bind_conjunct(binder: Binder, expression: Expression) -> Predicate:
-    predicate = binder.bind_condition(expression)
-    if isinstance(expression, Operation) and expression.operator in NEGATED_COMPARISONS:
-        a, b = map(binder.bind_operand, expression.arguments)
-        for item in list_conjuncts([predicate]):
-            if a.tokens and b.tokens and not (item.tokens <= a.tokens or item.tokens <= b.tokens):
-                item.comparison = expression.operator, a, b
-    return predicate
-
-
 def bind_join(binder: Binder, join: relations.Join, left: Operator, right: Operator) -> Operator:
     """Return the operator of join, and define its columns."""
-    parts = split_connective("and", join.condition)
-    conjuncts = list_conjuncts(_bind_conjunct(binder, part) for part in parts)
-    operator = _JOIN_TYPES[join.kind](left, right, conjuncts)
+    operator = _JOIN_TYPES[join.kind](left, right, bind_conjuncts(binder, join.condition))
     if isinstance(operator, LeftJoin | MarkJoin | AggregateJoin):
         operator.define_columns(binder, join)
     return operator

@@ -226,7 +226,7 @@ class RangeMatches(Matches):
         ):
             values = ranges.subtract_ranges(self._excluded_ranges, reduction)
         elif search.extreme_limit and reduction.function == "exists" and not ranges.has_few_pairs:
-            values = search.extreme_limit.test_extreme(ranges, self._candidate_rows)
+            values = search.extreme_limit.test_extreme(ranges, self._candidate_rows, reduction)
         else:
             values = ranges.reduce_pairs(reduction, search.pair_conjuncts + reduction.conjuncts)
         return reduction.expand_result(values, self._candidates)

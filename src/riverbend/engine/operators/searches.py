@@ -16,6 +16,7 @@ from riverbend.engine.scalars.arithmetic import (
     combine_terms,
     get_linear_form,
 )
+from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.choices import unify_terms
 from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import (
@@ -24,8 +25,10 @@ from riverbend.engine.scalars.operands import (
     Tokens,
     create_column,
     get_validity,
+    list_conjuncts,
 )
-from riverbend.engine.vectors import convert_vector, create_sequence, from_numpy, to_numpy
+from riverbend.engine.vectors import AND, convert_vector, create_sequence, from_numpy, to_numpy
+from riverbend.model.expressions import Expression, Operation
 
 # The index that a right row had before it was sorted.
 POSITION = create_column(get_integer_encoding(0, 2**31, False))
@@ -52,11 +55,14 @@ class Limit(NamedTuple):
         """Return that code for each left row."""
         return add_constant(left.get_vector(self.target), self.addend, self.key.encoding.bit_width)
 
-    def test_extreme(self, ranges: Ranges, left: Rows) -> Vector:
-        """Return the left rows whose range has a row within this limit."""
-        reduction = Reduction("min" if self.is_upper else "max", (), self.key.encoding, self.key)
+    def test_extreme(self, ranges: Ranges, left: Rows, exists: Reduction) -> Vector:
+        """Return `exists` over the rows of each range that are within this limit."""
+        function = "min" if self.is_upper else "max"
+        reduction = Reduction(function, exists.conjuncts, self.key.encoding, self.key)
         is_below = to_numpy(ranges.compute_result(reduction)) < to_numpy(self.read_targets(left))
-        return from_numpy((is_below == self.is_upper) & to_numpy(ranges.nonempty).view(bool))
+        return kernels.combine_bits(
+            AND, from_numpy(is_below == self.is_upper), ranges.compute_result(exists)
+        )
 
 
 class KeyTest(NamedTuple):
@@ -119,6 +125,21 @@ class SearchMethod:
             found = kernels.search_ranges(keys, targets, lows, highs)
             lows, highs = (lows, found) if limit.is_upper else (found, highs)
         return Ranges(left, rows, self._tokens, lows, highs)
+
+
+def bind_conjuncts(binder: Binder, condition: Expression | None) -> list[Predicate]:
+    """Return the conjuncts of a join's condition, with the `comparison` that each one is."""
+    if isinstance(condition, Operation) and condition.operator == "and":
+        return list_conjuncts(
+            item for part in condition.arguments for item in bind_conjuncts(binder, part)
+        )
+    conjuncts = list_conjuncts([binder.bind_condition(condition)])
+    if isinstance(condition, Operation) and condition.operator in _LIMITS:
+        a, b = map(binder.bind_operand, condition.arguments)
+        for item in conjuncts:
+            if a.tokens and b.tokens and not (item.tokens <= a.tokens or item.tokens <= b.tokens):
+                item.comparison = condition.operator, a, b
+    return conjuncts
 
 
 def find_test(predicate: Predicate, right_tokens: Tokens) -> KeyTest | None:

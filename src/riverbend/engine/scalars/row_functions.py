@@ -34,9 +34,9 @@ from riverbend.model.expressions import (
     Constant,
     Expression,
     Operation,
+    is_shifted_date,
     walk_expression,
 )
-from riverbend.query.analysis.join_search import is_shifted_date
 
 Function = Operation | Call
 # A larger definition is not copied into the expressions that read it.

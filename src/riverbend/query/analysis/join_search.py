@@ -4,7 +4,13 @@ It sorts the right rows by the keys of all equalities and by one more key, so th
 matches are a range. engine/operators/matching.py can do at least what this file promises.
 """
 
-from riverbend.model.expressions import DATE, Expression, Operation, get_column_names
+from riverbend.model.expressions import (
+    DATE,
+    Expression,
+    Operation,
+    get_column_names,
+    is_shifted_date,
+)
 from riverbend.model.relations import Aggregate, Join, get_output_names
 from riverbend.query.builders import split_connective
 from riverbend.query.rewriting import list_expressions
@@ -58,9 +64,3 @@ def _find_key(comparison: Operation, names: set[str]) -> Expression | None:
     while isinstance(key, Operation) and is_shifted_date(key):
         key = key.arguments[0]
     return key
-
-
-def is_shifted_date(operation: Operation) -> bool:
-    """Return whether `operation` moves a date by the same number of days in every row."""
-    is_sum = operation.type == DATE and operation.operator in ("add", "subtract")
-    return is_sum and not get_column_names(operation.arguments[1])
