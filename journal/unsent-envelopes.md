@@ -30,7 +30,11 @@ arrive in time, so it now counts only for an accepted strict claim, which has no
 
 Only that process may send the envelope. Another leader first commits that it takes over, which costs one commit after a
 failover and makes the envelope count as sent. When the debit is refused, the process commits that it never sent it, as
-leader or as follower. A crashed process cannot, so its holds count.
+leader or as follower.
+
+A killed process cannot. A fault test showed that this is no small window: a hospital killed while it synced a settlement
+stayed charged. So before it sends, a process writes the position to a file on tmpfs, as the log does with its witness. Its
+successor answers for all later positions. That is one small write per report, and only a reboot loses it.
 
 ## A removed hospital
 

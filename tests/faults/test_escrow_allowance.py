@@ -71,7 +71,7 @@ async def test_an_envelope_that_left_uses_the_allowance_and_causes_a_warning(tmp
         assert f"{DATASET} has used 0.5 of its escrow allowance of 1" in warning
 
 
-@pytest.mark.parametrize("fault", ["pause"])
+@pytest.mark.parametrize("fault", ["pause", "kill"])
 async def test_a_hospital_that_is_removed_before_it_delivers_is_not_charged(tmp_path, fault):
     async with run_scenario(tmp_path) as scenario:
         workload, faults = scenario.workload, scenario.faults

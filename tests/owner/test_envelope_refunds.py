@@ -22,20 +22,20 @@ def hold_debit(owner):
 
 def test_only_the_sender_gets_the_allowance_back_and_only_once(owner):
     position = hold_debit(owner)
-    owner.apply(commands.Settle, [], 0, SENDER, [position])
+    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
     assert owner.get_budget().escrow_held == UNIT
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, b"other", [position])
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, b"other")])
     assert owner.get_budget().escrow_voided == UNIT
     restarted = owner.copy()
     for _ in range(2):
-        restarted.apply(commands.Settle, [], 0, SENDER, [position])
+        restarted.apply(commands.Settle, [], 0, [(position, SENDER)])
         assert (restarted.get_budget().escrow_voided, restarted.get_budget().spent) == (0, 0)
 
 
 def test_an_envelope_that_another_leader_took_over_counts_as_sent(owner):
     position = hold_debit(owner)
     owner.answer_claims(Outcome.OPEN)
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, SENDER, [position])
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
     assert owner.get_budget().escrow_voided == UNIT
 
 
@@ -45,7 +45,7 @@ def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
     owner.answer_claims()
     owner.answer_claims(Outcome.REFUSED)
     assert owner.get_budget().spent == UNIT
-    owner.apply(commands.Settle, [], 0, SENDER, [position])
+    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
     budget = owner.get_budget()
     assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
 

@@ -94,6 +94,14 @@ class ReplicaAdapter:
         return future
 
 
+class FakeWitness:
+    """A witness that also outlasts a reboot, which only lets a process answer for more."""
+
+    def __init__(self, digests, directory, group, name):
+        self.read_digest = partial(digests.get, name)
+        self.write_digest = partial(digests.__setitem__, name)
+
+
 class FakeSnapshotStore:
     """Every replica has the one snapshot."""
 
@@ -163,6 +171,7 @@ def install_fakes(simulation):
         "node.base.time": clock,
         "owner.api.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "owner.api.time": clock,
+        "owner.node.Witness": partial(FakeWitness, {}),
         "owner.node.SnapshotStore": FakeSnapshotStore,
         "owner.compute.driver.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
         "owner.compute.driver.time": SimpleNamespace(monotonic=lambda: simulation.now),

@@ -145,12 +145,15 @@ RELEASE_BUGS = {
     ),
     "refunding a sent envelope": (
         "refunded envelope was sent",
-        (Sender, "withhold_envelopes", " and position not in self._sent_positions", ""),
+        (Sender, "_is_unsent", "position not in self._sent_positions", "True"),
     ),
     "refunding the envelope of another process": (
         "refunded envelope was sent",
-        (Sender, "withhold_envelopes", "sender == self.id and ", ""),
-        (ReleaseRule, "_refund_unsent_envelopes", " == settle.sender", ""),
+        (Sender, "_is_unsent", "math.inf", "0"),
+    ),
+    "keeping no witness of sent envelopes": (
+        "refunded envelope was sent",
+        (Sender, "record_sent", "self._write_witness()", "pass"),
     ),
     "answering for no envelope as a follower": (
         "refund of every unsent envelope",

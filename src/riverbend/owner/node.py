@@ -6,7 +6,9 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable
+from pathlib import Path
 
+from riverbend.consensus.witness import Witness
 from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
 from riverbend.node.waiters import Waiters
@@ -15,6 +17,7 @@ from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.scheduler import RUN_RESULTS
 from riverbend.owner.leader.session import serve_as_leader
 from riverbend.owner.leader.settlements import Settlements
@@ -56,7 +59,8 @@ class OwnerNode(Node):
             self.state, self.replica, self.approved_code, self.workers, self.peers, self.snapshots
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
-        self.settlements = Settlements(self.state, self.replica.propose)
+        witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
+        self.settlements = Settlements(self.state, self.replica.propose, Sender(witness))
         # On the event loop's clock.
         self.hub_answered_at = -math.inf
         self.on_ledger_change: Callable[[], None] = lambda: None
@@ -79,6 +83,7 @@ class OwnerNode(Node):
 
     async def start_serving(self) -> None:
         """Listen on the API address, and start the workers."""
+        self.settlements.sender.load_predecessors()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         self._server = await listen(listener, self.credentials, self._accept_connection)
         self._worker_tasks = [

@@ -2,13 +2,18 @@
 
 import math
 import os
+import struct
 from collections.abc import Callable
 
+from riverbend.consensus.witness import Witness
 from riverbend.owner.state.outbox import ANY_SENDER, OpenDebit, Outbox
 
 # An answer of the hub is evidence for this long after the hub can have written it.
 _FRESHNESS_SECONDS = 1.0
 _PURGE_INTERVAL_SECONDS = 10.0
+# A sender's id, and the last ledger position whose envelope it has sent.
+_SENDER_RECORD = struct.Struct("!16sQ")
+_SENDER_RECORD_COUNT = 8
 
 
 class OpenRuns:
@@ -48,12 +53,26 @@ class OpenRuns:
 
 
 class Sender:
-    """This process as the sender of envelopes. It outlives sessions and leadership."""
+    """This process as the sender of envelopes. It outlives sessions and leadership.
 
-    def __init__(self) -> None:
+    A witness file has the last position that each recent process of this replica sent. So until
+    the machine reboots, a process can also answer for its predecessors.
+    """
+
+    def __init__(self, witness: Witness) -> None:
         self.id = os.urandom(16)
+        self._witness = witness
+        self._last_sent_position = 0
+        # The last position that each predecessor sent, by its id, newest first.
+        self._predecessors: dict[bytes, int] = {}
         self._sent_positions: set[int] = set()
         self._withheld_positions: set[int] = set()
+
+    def load_predecessors(self) -> None:
+        """Read the witness and add this process, which must hold the lock on the replica's data."""
+        records = list(_SENDER_RECORD.iter_unpack(self._witness.read_digest() or b""))
+        self._predecessors = dict(records[: _SENDER_RECORD_COUNT - 1])
+        self._write_witness()
 
     def may_send(self, debit: OpenDebit) -> bool:
         """Tell whether the log allows this process to send a debit's envelope."""
@@ -62,19 +81,18 @@ class Sender:
 
     def may_have_left(self, debit: OpenDebit) -> bool:
         """Tell whether this or another process may have sent a debit's envelope."""
-        return debit.sender != self.id or debit.position in self._sent_positions
+        return not self._is_unsent(debit.position, debit.sender)
 
-    def record_sent(self, position: int) -> None:
-        """Note an envelope before it is passed to a connection."""
-        self._sent_positions.add(position)
+    def record_sent(self, positions: list[int]) -> None:
+        """Note envelopes before they are passed to a connection."""
+        self._sent_positions.update(positions)
+        if (position := max(positions, default=0)) > self._last_sent_position:
+            self._last_sent_position = position
+            self._write_witness()
 
     def withhold_envelopes(self, senders: dict[int, bytes]) -> list[int]:
         """Return the positions in senders whose envelope has not left, and now never will."""
-        positions = [
-            position
-            for position, sender in senders.items()
-            if sender == self.id and position not in self._sent_positions
-        ]
+        positions = [key for key, sender in senders.items() if self._is_unsent(key, sender)]
         self._withheld_positions.update(positions)
         return positions
 
@@ -82,3 +100,12 @@ class Sender:
         """Drop the positions about which the log can no longer ask."""
         for positions in (self._sent_positions, self._withheld_positions):
             positions -= positions.difference(outbox.debits).difference(outbox.refused_senders)
+
+    def _is_unsent(self, position: int, sender: bytes) -> bool:
+        if sender == self.id:
+            return position not in self._sent_positions
+        return position > self._predecessors.get(sender, math.inf)
+
+    def _write_witness(self) -> None:
+        records = [(self.id, self._last_sent_position), *self._predecessors.items()]
+        self._witness.write_digest(b"".join(_SENDER_RECORD.pack(*item) for item in records))

@@ -100,16 +100,18 @@ class ReportBuilder:
 
     def build_call(self, pending: PendingReport) -> Report:
         """Return one attempt, to be sent at once. A query replaces each envelope that expired."""
+        sent_positions = []
         for position, claim in pending.claims.items():
             if not claim.partial:
                 continue
             debit = self._state.debits.outbox.debits.get(position)
             may_have_left = debit is None or self._sender.may_have_left(debit)
             if debit and self._open_runs.is_run_open(claim.run_id) and self._sender.may_send(debit):
-                self._sender.record_sent(position)
+                sent_positions.append(position)
             else:
                 claim = Answer(claim.run_id, is_query=True)
             pending.claims[position] = replace(claim, may_have_left=may_have_left)
+        self._sender.record_sent(sent_positions)
         return replace(pending.report, answers=[*pending.claims.values(), *pending.report.answers])
 
     def record_reply(self, pending: PendingReport, outcomes: list[Outcome]) -> None:

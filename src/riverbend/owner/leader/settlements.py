@@ -21,17 +21,17 @@ Propose = Callable[[bytes], "asyncio.Future[object]"]
 class Settlements:
     """One per process: a verdict outlives its session, and a deposed leader still answers."""
 
-    def __init__(self, state: OwnerState, propose: Propose) -> None:
+    def __init__(self, state: OwnerState, propose: Propose, sender: Sender) -> None:
         self._state = state
         self._propose = propose
-        self.sender = Sender()
+        self.sender = sender
         # Called after each proposal. If it failed, the next report asks for its verdicts again.
         self.on_finished: Callable[[], None] = lambda: None
         # The debits whose verdict is queued or being committed.
         self.positions: set[int] = set()
         self._verdicts: list[Verdict] = []
         self._reported_position = 0
-        self._refusal_count = 0
+        self._last_refused_position = 0
         self._timer = Timer(self.commit_verdicts)
 
     def add_verdicts(
@@ -48,9 +48,9 @@ class Settlements:
 
     def check_refusals(self) -> None:
         """Answer for the envelopes of this process whose refusal another leader has committed."""
-        senders = self._state.debits.outbox.refused_senders
-        if len(senders) != self._refusal_count:
-            self._refusal_count = len(senders)
+        position = next(reversed(self._state.debits.outbox.refused_senders), 0)
+        if position != self._last_refused_position:
+            self._last_refused_position = position
             self._timer.schedule_after(_MAX_DELAY_SECONDS)
 
     def commit_verdicts(self) -> None:
@@ -63,12 +63,10 @@ class Settlements:
             for position, outcome, _ in verdicts
             if outcome == Outcome.REFUSED and position in outbox.debits
         }
-        unsent_positions = self.sender.withhold_envelopes(senders)
+        unsent = [(key, senders[key]) for key in self.sender.withhold_envelopes(senders)]
         position, self._reported_position = self._reported_position, 0
-        if verdicts or unsent_positions or position > self._state.reported_position:
-            settle = Settle(
-                get_unix_milliseconds(), verdicts, position, self.sender.id, unsent_positions
-            )
+        if verdicts or unsent or position > self._state.reported_position:
+            settle = Settle(get_unix_milliseconds(), verdicts, position, unsent)
             proposal = self._propose(encode(settle))
             proposal.add_done_callback(functools.partial(self._finish_proposal, settle))
 

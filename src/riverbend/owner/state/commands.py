@@ -164,9 +164,8 @@ class Settle(RecordedCommand, frozen=True):
     outcomes: list[Verdict]
     # The hub has committed every reported record up to this position.
     reported_position: Count
-    sender: bytes = b""
-    # The refused debits whose envelope sender has not sent, and never will.
-    unsent_positions: list[Count] = []
+    # (position, sender) of each refused debit whose envelope sender has not sent, and never will.
+    unsent_envelopes: list[tuple[Count, bytes]] = []
 
 
 class FenceOutcomes(RecordedCommand, frozen=True):

@@ -200,8 +200,8 @@ class ReleaseRule:
 
     def _refund_unsent_envelopes(self, settle: Settle) -> None:
         outbox, run_ids = self._debits.outbox, []
-        for position in settle.unsent_positions:
-            if outbox.refused_senders.get(position) == settle.sender:
+        for position, sender in settle.unsent_envelopes:
+            if outbox.refused_senders.get(position) == sender:
                 outbox.remove_refusal(position)
                 debit = self._debits.read_debit(position)
                 if debit.is_settled:
