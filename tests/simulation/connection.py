@@ -33,7 +33,7 @@ class SimulatedConnection:
     def has_calls(self):
         return bool(self._futures)
 
-    def ping(self, body):
+    def ping(self, body, checks_health):
         """The reply is empty: owners get the revocation list from their pulls."""
         return self.call(None)
 

@@ -196,11 +196,13 @@ class Endpoint:
             self.watch_silence()
         return connection
 
-    def _send_ping(self, connection: Connection) -> None:
+    def _send_ping(self, connection: Connection, checks_health: bool = False) -> None:
         if not self._ping:
             self._ping_time = asyncio.get_running_loop().time()
             self._ping_drain_time = max(self._ping_time, self._drain_time)
-            self._ping = connection.ping(encode(self._credentials.revocations.number))
+            self._ping = connection.ping(
+                encode(self._credentials.revocations.number), checks_health
+            )
             self._ping.add_done_callback(functools.partial(self._finish_ping, connection))
 
     def _clear_ping(self) -> None:
@@ -247,7 +249,7 @@ class Endpoint:
             if now < ping_time:
                 self._schedule_silence_check(min(ping_time - now, 2 * _MIN_PING_DELAY_SECONDS))
                 return
-            self._send_ping(connection)
+            self._send_ping(connection, checks_health=True)
         timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._round_trip_seconds
         deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
         if now < deadline:

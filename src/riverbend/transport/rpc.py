@@ -45,6 +45,8 @@ class FrameKind(enum.IntEnum):
     PROGRESS = 4
     # A call that the connection answers itself, without queueing behind the application.
     PING = 5
+    # A ping whose reply the application may withhold while it cannot serve.
+    HEALTH_CHECK = 6
 
 
 class _Hello(msgspec.Struct):
@@ -87,7 +89,8 @@ class Connection(asyncio.Protocol):
 
     on_open runs after the TLS handshake, when peer is set, and may refuse the peer by raising
     RiverbendError. on_message receives (connection, call_id, body); a RiverbendError that it
-    raises becomes the reply. on_ping maps the body of a ping to its reply. on_close runs once.
+    raises becomes the reply. on_ping maps the body of a ping to its reply. on_health_check
+    receives (connection, send_reply). on_close runs once.
     """
 
     peer: Identity
@@ -98,6 +101,7 @@ class Connection(asyncio.Protocol):
         self.on_message: Callable[[Connection, int, bytes], None] | None = None
         self.on_close: Callable[[Connection], None] | None = None
         self.on_ping: Callable[[bytes], bytes] | None = None
+        self.on_health_check: Callable[[Connection, Callable[[], None]], None] | None = None
         self.max_message_bytes = MAX_NODE_MESSAGE_BYTES
         self.is_closed = False
         self.peer_version = ""
@@ -162,9 +166,9 @@ class Connection(asyncio.Protocol):
         """Queue an encoded message, and return the future of the encoded reply."""
         return self._queue_call(FrameKind.MESSAGE, body)
 
-    def ping(self, body: bytes = b"") -> "asyncio.Future[bytes]":
+    def ping(self, body: bytes = b"", checks_health: bool = False) -> "asyncio.Future[bytes]":
         """Queue a ping, and return the future of its reply."""
-        return self._queue_call(FrameKind.PING, body)
+        return self._queue_call(FrameKind.HEALTH_CHECK if checks_health else FrameKind.PING, body)
 
     def has_calls(self) -> bool:
         """Return whether a call or a ping awaits its reply."""
@@ -336,8 +340,8 @@ class Connection(asyncio.Protocol):
                 self.on_message(self, call_id, body)
             elif kind == FrameKind.ERROR and not call_id:
                 self.close(decode_error(body))
-            elif kind == FrameKind.PING:
-                self.reply(call_id, self.on_ping(body) if self.on_ping and body else b"")
+            elif kind in (FrameKind.PING, FrameKind.HEALTH_CHECK):
+                self._handle_ping(call_id, kind, body)
             elif kind == FrameKind.PROGRESS:
                 self.progress_notice_time = self._loop.time()
             elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
@@ -356,6 +360,13 @@ class Connection(asyncio.Protocol):
                 self.reply_error(call_id, error)
             else:
                 self._refuse(error)
+
+    def _handle_ping(self, call_id: int, kind: int, body: bytes) -> None:
+        reply = self.on_ping(body) if self.on_ping and body else b""
+        if kind == FrameKind.HEALTH_CHECK and self.on_health_check:
+            self.on_health_check(self, functools.partial(self.reply, call_id, reply))
+        else:
+            self.reply(call_id, reply)
 
     def _handle_hello(self, kind: int, body: bytes) -> None:
         if kind != FrameKind.HELLO:

@@ -13,6 +13,7 @@ import msgspec
 
 from riverbend.hub import messages
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.health import HealthChecks
 from riverbend.hub.gateway.pulls import PullStreams
 from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway.requests import RequestCache
@@ -60,6 +61,7 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
         link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
+        self._health_checks = HealthChecks(link)
         requests = RequestCache(link)
         runs = RunApi(link, store, requests, get_unix_milliseconds)
         reports = ReportApi(link, store)
@@ -82,6 +84,7 @@ class Gateway:
         """Serve a connection whose peer has been authenticated."""
         limit_connection(connection)
         connection.on_message = self.handle_call
+        connection.on_health_check = self._health_checks.handle_check
 
     def handle_call(self, connection: Connection, call_id: int, body: bytes) -> None:
         """Start answering one call."""

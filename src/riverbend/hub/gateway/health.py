@@ -1,0 +1,51 @@
+"""Answers health checks only while the replica commits, so callers leave one that is cut off."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
+
+from riverbend.hub import messages
+from riverbend.hub.link import ReplicaLink
+from riverbend.system.errors import RiverbendError
+from riverbend.system.retries import retry_while_unavailable
+from riverbend.transport.rpc import Connection
+
+_MAX_PROGRESS_AGE_SECONDS = 0.1
+
+
+class HealthChecks:
+    """The checks that wait for the next feed or read barrier, at most one per connection."""
+
+    def __init__(self, link: ReplicaLink) -> None:
+        self._link = link
+        self._loop = asyncio.get_running_loop()
+        self._progress_time = -math.inf
+        self._replies: dict[Connection, Callable[[], None]] = {}
+        self._barrier: asyncio.Task[None] | None = None
+        link.handlers[messages.Feed].append(self._record_progress)
+        link.handlers[messages.AnnounceProgress].append(self._record_progress)
+
+    def handle_check(self, connection: Connection, send_reply: Callable[[], None]) -> None:
+        """Call send_reply once the replica is known to reach a majority."""
+        if self._loop.time() - self._progress_time < _MAX_PROGRESS_AGE_SECONDS:
+            send_reply()
+            return
+        self._replies[connection] = send_reply
+        if not self._barrier or self._barrier.done():
+            self._barrier = asyncio.create_task(self._wait_for_barrier())
+
+    async def _wait_for_barrier(self) -> None:
+        async def pass_barrier() -> None:
+            self._replies = {key: item for key, item in self._replies.items() if not key.is_closed}
+            await self._link.pass_barrier()
+
+        with contextlib.suppress(RiverbendError):
+            await retry_while_unavailable(pass_barrier)
+            self._record_progress()
+
+    def _record_progress(self, _message: object = None) -> None:
+        self._progress_time = self._loop.time()
+        replies, self._replies = self._replies, {}
+        for send_reply in replies.values():
+            send_reply()
