@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
+from riverbend.client.accountants import compare_accountants
 from riverbend.client.forecasts import describe_forecast, get_utc_date
 from riverbend.client.models import build_spending
 from riverbend.protocol.hub_calls import BudgetStatus
@@ -112,6 +113,41 @@ def test_policy_is_set_in_the_console_and_limits_the_cost(
     owner.get_by_label("Budget per year").fill("1")
     click_button(owner, "Save the policy")
     check_page(owner, "policy-refused", "below what is already spent")
+
+
+def test_dataset_moves_to_zcdp_in_the_console(create_cluster, open_console, check_page):
+    cluster = create_cluster(hospital_count=1, budget=10)
+    sql = "SELECT COUNT(DISTINCT patient_id) AS patients FROM visits"
+    request = approve_study(cluster, submit_study(cluster, sql=sql, epsilon="0.1", max_runs=200))
+    with cluster.connect("rika") as rika:
+        for run in [rika.submit_run(request.id) for _ in range(50)]:
+            assert rika.wait_for_result(run.id).state == "complete"
+    owner = open_console(cluster.get_profile_path("hospital-01-owner-1"))
+    click_link(owner, "Budget")
+    run_counts = owner.locator("#accountant td:nth-child(2)")
+    # The remaining epsilon of 5 is a rho of 0.311, and a run costs 0.005.
+    expect(run_counts).to_have_text(["50", "62"])
+    check_page(owner, "budget-accountants", "Accountant: basic")
+    owner.get_by_label("cannot move back").check()
+    click_button(owner, "Move to zCDP")
+    check_page(owner, "budget-zcdp", "Accountant: zCDP", "The dataset cannot move back")
+    run_study(cluster, request)
+    owner.reload()
+    expect(run_counts).to_have_text(["61"])
+    owner.goto(f"requests/{request.id}")
+    check_page(owner, "review-zcdp", "grows with the square of its epsilon")
+
+
+def test_comparison_finds_the_epsilon_that_lasts_the_year():
+    status = BudgetStatus(DATASET, 2027, Policy(), spent=5 * 10**9, debit_count=1000)
+    spending = build_spending(SpendingRows(status, {"2027-12-12": status.spent}, {}, {}))
+    comparison = compare_accountants(spending, Decimal("0.1"), None, datetime.date(2027, 12, 21))
+    assert comparison.expected_run_count == 1000
+    # 0.024 is the square root of 2 * 0.311 / 1000, rounded down.
+    assert comparison.capacities == {
+        "basic": (50, Decimal("0.005")),
+        "zcdp": (62, Decimal("0.024")),
+    }
 
 
 def test_terminal_asks_before_a_costly_approval(cluster):

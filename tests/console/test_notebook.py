@@ -114,6 +114,8 @@ def test_charge_follows_the_accountant(create_cluster):
     cluster = create_cluster(hospital_count=1, budget=10)
     with cluster.connect("hospital-01-owner-1") as owner:
         budget = owner.set_policy(cluster.datasets[0], accountant="zcdp")
-        run_study(cluster, approve_study(cluster, submit_study(cluster)))
+        result = run_study(cluster, approve_study(cluster, submit_study(cluster)))
         spent = owner.get_budget(cluster.datasets[0]).spent
-    assert budget.compute_charge(Decimal("0.1")) == spent < Decimal("0.1")
+    assert (
+        budget.compute_charge(Decimal("0.1"), 1, result.request.release) == spent < Decimal("0.1")
+    )

@@ -151,7 +151,7 @@ def list_debits(
 @click.option(
     "--accountant",
     type=click.Choice(get_args(Accountant)),
-    help="Can change only before a year's first debit.",
+    help="After a year's first debit, it can move to zcdp but not back.",
 )
 @click.option(
     "--escrow-allowance",

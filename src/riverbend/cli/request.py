@@ -40,6 +40,7 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
+from riverbend.client.decisions import describe_outage
 from riverbend.client.forecasts import get_utc_date
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
@@ -349,8 +350,11 @@ def _confirm_cost(client: Client, request_ids: Sequence[str], is_confirmed: bool
     requests = [item for item in _fetch_requests(client, request_ids) if item.state == "pending"]
     if not requests or client.role != "data_owner":
         return
-    with show_progress("Reading the budget"):
-        previews = client.preview_approval(requests)
+    try:
+        with show_progress("Reading the budget"):
+            previews = client.preview_approval(requests)
+    except UnavailableError:
+        raise UnavailableError(f"nothing was approved. {describe_outage(client.group)}") from None
     for preview in previews:
         budget = preview.spending.budget
         print_note(

@@ -114,7 +114,9 @@ def print_check(
     """Print a request's cost against the remaining budgets, and its expected error."""
     remaining = {dataset.name: dataset.budget.remaining for dataset in datasets}
     if output_format != "table":
-        print_record(msgspec.structs.asdict(check) | {"budget_remaining": remaining}, output_format)
+        fields = msgspec.structs.asdict(check)
+        del fields["release"]
+        print_record(fields | {"budget_remaining": remaining}, output_format)
         return
     print_blocks(
         [*check.list_blocks(datasets), "The request is valid. Nothing was submitted or spent."]

@@ -16,6 +16,7 @@ from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.reviews import review_plan
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import (
@@ -57,6 +58,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     # Why owners would execute it with DuckDB, which is slower; None if they would not.
     fallback_reason: str | None
     cost_class: CostClass
+    release: ReleaseSpec
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -74,7 +76,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             fields["least_budget_left"] = f"{least.remaining:f}, at {least.dataset}"
         for budget in budgets:
             name, remaining = budget.dataset, budget.remaining
-            if remaining < budget.compute_charge(self.epsilon_per_run):
+            if remaining < budget.compute_charge(self.epsilon_per_run, 1, self.release):
                 notes.append(f"{name} has epsilon {remaining:f} left, too little for one run.")
             if budget.accountant == "zcdp":
                 notes.append(
@@ -157,6 +159,7 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
         executor="duckdb" if plan.duckdb_reason else "kernels",
         fallback_reason=plan.duckdb_reason,
         cost_class=plan.cost_class,
+        release=release,
     )
 
 

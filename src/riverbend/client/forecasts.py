@@ -85,7 +85,8 @@ def build_preview(
 
 def _compute_uncapped_charge(spending: Spending, runs: UnusedRuns) -> Decimal:
     """Return what runs cost if no cap or budget stops them."""
-    return spending.budget.compute_charge(runs.epsilon, runs.run_count)
+    release = runs.document.release if runs.document else None
+    return spending.budget.compute_charge(runs.epsilon, runs.run_count, release)
 
 
 def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> Decimal:
@@ -130,11 +131,12 @@ def describe_forecast(spending: Spending, today: datetime.date) -> str:
         return f"Nothing of this budget was spent in the last {RATE_DAY_COUNT} days."
     prefix = f"At the present rate of {format_amount(rate)} a day, the budget"
     day_count = int(budget.remaining / rate)
-    if day_count > _count_days_left(today):
+    if day_count > count_days_left(today):
         return f"{prefix} lasts to the end of {budget.year}."
     day = today + datetime.timedelta(day_count)
     return f"{prefix} runs out on {day.day} {day:%B %Y}."
 
 
-def _count_days_left(today: datetime.date) -> int:
+def count_days_left(today: datetime.date) -> int:
+    """Return the number of days of the year after today."""
     return (today.replace(month=12, day=31) - today).days

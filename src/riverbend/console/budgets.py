@@ -7,7 +7,8 @@ from urllib.parse import urlencode
 from aiohttp import web
 
 from riverbend.client import forecasts
-from riverbend.client.models import Budget
+from riverbend.client.accountants import Comparison, compare_accountants, find_usual_run
+from riverbend.client.models import Budget, Spending
 from riverbend.console.pages import Notice, Page
 from riverbend.system.errors import NotFoundError, UnavailableError
 from riverbend.views.svg import render_spending
@@ -15,6 +16,7 @@ from riverbend.views.svg import render_spending
 routes = web.RouteTableDef()
 
 _TOP_REQUEST_COUNT = 10
+_RECENT_DEBIT_COUNT = 50
 _AMOUNT_FIELDS = ("budget", "escrow_allowance", "request_cap", "researcher_cap")
 
 
@@ -40,12 +42,24 @@ async def show_budget(request: web.Request) -> web.Response:
         dataset=dataset,
         budgets=budgets,
         budget=budget,
+        comparison=await _compare_accountants(page, spending),
+        has_debits=spending.debit_count > 0,
         forecast=forecasts.describe_forecast(spending, today),
         chart=spending.by_day
         and render_spending(spending.by_day, budget.year, budget.limit, today),
         by_researcher=sorted(spending.by_researcher.items(), key=lambda item: -item[1]),
         by_request=list(zip(by_request, documents, strict=True)),
     )
+
+
+async def _compare_accountants(page: Page, spending: Spending) -> Comparison | None:
+    debits = await page.client.list_debits(spending.budget.dataset, limit=_RECENT_DEBIT_COUNT)
+    if not debits or not spending.by_day:
+        return None
+    request_id, epsilon = find_usual_run(debits)
+    document = await page.client.find_debited_request(request_id)
+    release = document.release if document else None
+    return compare_accountants(spending, epsilon, release, forecasts.get_utc_date())
 
 
 @routes.post("/policy")
