@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from tests.deploy.machines import DOCS_DIRECTORY, read_sections
-from tests.deploy.network import OPERATOR, Network, deploy_network
+from tests.deploy.network import DATASET, OPERATOR, Network, deploy_network
 
 FIRST_RELEASE_COMMIT = "867ad61"
 UPGRADE = read_sections("upgrade.md")
@@ -64,7 +64,7 @@ def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path
         (old_run,) = read_json("rika", "run list")
         old_rows = read_json("rika", f"run wait {old_run['id']}")["rows"]
         network.run_script(SECOND_REQUEST_SCRIPT)
-        old_budget = read_json(OPERATOR, "dataset budget")
+        old_budget = read_json(OPERATOR, f"dataset budget {DATASET}")
 
         network.upgrade_machines("Upgrade the hub", "hub-", "admin", "rika")
         with network.connect("rika") as rika:
@@ -73,7 +73,7 @@ def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path
             request_id = network.request_id
             result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=2).id)
             assert result.excluded == {"hospital-01": "not_upgraded"}
-            assert read_json(OPERATOR, "dataset budget") == old_budget
+            assert read_json(OPERATOR, f"dataset budget {DATASET}") == old_budget
 
             network.upgrade_machines("Upgrade a hospital", "hospital-01")
             assert network.get_spent() == earlier.run.epsilon
