@@ -13,8 +13,8 @@ from riverbend.transport.sockets import dial
 
 # A call is preceded by a ping, for a newer revocation list, if the last ping is older than this.
 REVOCATION_REFRESH_SECONDS = 1.0
-# Outstanding calls cause a ping after as much silence as has passed since the last call was sent,
-# within these bounds.
+# Outstanding calls cause a ping after a silence of _DELAY_FACTOR times the last call's age or the
+# round trip, within these bounds. So a slow or overloaded group gets few pings.
 _MIN_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
 # A ping times out after this long, plus _DELAY_FACTOR round trips, plus the time for queued calls.
 PING_TIMEOUT_SECONDS = 0.1
@@ -56,7 +56,7 @@ class Endpoint:
         self._dial_waiter_count = 0
         self._is_dial_abandoned = False
         self._ping: asyncio.Future[bytes] | None = None
-        self._ping_time = self._call_time = -math.inf
+        self._ping_time = self._call_time = self._check_time = -math.inf
         self._round_trip_seconds = 0.0
         # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
         self._drain_time = self._ping_drain_time = -math.inf
@@ -150,7 +150,7 @@ class Endpoint:
         loop = asyncio.get_running_loop()
         if not self._silence or (self._silence.done() and not self.is_connected):
             self._silence = loop.create_future()
-        if not self._silence_timer:
+        if not self._silence_timer or self._check_time > loop.time() + 2 * _MIN_PING_DELAY_SECONDS:
             self._schedule_silence_check(_MIN_PING_DELAY_SECONDS)
         return self._silence
 
@@ -232,11 +232,12 @@ class Endpoint:
         loop = asyncio.get_running_loop()
         # The event loop rounds timers to milliseconds, and may fire them that much early.
         delay_seconds += 0.001
-        self._silence_timer = loop.call_later(
-            delay_seconds, self._check_silence, loop.time() + delay_seconds, is_extended
-        )
+        if self._silence_timer:
+            self._silence_timer.cancel()
+        self._check_time = loop.time() + delay_seconds
+        self._silence_timer = loop.call_later(delay_seconds, self._check_silence, is_extended)
 
-    def _check_silence(self, due_time: float, is_extended: bool) -> None:
+    def _check_silence(self, is_extended: bool) -> None:
         self._silence_timer = None
         connection, silence = self._connection, self._silence
         if not connection or not connection.has_calls() or not silence or silence.done():
@@ -244,17 +245,20 @@ class Endpoint:
         now = asyncio.get_running_loop().time()
         silence_start_time = now - connection.get_silence_seconds()
         if not self._ping:
-            idle_seconds = min(silence_start_time - self._call_time, _MAX_PING_DELAY_SECONDS)
-            ping_time = silence_start_time + max(idle_seconds, _MIN_PING_DELAY_SECONDS)
+            age_seconds = max(silence_start_time - self._call_time, self._round_trip_seconds)
+            delay_seconds = min(_DELAY_FACTOR * age_seconds, _MAX_PING_DELAY_SECONDS)
+            ping_time = silence_start_time + max(delay_seconds, _MIN_PING_DELAY_SECONDS)
             if now < ping_time:
-                self._schedule_silence_check(min(ping_time - now, 2 * _MIN_PING_DELAY_SECONDS))
+                self._schedule_silence_check(ping_time - now)
                 return
             self._send_ping(connection, checks_health=True)
         timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._round_trip_seconds
         deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
         if now < deadline:
-            self._schedule_silence_check(min(deadline - now, _MIN_PING_DELAY_SECONDS))
-        elif not is_extended and (extension_seconds := compute_lag_extension(now - due_time)):
+            self._schedule_silence_check(deadline - now)
+        elif not is_extended and (
+            extension_seconds := compute_lag_extension(now - self._check_time)
+        ):
             self._schedule_silence_check(extension_seconds, is_extended=True)
         else:
             silence.set_result(None)

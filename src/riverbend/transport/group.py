@@ -21,7 +21,6 @@ from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.transport.endpoint import (
-    REVOCATION_REFRESH_SECONDS,
     Endpoint,
     compute_lag_extension,
     discard_outcome,
@@ -32,7 +31,9 @@ DEFAULT_HEDGE_SECONDS = 1.0
 # The first replies of a new or idle client wait for the standby's revocation list, until this long
 # after their calls were sent.
 STANDBY_TIMEOUT_SECONDS = 0.1
-_IDLE_SECONDS = 5.0
+_IDLE_SECONDS = 10.0
+_STANDBY_REFRESH_SECONDS = 5.0
+_KEEPALIVE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
 # For this long after a connected address has been silent, prefer_address ignores it.
@@ -153,7 +154,7 @@ class GroupClient:
             if not self._current.is_responsive:
                 await self._connect(DEFAULT_HEDGE_SECONDS)
             self._refresh_standby()
-            await asyncio.sleep(_IDLE_SECONDS - REVOCATION_REFRESH_SECONDS)
+            await asyncio.sleep(_KEEPALIVE_SECONDS)
 
     def close(self) -> None:
         """Close every connection."""
@@ -209,12 +210,12 @@ class GroupClient:
         """Keep a second replica connected, and ask it for its revocation list."""
         now = asyncio.get_running_loop().time()
         age_seconds = now - self._standby_refresh_time
-        if age_seconds < REVOCATION_REFRESH_SECONDS or len(self._shuffled_endpoints) == 1:
+        if age_seconds < _STANDBY_REFRESH_SECONDS or len(self._shuffled_endpoints) == 1:
             return
         self._standby_refresh_time = now
         others = [item for item in self._rank_endpoints() if item is not self._current]
         # A dial that _connect has just started needs no third handshake beside it.
-        recent_time = now - REVOCATION_REFRESH_SECONDS
+        recent_time = now - _BACKGROUND_DIAL_INTERVAL_SECONDS
         dialed = (e for e in others if e.is_dialing and self._dial_times[e] > recent_time)
         standby = others[0] if others[0].is_responsive else next(dialed, others[0])
         standby.refresh_connection()
