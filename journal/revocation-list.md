@@ -12,7 +12,7 @@ partial that a revoked key had signed.
 | A file that the admin hands to 2,000 researchers | Nobody does that by default |
 | The server sends it on connecting | A revoked server withholds it |
 | Lists that expire | The authority is offline, and would have to sign daily |
-| **Ask two replicas** | A second handshake per new client, about 1.3 ms of CPU on both sides together |
+| **Ask two replicas** | A second handshake per new client, which doubles its CPU time on both sides together: 3.2 to 6.5 ms on a busy machine |
 
 A ping carries the caller's list number, and its reply any newer list. The first replies of a new or idle client wait up to
 0.1 s for the second replica's answer, which overlaps the call. We considered skipping that replica for an hour after the last

@@ -135,6 +135,11 @@ def test_hub():
     assert "10 runs, 20 answers" in output
 
 
+def test_suspended_reader():
+    output = run_benchmark("suspended_reader --hospitals 1 --reads 20")
+    assert re.search(r"RESULT problems=0 result_mb=0\.7 answered=20 disconnected=0 ", output)
+
+
 def test_commands():
     output = run_benchmark(f"commands {SIZES} --repeats 1 --statistics odds_ratio care_gap")
     assert re.search(r"^run submit odds_ratio( +\d+\.\d+){3}$", output, re.MULTILINE)
