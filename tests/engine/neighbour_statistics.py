@@ -3,9 +3,9 @@
 import itertools
 import re
 
-from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
+from tests.query.clinic import ClinicGenerator
 from tests.query.generated_expressions import CODES, PARAMETER_DOMAINS
 from tests.query.generator import VISIT_COLUMNS, GeneratedCase, QueryGenerator, Table
 from tests.query.harness import make_statistic
@@ -50,7 +50,7 @@ class NeighbourQueryGenerator(QueryGenerator):
         super().__init__(seed, is_portable=False)
         self.domains = PARAMETER_DOMAINS | {"code": {"type": "text", "values": RARE_CODES}}
         self.domains["mask"] = {"type": "text", "values": [self.generate_pattern()]}
-        if self.draw_chance(0.5):
+        if len(self.tables) == 1 and self.draw_chance(0.5):
             # Expressions of few columns become lookup tables.
             names = {"diagnosis_code", self.choose("diagnosis_code", self.choose(*VISIT_COLUMNS))}
             self.tables = [Table("visits", {name: VISIT_COLUMNS[name] for name in sorted(names)})]
@@ -116,7 +116,11 @@ class NeighbourQueryGenerator(QueryGenerator):
         return f"sum({' + '.join(itertools.islice(terms, 6))})"
 
 
-def generate_statistic(seed, generator_type=NeighbourQueryGenerator, schema=None):
+class NeighbourClinicGenerator(NeighbourQueryGenerator, ClinicGenerator):
+    """The same over three tables."""
+
+
+def generate_statistic(seed, generator_type):
     """Return an accepted statistic, with a list of two sets of parameters."""
     for attempt in itertools.count():
         generator = generator_type(f"neighbours/{seed}/{attempt}")
@@ -125,7 +129,7 @@ def generate_statistic(seed, generator_type=NeighbourQueryGenerator, schema=None
         sections = {"parameters": domains, "bounds": generator.bounds, "keys": generator.keys}
         try:
             statistic = make_statistic(sql, generator.choose(1, 2, 5, 50), **sections)
-            plan = compile_statistic(statistic, schema or load_default_schema())
+            plan = compile_statistic(statistic, generator.schema)
         except InvalidRequestError:
             continue
         batch = []

@@ -3,7 +3,8 @@
     python -m tests.engine.neighbours FIRST_SEED SEED_COUNT
 
 Each seed has some datasets, as many further patients, and STATISTIC_COUNT statistics. A case is one
-statistic on one dataset, on one of the patients, and on both, each in a snapshot of its own.
+statistic on one dataset, on one of the patients, and on both, each in a snapshot of its own. Every
+fourth seed has three tables.
 """
 
 import collections
@@ -27,7 +28,13 @@ from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.storage.format import get_bit_width
-from tests.engine.neighbour_statistics import RARE_CODES, generate_statistic
+from tests.engine.neighbour_statistics import (
+    RARE_CODES,
+    NeighbourClinicGenerator,
+    NeighbourQueryGenerator,
+    generate_statistic,
+)
+from tests.query import clinic
 from tests.query.generator import generate_rows, write_rows
 
 DATASET_COUNT = 4
@@ -84,6 +91,35 @@ def generate_rare_patient(source, column):
     return [row | {"patient_id": 10**7} for row in rows]
 
 
+def has_several_tables(seed):
+    return seed % 4 == 3
+
+
+def split_into_tables(rows):
+    """Return tables of the clinic in which a patient's rows follow from her own `rows` alone."""
+    tables = {"people": [], "visits": [], "drugs": []}
+    for patient_id, group in itertools.groupby(rows, lambda row: row["patient_id"]):
+        visits = list(group)
+        source = random.Random(patient_id + visits[0]["visit_id"])
+        drugs = [
+            row
+            | {
+                "start_date": row["admit_date"],
+                "route": row["procedure_code"],
+                "dose": row["age"] // 9,
+            }
+            | {
+                "concept_id": source.choice([None, 5, *clinic.CONCEPT_IDS]),
+                "refills": row["length_of_stay"],
+            }
+            for row in visits
+        ]
+        people = [visits[0] | {"death_date": source.choice([None, visits[-1]["admit_date"]])}]
+        for name, table_rows in zip(tables, (people, visits, drugs), strict=True):
+            tables[name] += table_rows if source.random() < 0.8 else []
+    return tables
+
+
 def write_neighbours(seed, directory):
     """Return each of DATASET_COUNT datasets with each of as many patients."""
     source, numbers = random.Random(f"patients/{seed}"), itertools.count()
@@ -92,7 +128,10 @@ def write_neighbours(seed, directory):
     def write_snapshot(rows):
         path = directory / str(next(numbers))
         path.mkdir()
-        return write_rows(rows, path, segment_row_count=max(len(rows) // (1 + seed % 3), 20))
+        options = {"segment_row_count": max(len(rows) // (1 + seed % 3), 20)}
+        if has_several_tables(seed):
+            return clinic.write_tables(split_into_tables(rows), path, **options)
+        return write_rows(rows, path, **options)
 
     patients = [generate_rare_patient(source, column) for _ in range(DATASET_COUNT)]
     patient_snapshots, neighbours = list(map(write_snapshot, patients)), []
@@ -139,7 +178,8 @@ def describe_layout(snapshot):
     """Return the choices of the snapshot's writer, which no statistic or parameter can steer."""
     return [
         (item.plane_count, get_bit_width(item.value_count), item.is_unique, item.is_increasing)
-        for item in snapshot.columns.values()
+        for table in snapshot.schema.list_tables()
+        for item in snapshot.get_table(table.table).columns.values()
     ]
 
 
@@ -180,10 +220,13 @@ def check_variants(plan, batch, neighbours, seed):
 def check_seed(seed, directory, statistic_count=STATISTIC_COUNT):
     """Yield the outcome of each case, and a description if it is a failure."""
     datasets = write_neighbours(seed, directory)
+    generator_type = (
+        NeighbourClinicGenerator if has_several_tables(seed) else NeighbourQueryGenerator
+    )
     for number in range(statistic_count):
-        statistic, plan, batch = generate_statistic(f"{seed}/{number}")
+        statistic, plan, batch = generate_statistic(f"{seed}/{number}", generator_type)
         # The generator calls the second table of a join or a subquery b.
-        may_list_pairs = "b.patient_id" in statistic.sql or " OVER " in statistic.sql
+        may_list_pairs = "b." in statistic.sql or " OVER " in statistic.sql
         observe_snapshot = functools.cache(functools.partial(observe_run, plan, batch[0]))
         for index, neighbours in enumerate(datasets):
             if may_list_pairs and neighbours.patient.row_count > MAX_PAIRED_ROW_COUNT:
