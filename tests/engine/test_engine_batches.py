@@ -5,10 +5,12 @@ caches in them must not change the result of the next run.
 """
 
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
 from tests.engine.cases import write_synthetic_rows
 from tests.query.harness import compile_sql
@@ -42,6 +44,10 @@ SELECT count(*), sum(x.age) FROM (FROM visits WHERE {a}) x JOIN (FROM visits WHE
   ON x.patient_id = y.patient_id AND y.admit_date BETWEEN x.admit_date AND x.admit_date + 200;
 SELECT {key}, count(*) FROM (FROM visits WHERE {a} QUALIFY
   row_number() OVER (PARTITION BY patient_id ORDER BY admit_date) = 1) WHERE {b} GROUP BY 1;
+SELECT {key}, count(*), sum(previous) FROM (SELECT *, lag(age) OVER (
+  PARTITION BY patient_id ORDER BY total_cost) AS previous FROM visits) WHERE {a} GROUP BY 1;
+SELECT count(*), sum(m) FROM (SELECT patient_id, max(age) m FROM visits GROUP BY 1 HAVING m > $age)
+  WHERE patient_id {negation} IN (SELECT patient_id FROM visits WHERE {b});
 SELECT {key}, sum(age) FROM (FROM visits WHERE {a} UNION ALL FROM visits WHERE {b}) GROUP BY 1;
 SELECT count(*) FROM visits v WHERE {a} AND {negation} EXISTS (
   FROM (FROM visits WHERE {b}) w WHERE w.patient_id = v.patient_id AND w.admit_date > v.admit_date)
@@ -83,3 +89,12 @@ def test_a_run_does_not_depend_on_the_others_of_its_batch(template_index, snapsh
         np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"{sql}\n{batch}")
         nonzero_count += np.any(expected)
     assert nonzero_count >= 20
+
+
+def test_a_batch_computes_a_window_without_parameters_once(snapshot, monkeypatch):
+    sql = """SELECT count(*) FROM (FROM visits
+        QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY total_cost) > $age)"""
+    plan = compile_sql(sql, parameters={"age": DOMAINS["age"]})
+    monkeypatch.setattr(kernels, "sort_runs", Mock(wraps=kernels.sort_runs))
+    executor.prepare_statistic(plan, snapshot).execute_batch([{"age": age} for age in (9, 50, 70)])
+    assert sum(call.args[0].length for call in kernels.sort_runs.mock_calls) == snapshot.row_count

@@ -150,7 +150,7 @@ def test_like():
 @pytest.mark.parametrize(
     "function", sorted(name for name, item in SIGNATURES.items() if not item.public_indexes)
 )
-@pytest.mark.parametrize("integers", [[1, 2, 9], [-2, 0, 3, None]])
+@pytest.mark.parametrize("integers", [[1, 2, 9], [-2, 0, 3, None], [2, 12, 29, 31, 2024, 10_000]])
 def test_function(function, integers):
     types, result_type, *_ = SIGNATURES[function]
     values = VALUES | {INTEGER: integers, BOOLEAN: [False, True, None]}

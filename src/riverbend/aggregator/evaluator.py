@@ -15,6 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.aggregator.measures import Floats
+from riverbend.engine.scalars.arrays import Array, evaluate_operation
+from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
 from riverbend.model.expressions import (
     MAX_DATE,
     MIN_DATE,
@@ -51,68 +53,19 @@ class Table:
         return Table(self.row_count, {name: array[:, :1] for name, array in self.columns.items()})
 
 
-def round_half_away(values: Floats) -> Floats:
-    """Round to whole numbers, with halves away from zero as in SQL."""
-    return np.asarray(np.trunc(values + np.copysign(math.nextafter(0.5, 0), values)))
+def _apply_logic(operation: Operation, arguments: Sequence[Floats]) -> Floats:
+    result = evaluate_operation(operation, [Array(item, np.isnan(item)) for item in arguments])
+    return np.where(result.nulls, math.nan, result.values)
 
 
-def _replace_infinities(values: Floats) -> Floats:
-    return np.where(np.isinf(values), math.nan, values)
-
-
-def _compute_and(*arguments: Floats) -> Floats:
-    has_false = functools.reduce(np.fmin, arguments) == 0
-    return np.where(has_false, 0.0, functools.reduce(np.minimum, arguments))
-
-
-def _compute_case(*arguments: Floats) -> Floats:
-    result = arguments[-1]
-    for index in range(len(arguments) - 3, -1, -2):
-        result = np.where(arguments[index] == 1, arguments[index + 1], result)
-    return result
-
-
-def _compute_coalesce(*arguments: Floats) -> Floats:
-    return functools.reduce(lambda left, right: np.where(np.isnan(left), right, left), arguments)
-
-
-def _make_comparison(compare: np.ufunc) -> Callable[[Floats, Floats], Floats]:
-    return lambda left, right: np.where(np.isnan(left + right), math.nan, compare(left, right))
-
-
-_OPERATORS: dict[str, Callable[..., Floats]] = {
-    "and": _compute_and,
-    "or": lambda *arguments: 1 - _compute_and(*(1 - argument for argument in arguments)),
-    "not": lambda argument: 1 - argument,
-    "is_null": lambda argument: np.isnan(argument).astype(np.float64),
-    "equal": _make_comparison(np.equal),
-    "not_equal": _make_comparison(np.not_equal),
-    "less": _make_comparison(np.less),
-    "less_equal": _make_comparison(np.less_equal),
-    "greater": _make_comparison(np.greater),
-    "greater_equal": _make_comparison(np.greater_equal),
-    "case": _compute_case,
-    "coalesce": _compute_coalesce,
-    "least": lambda *arguments: functools.reduce(np.fmin, arguments),
-    "greatest": lambda *arguments: functools.reduce(np.fmax, arguments),
-    "add": np.add,
-    "subtract": np.subtract,
-    "multiply": np.multiply,
-    "divide": np.divide,
-    "integer_divide": lambda left, right: np.trunc(left / right),
+# Estimates are doubles whatever their type, so integers have the engine's functions of doubles.
+_ARITHMETIC: dict[str, Callable[..., Floats]] = {
+    **{name: functools.partial(apply_double_function, name) for name in DOUBLE_FUNCTIONS},
+    "integer_divide": lambda left, right: np.trunc(apply_double_function("divide", left, right)),
     "modulo": np.fmod,
-    "abs": np.abs,
-    "floor": np.floor,
-    "ceil": np.ceil,
-    "round": round_half_away,
-    "sqrt": np.sqrt,
-    "ln": np.log,
-    "exp": np.exp,
-    # NumPy defines power(1, NaN) and power(NaN, 0) as 1.
-    "power": lambda left, right: np.power(left, right) + 0 * (left + right),
+    "remainder": np.fmod,
 }
-# The calls on numbers. DuckDB would evaluate them on the estimates only, without replicates.
-_NUMERIC_CALLS: dict[str, np.ufunc] = {"log2": np.log2, "log10": np.log10, "remainder": np.fmod}
+_TEXT_AND_DATE_OPERATORS = ("like", "year", "month", "day", "add_months")
 _ORDERING_OPERATORS = {"less", "less_equal", "greater", "greater_equal", "least", "greatest"}
 
 
@@ -124,7 +77,7 @@ def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats
     if target.kind == "double" or (source.kind != "double" and target.scale >= source.scale):
         return values
     is_half_even = source.kind == "double" and target.kind == "integer"
-    return np.rint(values) if is_half_even else round_half_away(values)
+    return np.rint(values) if is_half_even else apply_double_function("round", values)
 
 
 class Evaluator:
@@ -215,32 +168,27 @@ class Evaluator:
                 value = self._parameters[expression.name]
                 items = value if isinstance(value, tuple) else (value,)
                 return self.encode_values(encode_value(item, expression.type) for item in items)
-            case Operation(operator=operator) if operator in _OPERATORS or operator in (
-                "in",
-                "cast",
-            ):
+            case Operation(operator=operator) if operator not in _TEXT_AND_DATE_OPERATORS:
                 return self._evaluate_operation(expression, table)
-            case Call(function=function) if function in _NUMERIC_CALLS:
+            case Call(function=function) if function in _ARITHMETIC:
                 arguments = (self._evaluate(argument, table) for argument in expression.arguments)
-                return _replace_infinities(_NUMERIC_CALLS[function](*arguments))
+                return _ARITHMETIC[function](*arguments)
         return self._evaluate_with_duckdb(expression, table)
 
     def _evaluate_operation(self, operation: Operation, table: Table) -> Floats:
         arguments = [self._evaluate(argument, table) for argument in operation.arguments]
         first_type = operation.arguments[0].type
-        if operation.operator == "in":
-            is_member = np.isin(arguments[0], np.concatenate(arguments[1:]))
-            return np.where(np.isnan(arguments[0]), math.nan, is_member)
         if operation.operator == "cast":
             return _cast_values(arguments[0], first_type, operation.type)
         if operation.operator in _ORDERING_OPERATORS:
             arguments = [self.convert_to_ordered(argument, first_type) for argument in arguments]
-            values = _OPERATORS[operation.operator](*arguments)
-            return self.convert_from_ordered(values, operation.type)
-        values = _OPERATORS[operation.operator](*arguments)
+            return self.convert_from_ordered(_apply_logic(operation, arguments), operation.type)
+        if operation.operator not in _ARITHMETIC:
+            return _apply_logic(operation, arguments)
+        values = _ARITHMETIC[operation.operator](*arguments)
         if operation.type.kind == "date":
             return np.where((values >= MIN_DATE) & (values <= MAX_DATE), values, math.nan)
-        return _replace_infinities(values)
+        return values
 
     def _evaluate_with_duckdb(self, expression: Operation | Call, table: Table) -> Floats:
         """Evaluate a text or date function. These are rare above the aggregation and see keys."""

@@ -22,6 +22,14 @@ DOUBLE_OPCODES = (
     *("equal", "not_equal", "less", "less_equal", "select"),
     *("log", "log2", "log10", "exp", "pow", "fma"),
 )
+# The opcode of each operator or function of the plan that maps doubles to a double.
+DOUBLE_FUNCTIONS = {"ln": "log", "power": "pow"} | {
+    name: name
+    for name in (
+        *("add", "subtract", "multiply", "divide", "abs", "floor", "ceil", "round"),
+        *("sqrt", "exp", "log2", "log10"),
+    )
+}
 # An opcode and up to three fields.
 Instruction = tuple[str, tuple[int, ...]]
 UNSIGNED_TYPES: dict[int, type[np.unsignedinteger[Any]]] = {
@@ -65,12 +73,19 @@ def create_program(instructions: Iterable[Instruction]) -> Vector:
     return kernels.copy_vector(memoryview(words), len(words), 64)
 
 
-def call_math_function(name: str, *arguments: NDArray[Any]) -> NDArray[Any]:
-    """Apply a function of the C library, as DuckDB does. NumPy's can differ in the last bit."""
-    vectors = [from_numpy(item.view(np.uint64)) for item in np.broadcast_arrays(*arguments)]
+def apply_double_function(name: str, *arguments: NDArray[Any]) -> NDArray[Any]:
+    """Apply one of DOUBLE_FUNCTIONS to arrays of any shape. A result that is not finite is NaN.
+
+    The kernel calls the C library, as DuckDB does. NumPy's functions can differ in the last bit.
+    """
+    arrays = np.broadcast_arrays(*arguments)
+    vectors = [from_numpy(item.ravel().view(np.uint64)) for item in arrays]
     indexes = tuple(range(len(vectors)))
-    program = create_program([*(("load", (index,)) for index in indexes), (name, indexes)])
-    return to_numpy(kernels.compute_doubles(vectors[0].length, 64, program, *vectors)).view(float)
+    program = create_program(
+        [*(("load", (index,)) for index in indexes), (DOUBLE_FUNCTIONS[name], indexes)]
+    )
+    results = kernels.compute_doubles(vectors[0].length, 64, program, *vectors)
+    return to_numpy(results).view(float).reshape(arrays[0].shape)
 
 
 def convert_vector(vector: Vector, bit_width: int) -> Vector:

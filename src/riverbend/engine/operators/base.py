@@ -82,3 +82,21 @@ class Filter(Operator):
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         return self._source.add_filter([*self._conjuncts, *conjuncts])
+
+
+class Shared(Operator):
+    """An operator that no parameter affects. The runs of a batch execute it once for each block."""
+
+    def __init__(self, source: Operator) -> None:
+        self.inherit_facts(source)
+        self._source = source
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        if block.sharing and candidates is None:
+            return block.sharing.reuse_rows(self, lambda: self._source.execute(block, None))
+        return self._source.execute(block, candidates)
+
+    def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
+        operator = Filter(self, conjuncts)
+        operator.inherit_facts(self._source.apply_conjuncts(conjuncts))
+        return operator

@@ -218,7 +218,7 @@ class RangeMatches(Matches):
             keys = [*reduction.sort_keys, POSITION] if reduction.function == "first" else []
             reduction = dataclasses.replace(reduction, is_sorted=False, sort_keys=keys)
         if not search.pair_conjuncts:
-            values = ranges.compute_result(reduction)
+            values = ranges.compute_result(reduction, search.method.is_cumulative)
         elif (
             search.exclusion
             and reduction.function in ("exists", "count", "sum")

@@ -1,9 +1,9 @@
 """Turns a plan's relations into operators for one run's parameters."""
 
 from functools import partial
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
-from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.base import Operator, Shared
 from riverbend.engine.operators.constants import bind_constant_join
 from riverbend.engine.operators.groups import bind_group
 from riverbend.engine.operators.joins import bind_join
@@ -13,10 +13,34 @@ from riverbend.engine.operators.unions import Union
 from riverbend.engine.operators.windows import Window
 from riverbend.engine.scalars.binder import Binder
 from riverbend.model import relations
+from riverbend.model.expressions import Parameter, walk_expression
+from riverbend.query.rewriting import list_expressions
 
 
 def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:
     """Return the operator of relation, and define its columns in binder."""
+    if not isinstance(relation, relations.Group | relations.Window) or binder.memoize(
+        (id(relation), "has parameters"), (), partial(_has_parameters, relation)
+    ):
+        return _bind_operator(binder, storage, relation)
+    columns = relations.get_columns(relation)
+    operator, terms = binder.reuse_binding(
+        (id(relation), "shared"),
+        (),
+        lambda: (Shared(_bind_operator(binder, storage, relation)), binder.bind_terms(columns)),
+        itemgetter(1),
+    )
+    for column, term in zip(columns, terms, strict=True):
+        binder.define_column(column, term)
+    return operator
+
+
+def _has_parameters(relation: relations.Relation) -> bool:
+    roots = (root for node in relations.walk_relation(relation) for root in list_expressions(node))
+    return any(isinstance(node, Parameter) for root in roots for node in walk_expression(root))
+
+
+def _bind_operator(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:
     match relation:
         case relations.Scan():
             return _bind_scan(binder, storage, relation)

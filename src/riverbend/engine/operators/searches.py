@@ -106,6 +106,8 @@ class SearchMethod:
         self._limits = [
             item for test in (*tests, *sorted_tests, *orderings) for item in test.limits
         ]
+        # Whether each range starts with its patient's first right row.
+        self.is_cumulative = all(limit.is_upper for limit in self._limits)
 
     def find_ranges(self, left: Rows, right: Rows) -> Ranges:
         """Return the range of each left row, all of whose patients have a right row."""

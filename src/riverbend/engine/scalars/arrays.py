@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.vectors import call_math_function
+from riverbend.engine.vectors import apply_double_function
 from riverbend.model.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
 from riverbend.storage.months import to_days, to_months
 
@@ -82,10 +82,10 @@ def evaluate_operation(operation: Operation, arguments: Sequence[Array]) -> Arra
             result = _cast(arguments[0].values, operation.arguments[0].type, operation.type)
             if not isinstance(result, Array):
                 return Array(result, arguments[0].nulls)
+        elif operation.type.kind == "double":
+            result = apply_double_function(operation.operator, *(item.values for item in arguments))
         else:
-            is_double = operation.type.kind == "double"
-            functions = _DOUBLE_FUNCTIONS if is_double else _EXACT_FUNCTIONS
-            result = functions[operation.operator](*(item.values for item in arguments))
+            result = _EXACT_FUNCTIONS[operation.operator](*(item.values for item in arguments))
         return finish_result(result, arguments, operation.type)
 
 
@@ -199,12 +199,6 @@ def _divide_integers(a: Values, b: Values) -> Array:
     return Array((a - _find_remainder(a, b).values) // np.where(b == 0, 1, b), b == 0)
 
 
-def _round_half_away(values: Values) -> Values:
-    # Adding the double just below one half is exact enough to decide every case.
-    result: Values = np.trunc(values + np.copysign(0.49999999999999994, values))
-    return result
-
-
 def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Values:
     if target.kind == "double":
         doubles: Values = values.astype(np.float64, copy=False)
@@ -212,7 +206,9 @@ def _cast(values: Values, source: ValueType, target: ValueType) -> Array | Value
     if source.kind == "double":
         is_decimal = target.kind == "decimal"
         whole = (
-            _round_half_away(values * float(10**target.scale)) if is_decimal else np.rint(values)
+            apply_double_function("round", values * float(10**target.scale))
+            if is_decimal
+            else np.rint(values)
         )
         return Array(whole.astype(np.int64), ~((whole >= -(2.0**63)) & (whole < 2.0**63)))
     values = values.astype(np.int64, copy=False)
@@ -262,18 +258,4 @@ _EXACT_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
     "month": lambda days: to_months(days) % 12 + 1,
     "day": lambda days: days - to_days(to_months(days)) + 1,
     "add_months": _add_months,
-}
-_DOUBLE_FUNCTIONS: dict[str, Callable[..., Array | Values]] = {
-    "add": np.add,
-    "subtract": np.subtract,
-    "multiply": np.multiply,
-    "divide": np.divide,
-    "abs": np.abs,
-    "floor": np.floor,
-    "ceil": np.ceil,
-    "round": _round_half_away,
-    "sqrt": np.sqrt,
-    "ln": partial(call_math_function, "log"),
-    "exp": partial(call_math_function, "exp"),
-    "power": partial(call_math_function, "pow"),
 }

@@ -18,7 +18,7 @@ from riverbend.engine.scalars.arrays import (
     finish_result,
     match_prefix,
 )
-from riverbend.engine.vectors import call_math_function
+from riverbend.engine.vectors import apply_double_function
 from riverbend.model.expressions import TEXT, Call, Column, Constant, Expression
 from riverbend.query.render.evaluation import evaluate_constants, get_memory_database
 from riverbend.query.render.expression_sql import (
@@ -63,10 +63,12 @@ def _evaluate_common_call(call: Call, arguments: Sequence[Array]) -> Array | Val
     if function == "starts_with" and isinstance(call.arguments[1], Constant):
         return match_prefix(arguments[0], values[1][0])
     if function in ("log2", "log10"):
-        return call_math_function(function, values[0])
+        return apply_double_function(function, values[0])
     if function == "remainder":
         with np.errstate(all="ignore"):
             return Array(np.fmod(*values))
+    if function == "make_date":
+        return _make_dates(*values)
     if function == "integer_to_text":
         return values[0].astype(str).astype(object)
     if function in _TEXT_FUNCTIONS and all(map(_is_plain, call.arguments)):
@@ -80,6 +82,13 @@ def _evaluate_common_call(call: Call, arguments: Sequence[Array]) -> Array | Val
 def _is_plain(argument: Expression) -> bool:
     position = argument.value if isinstance(argument, Constant) else None
     return argument.type == TEXT or (isinstance(position, int) and 1 <= position <= _MAX_POSITION)
+
+
+def _make_dates(years: Values, months: Values, days: Values) -> Array:
+    """DuckDB would take 9 microseconds for each invalid date."""
+    month_counts = (years.clip(0, 10_000) - 1970) * 12 + months.clip(1, 12) - 1
+    dates = to_days(month_counts) + days.clip(0, 32) - 1
+    return Array(dates, (months < 1) | (months > 12) | (to_months(dates) != month_counts))
 
 
 def _truncate_date(unit: str, days: Values) -> Values | None:

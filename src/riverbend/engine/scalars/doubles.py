@@ -18,15 +18,13 @@ from riverbend.engine.scalars.encodings import ANY_DOUBLE, ANY_INTEGER, MAX_CODE
 from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, create_predicate
 from riverbend.engine.scalars.tables import Term, create_boolean, get_tokens, to_condition, to_table
 from riverbend.engine.vectors import (
-    DOUBLE_OPCODES,
+    DOUBLE_FUNCTIONS,
     Instruction,
     create_program,
     from_numpy,
 )
 from riverbend.model.expressions import Operation
 
-# The opcode of each operator that is one instruction.
-_OPCODES = {name: name for name in DOUBLE_OPCODES} | {"ln": "log", "power": "pow"}
 # For each comparison, the opcodes that test whether it is FALSE and TRUE, each with the order of
 # its arguments. None of them holds for NULL.
 _COMPARISONS = {
@@ -145,8 +143,8 @@ def bind_doubles(operation: Operation, arguments: Sequence[Term]) -> Operand | N
     formulas = [to_formula(item) for item in arguments]
     if operator in _COMPARISONS:
         return create_boolean(partial(_compare_formulas, operator, formulas), True)
-    if operator in _OPCODES:
-        return _create_double(Formula(_OPCODES[operator], *formulas))
+    if operator in DOUBLE_FUNCTIONS:
+        return _create_double(Formula(DOUBLE_FUNCTIONS[operator], *formulas))
     if operator != "cast":
         return _create_double(reduce(partial(_choose_formula, operator), formulas))
     if operation.type.kind == "double":

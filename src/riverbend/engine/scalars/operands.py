@@ -61,6 +61,8 @@ class Definition(NamedTuple):
 
     expression: Expression
     readers: dict[Column, Callable[[RowSource], Array]]
+    # The operands whose codes determine those values.
+    sources: "list[Operand]"
 
 
 class Operand:

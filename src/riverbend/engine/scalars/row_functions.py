@@ -4,11 +4,12 @@ import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.scalars.arrays import Array, evaluate_operation
+from riverbend.engine.scalars.arrays import Array, Values, evaluate_operation
 from riverbend.engine.scalars.calls import evaluate_call, evaluate_with_duckdb
 from riverbend.engine.scalars.encodings import (
     ANY_DOUBLE,
@@ -24,9 +25,11 @@ from riverbend.engine.scalars.operands import (
     RowSource,
     draw_serial_number,
 )
-from riverbend.engine.scalars.tables import Term, create_reader, get_tokens, to_operand
+from riverbend.engine.scalars.tables import Table, Term, create_reader, get_tokens, to_operand
+from riverbend.engine.vectors import to_numpy
 from riverbend.model.expressions import (
     BOOLEAN,
+    DOUBLE,
     MAX_DATE,
     MIN_DATE,
     Call,
@@ -41,6 +44,7 @@ from riverbend.model.expressions import (
 Function = Operation | Call
 # A larger definition is not copied into the expressions that read it.
 _MAX_INLINED_NODE_COUNT = 64
+_HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
 def _describe_argument(argument: Expression, term: Term) -> list[Expression]:
@@ -67,8 +71,11 @@ def create_evaluator(
 def bind_to_numpy(function: Function, arguments: Sequence[Term]) -> Operand:
     """Return function of arguments, which replace its own."""
     readers, evaluate = list(map(create_reader, arguments)), create_evaluator(function, arguments)
+    sources = (
+        _list_sources(arguments) if isinstance(function, Call) and function.type != DOUBLE else []
+    )
     operand = _create_operand(
-        function, arguments, lambda rows: evaluate([read_array(rows) for read_array in readers])
+        function, arguments, partial(_evaluate_rows, evaluate, readers, sources)
     )
     if isinstance(function, Operation) and is_shifted_date(function):
         operand.increasing_source = to_operand(arguments[0])
@@ -88,18 +95,56 @@ def bind_to_duckdb(function: Function, arguments: Sequence[Term]) -> Operand:
         if isinstance(inputs[-1], Column):
             readers[inputs[-1]] = create_reader(term)
     expression = replace(function, arguments=tuple(inputs))
+    sources = _list_sources(arguments)
 
-    def compute_array(rows: RowSource) -> Array:
-        columns = {column: read_array(rows) for column, read_array in readers.items()}
-        return evaluate_with_duckdb(expression, columns)
+    def evaluate(arrays: Sequence[Array]) -> Array:
+        return evaluate_with_duckdb(expression, dict(zip(readers, arrays, strict=True)))
 
+    compute_array = partial(_evaluate_rows, evaluate, list(readers.values()), sources)
     operand = _create_operand(function, arguments, compute_array)
     if (
         operand.encoding is ANY_TEXT
         and len([*walk_expression(expression)]) <= _MAX_INLINED_NODE_COUNT
     ):
-        operand.definition = Definition(expression, readers)
+        operand.definition = Definition(expression, readers, sources)
     return operand
+
+
+def _list_sources(terms: Sequence[Term]) -> list[Operand]:
+    operands = filter(None, (term.source if isinstance(term, Table) else term for term in terms))
+    lists = (item.definition.sources if item.definition else [item] for item in operands)
+    return list(dict.fromkeys(itertools.chain(*lists)))
+
+
+def _evaluate_rows(
+    evaluate: Callable[[Sequence[Array]], Array],
+    readers: Sequence[Callable[[RowSource], Array]],
+    sources: Sequence[Operand],
+    rows: RowSource,
+) -> Array:
+    """Return evaluate(the readers' values). Rows that are equal in sources share a result."""
+    arrays = [read_array(rows) for read_array in readers]
+    if not sources or not rows.length:
+        return evaluate(arrays)
+    representatives = _find_representatives([to_numpy(rows.get_vector(item)) for item in sources])
+    is_evaluated = representatives == np.arange(rows.length)
+    indexes = np.flatnonzero(is_evaluated)
+    ranks = np.cumsum(is_evaluated).take(representatives) - 1
+    return evaluate([array.take_rows(indexes) for array in arrays]).take_rows(ranks)
+
+
+def _find_representatives(columns: Sequence[Values]) -> Values:
+    """Return for each row the index of an equal row. After a hash collision that is its own."""
+    indexes = np.arange(len(columns[0]))
+    hashes = np.zeros(len(indexes), np.uint64)
+    for column in columns:
+        hashes = (hashes + column) * _HASH_FACTOR
+    bit_count = len(indexes).bit_length()
+    slots, table = (hashes >> 64 - bit_count).view(np.int64), np.empty(1 << bit_count, np.intp)
+    table[slots] = indexes
+    candidates = table.take(slots)
+    is_equal = np.all([column.take(candidates) == column for column in columns], axis=0)
+    return np.where(is_equal, candidates, indexes)
 
 
 def _create_operand(
