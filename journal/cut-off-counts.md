@@ -44,7 +44,8 @@ Declared keys often serve as a filter, and a missing row is visible. So rows out
 rank reads the cells, where they change a number.
 
 With the same bounds, the 41 examples took 16% more CPU time with the counts (63 to 72 ms in all, on 10 million rows, on a shared
-machine). Counting only among the patients with enough stored rows left 10%. A clamping count reads its column a second time.
+machine). Counting only among the patients with enough stored rows left 10%, and counting those who lost a row to the bound 7%.
+A clamping count reads its column a second time, and each sample is bounded separately.
 
 ## Join limit
 

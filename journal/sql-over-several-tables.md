@@ -23,6 +23,8 @@ with a rare concept would otherwise change the method, and so the time.
 `python -m benchmarks.engine --rows 10000000`, with and without `--schema omop`, on a shared machine: the five OMOP examples
 took 6.4 ms of CPU time on average, and the 20 patient-level and temporal examples of one table 3.5 ms. DuckDB took 160 ms for
 the former. The largest item was not the join: `IN` on a domain too large to tabulate took 4 of the 8 ms of the new-user cohort.
+With kernels for that and for wide date ranges, three alternating runs gave 3.6, 4.0 and 3.7 ms, against 3.1, 3.0 and 2.9 ms for
+Burst's mix on one table. The OMOP examples read 3.1 MB each and the mix 5.7 MB, so per byte read they cost 2.3 times as much.
 
 ## What the generator found
 

@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 
 from benchmarks.duckdb_cache import create_cache_file
+from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.cutoffs import combine_cutoff_counts
 from riverbend.engine import executor
+from riverbend.engine.reference import executor as reference
 from riverbend.privacy.sensitivity import compute_sensitivity
 from riverbend.query.analysis.warnings import list_warnings
 from riverbend.query.compiler import compile_statistic
@@ -15,10 +18,10 @@ from tests.engine.test_engine_differential import assert_same_batch_values, asse
 from tests.query import clinic
 from tests.query.generator import generate_case
 from tests.query.harness import (
+    NOISELESS_EPSILON,
     assert_same_rows,
     make_statistic,
     remove_bound,
-    run_noiseless,
     run_plain,
 )
 from tests.query.test_sql_properties import (
@@ -59,7 +62,17 @@ def test_generated_statistics_equal_plain_duckdb(first_seed, tmp_path):
     create_cache_file(snapshot)
     with clinic.load_database(tables) as database:
         for plan, parameters, context in generate_cases(first_seed, is_portable=True):
-            table = run_noiseless(remove_bound(plan), snapshot, parameters)
+            partials = [
+                reference.prepare_statistic(remove_bound(plan), snapshot)
+                .execute(parameters)
+                .tolist()
+            ]
+            counts = combine_cutoff_counts(plan.release, partials, NOISELESS_EPSILON)
+            if any(item.cause == "join" and item.patient_count for item in counts):
+                # On these rows, only a join of three or four tables can pass its limit.
+                assert len(plan.aggregations[0].row_limits) > 1, context
+                continue
+            table = combine_partials(plan.release, partials, NOISELESS_EPSILON, parameters)
             _, expected_rows = run_plain(database, context.partition("\n")[2], parameters)
             try:
                 assert_same_rows(plan, table, expected_rows, get_rounding_tolerance(plan))

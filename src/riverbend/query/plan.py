@@ -33,6 +33,8 @@ class Contribution(msgspec.Struct, frozen=True):
 
     condition: Expression | None
     value: Expression | None
+    # False if no row of the component's sample has a NULL value.
+    is_nullable: bool = True
 
 
 class CutoffTest(msgspec.Struct, frozen=True):

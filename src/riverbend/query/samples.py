@@ -53,7 +53,7 @@ def merge_samples(
         # A component that the bound cannot affect reads all rows.
         members.setdefault(conditions.get(index), []).append(index)
         if conditions.get(index) == sample.condition:
-            contributions[index] = replace(contributions[index], condition=None)
+            contributions[index] = replace(contributions[index], condition=None, is_nullable=False)
     samples = [
         Sample(condition, tuple(items), _merge_tests(aggregation.samples[i] for i in items))
         for condition, items in members.items()

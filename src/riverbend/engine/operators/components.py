@@ -64,7 +64,8 @@ def _bind_component(
     if output := _bind_flag_sum(term, condition, component, cell):
         return output
     operand = to_operand(term)
-    conjuncts = tuple(list_conjuncts([condition, *get_validity(operand)]))
+    validity = get_validity(operand) if contribution.is_nullable else ()
+    conjuncts = tuple(list_conjuncts([condition, *validity]))
     key = contribution.value, component.lower, component.upper
     if key not in clamped_values:
         clamped_values[key] = clamp_operand(
