@@ -26,9 +26,9 @@ DATASET = "hospital-01/visits"
 # Loaded by each node. Until the marker file exists, its calendar is one year behind.
 CALENDAR_PATCH = """
 import os
-from riverbend.owner.leader import session
-get_real_year = session.get_utc_year
-session.get_utc_year = lambda time: get_real_year(time) - (not os.path.exists({marker!r}))
+from riverbend.owner.leader import years
+get_real_year = years._get_utc_year
+years._get_utc_year = lambda time: get_real_year(time) - (not os.path.exists({marker!r}))
 """
 
 

@@ -60,7 +60,7 @@ class NodeProcess(Process):
         self.activate()
         self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
         if group.name != HUB_GROUP:
-            self.node.hub.call = partial(self._call_hub, self.node.hub.call)
+            self.node.hub_link.client.call = partial(self._call_hub, self.node.hub_link.client.call)
         self.replica.on_start, self.replica.on_crash = self._start_serving, self._handle_crash
         for callback_name in ("on_applied", "on_role_change", "on_restored"):
             setattr(self.replica, callback_name, partial(self._notify, callback_name))

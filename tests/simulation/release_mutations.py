@@ -7,9 +7,10 @@ from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.owner import api
+from riverbend.owner.leader import session
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.recovery import Recovery
-from riverbend.owner.leader.scheduler import Scheduler
+from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.leader.session import HubSession
 from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.state import release
@@ -35,13 +36,13 @@ RELEASE_BUGS = {
     "sending before commit": (
         "without a committed debit",
         (
-            Scheduler,
+            RunServer,
             "_try_run",
-            "result = await self._session.holds",
-            "answer = hub_calls.Answer(terms.run_id, partial=candidate.partial); "
-            "report = hub_calls.Report(self._session._reports.session, answers=[answer]); "
-            "self._session.start_task(self._session.call_hub(report)); "
-            "result = await self._session.holds",
+            "hold = commands.Hold(",
+            "from riverbend.protocol.hub_calls import Answer, Report; "
+            "report = Report(0, answers=[Answer(terms.run_id, partial=candidate.partial)]); "
+            "self._task_group.create_task(self._integrator._call_hub(report)); "
+            "hold = commands.Hold(",
         ),
     ),
     "checking the budget at proposal": ("exceed the budget", _skip_obstacle("budget_exhausted")),
@@ -51,8 +52,8 @@ RELEASE_BUGS = {
         (
             HubSession,
             "_send_report",
-            "outcomes = await self.node.hub.call(report, timeout_seconds)",
-            "call = self.start_task(self.call_hub(report)); "
+            "outcomes = await self._link.client.call(report, timeout_seconds)",
+            "call = self._tasks.create_task(self._link.call_hub(report)); "
             "done, _ = await asyncio.wait([call], timeout=1); "
             "outcomes = call.result() if done else [2] * len(report.answers)",
         ),
@@ -60,7 +61,7 @@ RELEASE_BUGS = {
     "noising again on retry": (
         "a second value was sent|two values of one run",
         (FakeWorker, "_create_candidate", "task.noise_secret", "self._simulation.now"),
-        (Scheduler, "_try_run", "if obstacle:", "if obstacle and obstacle != release.HELD:"),
+        (RunServer, "_try_run", "if obstacle:", "if obstacle and obstacle != release.HELD:"),
         (
             ReleaseRule,
             "hold_debit",
@@ -117,7 +118,7 @@ RELEASE_BUGS = {
     ),
     "opening a year on one clock": (
         "without a majority of clocks",
-        (HubSession, "_check_year", "has_majority and", ""),
+        (session, "choose_next_year", "vote_count > replica_count // 2", "True"),
     ),
     "acknowledging a decision before the hub": (
         "omits an acknowledged|after an acknowledged",

@@ -1,36 +1,28 @@
-"""The calls that a hospital's data owners, operators and other replicas make."""
+"""The calls that read or change a hospital's decisions, budgets and data owners."""
 
 import asyncio
-import os
-import time
-from collections.abc import Callable
-from typing import TYPE_CHECKING
+from collections.abc import Awaitable, Callable
+from typing import Any
 
-import msgspec
-
-from riverbend.model.epsilon import validate_epsilon
-from riverbend.model.request_file import check_dataset_name
-from riverbend.model.schema import validate_schema
+from riverbend.consensus.replica import Replica
 from riverbend.node.base import get_unix_milliseconds
-from riverbend.owner.compute import tasks
+from riverbend.node.service import Service
+from riverbend.node.store import Command
+from riverbend.node.waiters import Waiters
 from riverbend.owner.state import commands
+from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry, SaltedDatasetEntry
+from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry
 from riverbend.system.errors import (
-    ConflictError,
-    InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
 from riverbend.system.text import check_prose
-from riverbend.transport.identity import Identity, Role
-
-if TYPE_CHECKING:
-    from riverbend.owner.node import OwnerNode
+from riverbend.transport.identity import Credentials, Identity, Role
 
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
@@ -38,13 +30,32 @@ _SETTLEMENT_WAIT_SECONDS = 0.3
 _FIRST_BARRIER_SECONDS, _MAX_BARRIER_SECONDS = 0.005, 0.04
 
 
-class OwnerApi:
-    """Only members of this hospital reach these handlers."""
+def check_own_dataset(caller: Identity, dataset: str) -> None:
+    """Raise PermissionDeniedError unless dataset belongs to the caller's hospital."""
+    if get_owner(dataset) != caller.group:
+        raise PermissionDeniedError(f"{caller.name} cannot act for {get_owner(dataset)}")
 
-    def __init__(self, node: "OwnerNode") -> None:
-        self._node = node
-        self._state = node.state
-        register = node.service.register
+
+class OwnerApi:
+    """Only members of this hospital reach these handlers. waiters gets the key "applied"."""
+
+    def __init__(
+        self,
+        state: OwnerState,
+        replica: Replica,
+        credentials: Credentials,
+        waiters: Waiters,
+        commit_command: Callable[[Command], Awaitable[Any]],
+    ) -> None:
+        self._state = state
+        self._replica = replica
+        self._credentials = credentials
+        self._waiters = waiters
+        self._commit_command = commit_command
+
+    def register_calls(self, service: Service) -> None:
+        """Let service answer the calls."""
+        register = service.register
         register(owner_calls.Decide, ["data_owner"], self._decide_request)
         register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
         register(owner_calls.StartChange, _STAFF_ROLES, self._start_change)
@@ -59,21 +70,11 @@ class OwnerApi:
         register(owner_calls.ListDataOwners, _STAFF_ROLES, self._list_data_owners)
         register(owner_calls.AddDataOwner, ["operator"], self._add_data_owner)
         register(owner_calls.RemoveDataOwner, ["operator"], self._remove_data_owner)
-        register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
-        register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
-        register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
-        register(tasks.RunTask, ["owner"], self._run_task)
-        register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
-        register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
-
-    def _check_dataset(self, caller: Identity, dataset: str) -> None:
-        if get_owner(dataset) != caller.group:
-            raise PermissionDeniedError(f"{caller.name} cannot act for {get_owner(dataset)}")
 
     async def _begin_read(self, caller: Identity, dataset: str | None) -> None:
         if dataset:
-            self._check_dataset(caller, dataset)
-        await self._node.replica.read_barrier()
+            check_own_dataset(caller, dataset)
+        await self._replica.read_barrier()
         if caller.role == "data_owner":
             self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
         if dataset and dataset not in self._state.governance.datasets:
@@ -87,7 +88,10 @@ class OwnerApi:
         )
 
     async def _wait_for_current_budgets(self) -> None:
-        if not await self._wait_until(self._node.are_budgets_current, _REPORT_WAIT_SECONDS):
+        def is_current() -> bool:
+            return self._state.restoration.are_budgets_current(self._replica.epoch)
+
+        if not await self._wait_until(is_current, _REPORT_WAIT_SECONDS):
             raise UnavailableError(
                 "most replicas were rebooted or restored, so the debits may be out of date until "
                 "they are compared with the hub's receipts; `audit export` shows them as they are"
@@ -100,21 +104,21 @@ class OwnerApi:
         while not condition():
             if loop.time() >= expires_at:
                 return False
-            if not await self._node.waiters.wait_for_key("applied", delay_seconds):
+            if not await self._waiters.wait_for_key("applied", delay_seconds):
                 # A follower otherwise learns of the leader's commits only with a heartbeat.
-                await self._node.replica.read_barrier()
+                await self._replica.read_barrier()
                 delay_seconds = min(2 * delay_seconds, _MAX_BARRIER_SECONDS)
         return True
 
     async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
-        if self._node.credentials.verifier.verify("decision", call.decision) != caller:
+        if self._credentials.verifier.verify("decision", call.decision) != caller:
             raise PermissionDeniedError(f"{caller.name} cannot submit another member's decision")
         decision = decode(call.decision.payload, DecisionDocument)
-        self._check_dataset(caller, decision.dataset)
+        check_own_dataset(caller, decision.dataset)
         check_prose(decision.reason, "reason")
         now = get_unix_milliseconds()
         command = commands.Decide(now, caller.name, caller.public_key, call.decision)
-        position = await self._node.commit_command(command)
+        position = await self._commit_command(command)
         if not await self._wait_until(
             lambda: self._state.reported_position >= position, _REPORT_WAIT_SECONDS
         ):
@@ -126,14 +130,14 @@ class OwnerApi:
 
     async def _start_change(self, caller: Identity, call: owner_calls.StartChange) -> object:
         if caller.role == "data_owner":
-            await self._node.replica.read_barrier()
+            await self._replica.read_barrier()
             self._state.governance.check_data_owner(caller.name, caller.public_key, None)
         entry = ChangeStartEntry(caller.name, call.salt)
-        return await self._node.commit_command(commands.StartChange(get_unix_milliseconds(), entry))
+        return await self._commit_command(commands.StartChange(get_unix_milliseconds(), entry))
 
     async def _commit_change(self, command: commands.Change) -> None:
         """Put a change in force, and return once no restore can undo it."""
-        await self._node.commit_command(command)
+        await self._commit_command(command)
         state = self._state
         if not await self._wait_until(
             lambda: state.reported_position >= state.changes.find_position(command.nonce),
@@ -145,7 +149,7 @@ class OwnerApi:
             )
 
     async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
-        self._check_dataset(caller, call.dataset)
+        check_own_dataset(caller, call.dataset)
         author = (caller.name, caller.public_key)
         await self._commit_change(
             commands.SetPolicy(
@@ -165,7 +169,7 @@ class OwnerApi:
         return self._state.budgets.get_budget(call.dataset, call.year)
 
     async def _list_own_datasets(self, caller: Identity) -> list[str]:
-        await self._node.replica.read_barrier()
+        await self._replica.read_barrier()
         governance = self._state.governance
         names: tuple[str, ...] = ()
         if caller.role == "data_owner":
@@ -221,7 +225,7 @@ class OwnerApi:
             record_hash=ledger.record_hash,
             signed_at=get_unix_milliseconds(),
         )
-        return self._node.credentials.sign("audit", encode(head))
+        return self._credentials.sign("audit", encode(head))
 
     async def _read_ledger(self, caller: Identity, call: owner_calls.ReadLedger) -> object:
         await self._begin_ledger_read(caller)
@@ -235,76 +239,20 @@ class OwnerApi:
         return [owner_calls.DataOwner(entry.name, entry.datasets) for entry in entries]
 
     async def _add_data_owner(self, caller: Identity, call: owner_calls.AddDataOwner) -> None:
-        member = self._node.credentials.verifier.identify(call.certificate)
+        member = self._credentials.verifier.identify(call.certificate)
         if (member.role, member.group) != ("data_owner", caller.group):
             raise PermissionDeniedError(
                 f"the certificate is for {member.role} {member.name} of {member.group}, "
                 f"not for a data_owner of {caller.group}"
             )
         for dataset in call.datasets:
-            self._check_dataset(caller, dataset)
+            check_own_dataset(caller, dataset)
         entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
         await self._commit_change(commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry))
 
     async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
-        await self._node.replica.read_barrier()
+        await self._replica.read_barrier()
         if not self._state.governance.has_listed(call.name):
             raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
         entry = DataOwnerEntry(caller.name, call.name, b"", ())
         await self._commit_change(commands.SetDataOwner(get_unix_milliseconds(), call.nonce, entry))
-
-    async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
-        snapshots = self._node.snapshots
-        await snapshots.write_chunk(call.snapshot_id, call.file_name, call.offset, call.data)
-
-    async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
-        self._node.snapshots.touch_snapshot(call.snapshot_id)
-        return await self._node.snapshots.install_snapshot(call.snapshot_id)
-
-    async def _publish_dataset(self, caller: Identity, call: owner_calls.PublishDataset) -> None:
-        node = self._node
-        self._check_dataset(caller, call.dataset)
-        check_dataset_name(call.dataset)
-        validate_epsilon(call.budget, "budget", allow_zero=True)
-        if not await node.snapshots.install_snapshot(call.snapshot_id):
-            raise UnavailableError(f"{node.config.name} lacks snapshot {call.snapshot_id}")
-        await node.peers.refresh_statuses()
-        statuses = [peer.status for peer in node.peers.list_peers() if peer.status]
-        copy_count = 1 + sum(call.snapshot_id in status.snapshot_ids for status in statuses)
-        if copy_count <= len(node.replica.members) // 2:
-            raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
-        schema = node.snapshots.get_manifest(call.snapshot_id).schema
-        validate_schema(schema)
-        entry = SaltedDatasetEntry(
-            caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
-        )
-        await node.commit_command(
-            commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
-        )
-
-    async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
-        node, task = self._node, call.task
-        snapshot_id = None if isinstance(task, tasks.VerifyIntegration) else task.snapshot_id
-        if snapshot_id and not node.snapshots.has_snapshot(snapshot_id):
-            raise UnavailableError(f"{node.config.name} lacks snapshot {snapshot_id}")
-        try:
-            assignment = node.approved_code.authorize_task(task)
-        except ConflictError:
-            # This replica may not yet have applied the integration.
-            await node.replica.read_barrier()
-            assignment = node.approved_code.authorize_task(task)
-        return msgspec.Raw(await node.workers.call_worker(call.worker_index, assignment))
-
-    async def _get_peer_status(
-        self, _caller: Identity, _call: tasks.GetPeerStatus
-    ) -> tasks.PeerStatus:
-        node = self._node
-        is_ready = node.replica.is_active and node.workers.is_ready()
-        worker_count = node.workers.worker_count if is_ready else 0
-        return tasks.PeerStatus(worker_count, node.snapshots.list_snapshot_ids(), time.time())
-
-    async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
-        try:
-            return await self._node.snapshots.read_chunk(call)
-        except OSError as error:
-            raise InvalidRequestError(f"cannot read {call.file_name}: {error}") from None

@@ -4,8 +4,6 @@ import asyncio
 import collections
 import contextlib
 import logging
-import math
-from collections.abc import Callable
 from pathlib import Path
 
 from riverbend.consensus.witness import Witness
@@ -17,9 +15,11 @@ from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.leader.scheduler import RUN_RESULTS
-from riverbend.owner.leader.session import serve_as_leader
+from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.runs import RUN_RESULTS
+from riverbend.owner.leader.session import HubSession, serve_as_leader
 from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
@@ -58,16 +58,25 @@ class OwnerNode(Node):
         self.compute = ComputeDriver(
             self.state, self.replica, self.approved_code, self.workers, self.peers, self.snapshots
         )
-        self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
-        self.settlements = Settlements(self.state, self.replica.propose, Sender(witness))
-        # On the event loop's clock.
-        self.hub_answered_at = -math.inf
-        self.on_ledger_change: Callable[[], None] = lambda: None
-        self.run_results: collections.Counter[str] = collections.Counter(
-            dict.fromkeys(RUN_RESULTS, 0)
+        self.hub_link = HubLink(
+            GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy),
+            Settlements(self.state, self.replica.propose, Sender(witness)),
+            collections.Counter(dict.fromkeys(RUN_RESULTS, 0)),
         )
-        self._api = OwnerApi(self)
+        api = OwnerApi(
+            self.state, self.replica, self.credentials, self.waiters, self.commit_command
+        )
+        api.register_calls(self.service)
+        DatasetApi(
+            config.name,
+            self.replica,
+            self.snapshots,
+            self.peers,
+            self.approved_code,
+            self.workers,
+            self.commit_command,
+        ).register_calls(self.service)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._worker_tasks: list[asyncio.Task[None]] = []
         self._led_since = 0.0
@@ -83,7 +92,7 @@ class OwnerNode(Node):
 
     async def start_serving(self) -> None:
         """Listen on the API address, and start the workers."""
-        self.settlements.sender.load_predecessors()
+        self.hub_link.settlements.sender.load_predecessors()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         self._server = await listen(listener, self.credentials, self._accept_connection)
         self._worker_tasks = [
@@ -91,7 +100,7 @@ class OwnerNode(Node):
             for index in range(self.workers.worker_count)
         ]
         self.start_task(self._maintain_snapshots())
-        self.start_task(self.hub.maintain_connections())
+        self.start_task(self.hub_link.client.maintain_connections())
         self._handle_role_change()
 
     def stop_serving(self) -> None:
@@ -105,7 +114,7 @@ class OwnerNode(Node):
     def reload_children(self) -> None:
         """Make the workers, and the next connection to the hub, use the new certificate."""
         self.workers.reload_certificate()
-        self.hub.close()
+        self.hub_link.client.close()
         for peer in self.peers.list_peers():
             peer.endpoint.close()
 
@@ -113,10 +122,10 @@ class OwnerNode(Node):
         """Wake whatever waits for the ledger."""
         super().handle_applied()
         self.waiters.notify_key("applied")
-        self.settlements.check_refusals()
+        self.hub_link.settlements.check_refusals()
         if self.state.ledger.position != self._seen_position:
             self._seen_position = self.state.ledger.position
-            self.on_ledger_change()
+            self.hub_link.on_ledger_change()
             self.peers.resume_polling()
             if self._list_missing_snapshots():
                 self.waiters.notify_key("datasets")
@@ -125,7 +134,7 @@ class OwnerNode(Node):
         """Return the time since the hub answered this leader, or since it began to lead."""
         if not self._leader_tasks:
             return None
-        return asyncio.get_running_loop().time() - max(self.hub_answered_at, self._led_since)
+        return asyncio.get_running_loop().time() - max(self.hub_link.answered_at, self._led_since)
 
     def get_problems(self) -> list[str]:
         """Add the datasets, the workers, the hub link and the queue."""
@@ -158,7 +167,9 @@ class OwnerNode(Node):
 
     def collect_metrics(self) -> list[Metric]:
         """Add the budgets, the queue and the hub link."""
-        results = [Sample(count, {"result": name}) for name, count in self.run_results.items()]
+        results = [
+            Sample(count, {"result": name}) for name, count in self.hub_link.run_results.items()
+        ]
         queue_age_seconds = self.compute.get_queue_age_seconds()
         silence_seconds = self.get_hub_silence_seconds() or 0
         return [
@@ -185,12 +196,25 @@ class OwnerNode(Node):
             self._led_since = asyncio.get_running_loop().time()
             self.compute.clear_slots()
             watch = self.peers.watch_peers(self.compute.update_workers, self._list_snapshot_ids)
-            coroutines = (serve_as_leader(self), watch, self.compute.plan_statistics())
+            sessions = serve_as_leader(self._create_session, self.start_task)
+            coroutines = (sessions, watch, self.compute.plan_statistics())
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
                 task.cancel()
             self._leader_tasks = []
+
+    def _create_session(self) -> HubSession:
+        return HubSession(
+            self.state,
+            self.replica,
+            self.credentials,
+            self.hub_link,
+            self.compute,
+            self.peers.list_clocks,
+            self.commit_command,
+            self.commit_revocations,
+        )
 
     def _list_snapshot_ids(self) -> set[str]:
         return {entry.snapshot_id for entry in self.state.governance.datasets.values()}

@@ -1,0 +1,116 @@
+"""The calls that upload, publish, copy and compute on a hospital's snapshots."""
+
+import os
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from riverbend.consensus.replica import Replica
+from riverbend.model.epsilon import validate_epsilon
+from riverbend.model.request_file import check_dataset_name
+from riverbend.model.schema import validate_schema
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.service import Service
+from riverbend.node.store import Command
+from riverbend.owner.api import check_own_dataset
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.peers import Peers
+from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner.state import commands
+from riverbend.protocol import owner_calls
+from riverbend.protocol.ledger import SaltedDatasetEntry
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    UnavailableError,
+)
+from riverbend.transport.identity import Identity
+
+
+class DatasetApi:
+    """Only this hospital's operators and replicas reach these handlers."""
+
+    def __init__(
+        self,
+        name: str,
+        replica: Replica,
+        snapshots: SnapshotStore,
+        peers: Peers,
+        approved_code: ApprovedCode,
+        workers: WorkerSupervisor,
+        commit_command: Callable[[Command], Awaitable[object]],
+    ) -> None:
+        self._name = name
+        self._replica = replica
+        self._snapshots = snapshots
+        self._peers = peers
+        self._approved_code = approved_code
+        self._workers = workers
+        self._commit_command = commit_command
+
+    def register_calls(self, service: Service) -> None:
+        """Let service answer the calls."""
+        register = service.register
+        register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
+        register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
+        register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
+        register(tasks.RunTask, ["owner"], self._run_task)
+        register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
+        register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
+
+    async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
+        snapshots = self._snapshots
+        await snapshots.write_chunk(call.snapshot_id, call.file_name, call.offset, call.data)
+
+    async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
+        self._snapshots.touch_snapshot(call.snapshot_id)
+        return await self._snapshots.install_snapshot(call.snapshot_id)
+
+    async def _publish_dataset(self, caller: Identity, call: owner_calls.PublishDataset) -> None:
+        check_own_dataset(caller, call.dataset)
+        check_dataset_name(call.dataset)
+        validate_epsilon(call.budget, "budget", allow_zero=True)
+        if not await self._snapshots.install_snapshot(call.snapshot_id):
+            raise UnavailableError(f"{self._name} lacks snapshot {call.snapshot_id}")
+        await self._peers.refresh_statuses()
+        statuses = [peer.status for peer in self._peers.list_peers() if peer.status]
+        copy_count = 1 + sum(call.snapshot_id in status.snapshot_ids for status in statuses)
+        if copy_count <= len(self._replica.members) // 2:
+            raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
+        schema = self._snapshots.get_manifest(call.snapshot_id).schema
+        validate_schema(schema)
+        entry = SaltedDatasetEntry(
+            caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
+        )
+        await self._commit_command(
+            commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
+        )
+
+    async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
+        task = call.task
+        snapshot_id = None if isinstance(task, tasks.VerifyIntegration) else task.snapshot_id
+        if snapshot_id and not self._snapshots.has_snapshot(snapshot_id):
+            raise UnavailableError(f"{self._name} lacks snapshot {snapshot_id}")
+        try:
+            assignment = self._approved_code.authorize_task(task)
+        except ConflictError:
+            # This replica may not yet have applied the integration.
+            await self._replica.read_barrier()
+            assignment = self._approved_code.authorize_task(task)
+        return msgspec.Raw(await self._workers.call_worker(call.worker_index, assignment))
+
+    async def _get_peer_status(
+        self, _caller: Identity, _call: tasks.GetPeerStatus
+    ) -> tasks.PeerStatus:
+        is_ready = self._replica.is_active and self._workers.is_ready()
+        worker_count = self._workers.worker_count if is_ready else 0
+        return tasks.PeerStatus(worker_count, self._snapshots.list_snapshot_ids(), time.time())
+
+    async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
+        try:
+            return await self._snapshots.read_chunk(call)
+        except OSError as error:
+            raise InvalidRequestError(f"cannot read {call.file_name}: {error}") from None
