@@ -77,7 +77,7 @@ RELEASE_BUGS = {
     ),
     "local read at an owner": (
         "a read omits|not a listed data owner",
-        (api.OwnerApi, "_begin_read", "await self._node.replica.read_barrier()", "pass"),
+        (api.OwnerApi, "_begin_read", "await self._replica.read_barrier()", "pass"),
     ),
     "skipping recovery": (
         "precedes the recovery",
