@@ -33,6 +33,12 @@ In a new epoch the leader binds all open runs to the ids of the hub's latest rec
 - An id derived from the rows would accept a repeated import of the same file. It would also tell the hub whether one patient's
   row had changed, so the id is random per publication.
 
+## Accepted claims
+
+A strict claim that was accepted just before a restore used to end as `lost`, and stayed charged. Its receipt has the
+commitment, which is a stronger proof than any id: the recovery computes the run again, and delivers it if the commitments
+are equal. It waits 15 s at most, since the run would otherwise stay `delivering` until somebody imports the rows.
+
 ## Budget reads
 
 The 0 was the backup's own total. The 10.0129 included debits that had been voided, since receipts carry no verdicts and a

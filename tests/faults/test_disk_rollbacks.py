@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from riverbend.model.epsilon import parse_epsilon
+from tests.faults.injector import wait_until
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 
@@ -99,3 +100,26 @@ async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, escrow_all
             await scenario.complete_runs(request_id)
     assert scenario.report.counts["Debit recovered"]
     assert not scenario.report.counts["Exclusion deadline"]
+
+
+async def test_a_restored_hospital_delivers_the_claim_that_was_accepted_before(tmp_path):
+    async with run_scenario(tmp_path, hospital_count=1) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        backup_paths = await create_backups(faults)
+        request_id = await workload.integrate_request()
+        await scenario.complete_runs(request_id, 1)
+        # Delays the settlement, which must be committed before the envelope leaves.
+        for name in backup_paths:
+            faults.set_disk_faults(name, sync_delay_seconds=2.0)
+        run = workload.plan_run(request_id)
+        await workload.submit_run(run)
+
+        async def is_delivering():
+            view = (await scenario.recorder.read_run(run)).view
+            return view and view.state == "delivering"
+
+        await wait_until(is_delivering, "accepted claim")
+        await restore_hospital(scenario, backup_paths, request_id, is_rebooted=True)
+    scenario.assert_runs_are_complete()
+    assert scenario.report.counts["Debit recovered"] == 2

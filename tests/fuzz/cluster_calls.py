@@ -85,6 +85,7 @@ class CallGenerator:
             hub_calls.PullWork(0, 0, 0, 0.01),
             hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),
+            hub_calls.ListUndeliveredRuns(),
             *[report] * 5,
         ]
         revocation_list = b"-----BEGIN X509 CRL-----\nMAA=\n-----END X509 CRL-----\n"

@@ -9,6 +9,7 @@ import pytest
 from riverbend.owner.leader.envelopes import OpenRuns, Sender
 from riverbend.owner.leader.reports import ReportBuilder
 from riverbend.owner.state.earlier_runs import EarlierRuns
+from riverbend.owner.state.restoration import Restoration
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Report
 from tests.simulation.connection import SimulatedConnection
@@ -91,6 +92,10 @@ def is_report(body):
     return body.startswith(encode(Report.__name__), 1)
 
 
+def opens_session(body):
+    return body.startswith(encode("OpenSession"), 1)
+
+
 def has_envelope(body):
     return is_report(body) and any(answer.partial for answer in decode(body, Report).answers)
 
@@ -123,7 +128,7 @@ def check_restore(import_time, expected_answer, scenario):
         scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
     scenario.is_lost = is_report
     scenario.start_run()
-    scenario.is_lost = lambda body: body.startswith(encode("OpenSession"), 1)
+    scenario.is_lost = opens_session
     deployment.restore_backup(OWNER, backup)
     if import_time == "after":
         scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
@@ -132,7 +137,22 @@ def check_restore(import_time, expected_answer, scenario):
     assert repetition_count == (import_time == "never")
 
 
+def check_undelivered_claim(imports_rows, expected_answer, scenario):
+    """Restore the hospital while the envelope of an accepted strict claim is in flight."""
+    scenario.run_task(scenario.workload.set_policy(OWNER, {"escrow_allowance": 0}))
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    if imports_rows:
+        scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    assert scenario.finish()[0] == expected_answer
+
+
 SCENARIOS = {
+    "undelivered claim": functools.partial(check_undelivered_claim, False, "delivered"),
+    "undelivered claim and import": functools.partial(check_undelivered_claim, True, "lost"),
     "paused hospital": check_paused_hospital,
     "paused leader": check_paused_leader,
     "lost envelope of the next leader": check_lost_envelope_of_the_next_leader,
@@ -142,6 +162,11 @@ SCENARIOS = {
 }
 # For each bug: its scenario, the violation, and mutate_function's arguments.
 BUGS = {
+    "delivering a recomputed partial with another value": (
+        "undelivered claim and import",
+        "two values of one run",
+        (Restoration, "restore_partial", " and debit.entry.commitment == command.commitment", ""),
+    ),
     "sending an envelope without evidence": (
         "paused hospital",
         "left after its run had closed",

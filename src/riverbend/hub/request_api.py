@@ -66,6 +66,7 @@ class RequestApi:
         register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
+        register(hub_calls.ListUndeliveredRuns, ["owner"], self._list_undelivered_runs)
         register(hub_calls.PublishRevocations, ["admin"], self._publish_revocations)
         register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
 
@@ -154,6 +155,13 @@ class RequestApi:
         if len(endorsements) < len(status.decisions) and not is_synced:
             raise UnavailableError("the hub has yet to recover an approval of the request")
         return hub_calls.Integration(self._catalog.load_document(call.request_id), endorsements)
+
+    async def _list_undelivered_runs(
+        self, caller: Identity, _call: hub_calls.ListUndeliveredRuns
+    ) -> list[Signed]:
+        await self._read_barrier()
+        run_ids = self._state.verdicts.list_undelivered_run_ids(caller.group)
+        return [decode(self._state.runs.unfinished[run_id].signed, Signed) for run_id in run_ids]
 
     async def _publish_revocations(
         self, _caller: Identity, call: hub_calls.PublishRevocations

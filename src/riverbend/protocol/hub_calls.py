@@ -237,6 +237,10 @@ class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):
     last_sequence: Count
 
 
+class ListUndeliveredRuns(Call[list[Signed]], frozen=True):
+    """List the runs that have accepted the owner's claim and lack its partial."""
+
+
 class OpenRun(msgspec.Struct, frozen=True, array_like=True):
     """A run that awaits the owner's answer."""
 

@@ -108,7 +108,10 @@ def check_owner_answers(index):
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():
         envelopes = {(item.commitment, item.envelope_digest) for item in answers if item.commitment}
-        if len(envelopes) > 1:
+        # A restored hospital seals the same value again.
+        restored_at = index.restored_at.get(owner, -math.inf)
+        period_count = len({item.sent_at > restored_at for item in answers if item.commitment})
+        if len(envelopes) > period_count:
             yield Violation("one_envelope_per_run", run_id, answers)
         if run_id not in index.runs or owner not in logs:
             continue

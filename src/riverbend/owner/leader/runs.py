@@ -1,6 +1,7 @@
 """Taking each pulled run to a hold or a decline before its deadline."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections.abc import Callable
@@ -20,6 +21,8 @@ from riverbend.system.retries import retry_while_unavailable
 
 _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
+# A recovery waits this long for the partials that it has lost. New runs wait too.
+_RECOMPUTATION_TIMEOUT_SECONDS = 15.0
 # No hold is made this close to the deadline, or within the last tenth of a shorter one.
 _DEADLINE_MARGIN_SECONDS = 0.25
 # Metrics list each from the start, since a rate over a series misses its first sample.
@@ -79,6 +82,24 @@ class RunServer:
             )
             self._task_group.create_task(self._serve_run(signed, run, terms, deadline))
         return run_id
+
+    async def recompute_partial(self, signed: Signed, dataset: str) -> commands.Candidate | None:
+        """Compute a run that already has its debit. Return None if that is not possible soon."""
+        run, governance = decode(signed.payload, RunDocument), self._state.governance
+        is_revoked = governance.get_request_record(run.request_id, dataset).block_position
+        if is_revoked or dataset not in governance.datasets:
+            return None
+        deadline = self._loop.time() + _RECOMPUTATION_TIMEOUT_SECONDS
+        snapshot_id = governance.datasets[dataset].snapshot_id
+        task = tasks.ComputePartials(dataset, snapshot_id, [signed], self._state.noise_secret)
+        with contextlib.suppress(TimeoutError, RiverbendError):
+            async with asyncio.timeout_at(deadline):
+                if await self._integrator.integrate_request(
+                    run.request_id, dataset, run.researcher
+                ):
+                    attempt = functools.partial(self._compute.compute_partial, task, run, deadline)
+                    return await retry_while_unavailable(attempt, _RETRY_SECONDS)
+        return None
 
     async def _serve_run(
         self, signed: Signed, run: RunDocument, terms: commands.RunTerms, deadline: float

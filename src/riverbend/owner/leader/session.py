@@ -27,6 +27,8 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.release import HELD, build_query
 from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
@@ -150,8 +152,19 @@ class HubSession:
             self._tasks.create_task,
         )
         async with self._tasks:
+            if positions := state.restoration.list_recomputable_debits():
+                runs = await self._link.call_hub(hub_calls.ListUndeliveredRuns())
+                await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
             self._pulls.start_pulls(1)
             self._tasks.create_task(self._send_reports())
+
+    async def _restore_partial(self, run: Signed, positions: dict[str, int]) -> None:
+        """Noise repeats, so a claim that was accepted before a restore can still be delivered."""
+        position = positions.get(decode(run.payload, RunDocument).compute_id(), 0)
+        debit = self._state.debits.outbox.debits.get(position)
+        if debit and (candidate := await self._runs.recompute_partial(run, debit.entry.dataset)):
+            fields = (position, candidate.commitment, candidate.partial)
+            await self._commit_command(commands.RestorePartial(get_unix_milliseconds(), *fields))
 
     def _finish_run(self, run_id: str, result: str) -> None:
         self._link.run_results[result] += 1

@@ -200,6 +200,14 @@ class RaiseSlot(RecordedCommand, frozen=True):
     microseconds: Count
 
 
+class RestorePartial(RecordedCommand, frozen=True):
+    """Give a recovered debit its partial again, if commitment is the receipted one."""
+
+    position: Count
+    commitment: bytes
+    partial: Annotated[bytes, msgspec.Meta(min_length=1)]
+
+
 class ConfirmLedger(RecordedCommand, frozen=True):
     """Note that in a consensus epoch the ledger covers the receipts, up to resume_position."""
 
@@ -222,6 +230,7 @@ OwnerCommand = (
     | RecordOutcomes
     | RecoverRecords
     | FinishRecovery
+    | RestorePartial
     | ConfirmLedger
     | CreateNoiseSecret
     | RaiseSlot

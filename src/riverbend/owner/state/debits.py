@@ -71,7 +71,9 @@ class Debits:
             "INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow)
         )
         self._execute("INSERT INTO plaintexts VALUES (?, ?)", (position, plaintext))
-        self.outbox.add_debit(OpenDebit(position, held_at, entry, sender, inputs_id), partial)
+        debit = OpenDebit(position, held_at, entry, sender, inputs_id)
+        debit.is_recovered = self._ledger.is_recovering
+        self.outbox.add_debit(debit, partial)
         self._governance.count_debit(entry.request_id, entry.dataset)
         self._budgets.add_spending(entry, held_at, entry.cost)
         self._adjust_budget(entry, spent=1, held=1, voided=0)

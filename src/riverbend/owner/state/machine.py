@@ -88,6 +88,8 @@ class OwnerState:
                 self.restoration.recover_records(command.records)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
+            case commands.RestorePartial():
+                self.restoration.restore_partial(command)
             case commands.ConfirmLedger():
                 self.restoration.confirm_ledger(command)
             case commands.StartChange():

@@ -29,13 +29,16 @@ class OpenDebit:
     sender: bytes = ANY_SENDER
     inputs_id: str = ""
     is_settled: bool = False
+    is_recovered: bool = False
 
 
 def decode_debit(encoded_record: bytes) -> OpenDebit:
     """Return the debit that an encoded LedgerRecord of a HoldEntry describes."""
     record = decode(encoded_record, LedgerRecord)
     assert isinstance(record.entry, HoldEntry)
-    return OpenDebit(record.position, record.recorded_at, record.entry)
+    return OpenDebit(
+        record.position, record.recorded_at, record.entry, is_recovered=record.is_recovered
+    )
 
 
 class Outbox:
@@ -79,6 +82,11 @@ class Outbox:
         if position in self.debits:
             self.valueless_positions.add(position)
             self._execute("UPDATE outbox SET partial = x'' WHERE position = ?", (position,))
+
+    def set_partial(self, position: int, partial: bytes) -> None:
+        """Store the partial of a debit that has none."""
+        self.valueless_positions.remove(position)
+        self._execute("UPDATE outbox SET partial = ? WHERE position = ?", (partial, position))
 
     def allow_any_sender(self, debit: OpenDebit) -> None:
         """Let every leader send a debit's envelope. It then counts as sent."""

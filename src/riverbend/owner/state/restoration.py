@@ -17,6 +17,7 @@ from riverbend.owner.state.changes import Changes
 from riverbend.owner.state.commands import (
     ConfirmLedger,
     FinishRecovery,
+    RestorePartial,
     get_data_owner_subject,
     get_policy_subject,
 )
@@ -78,6 +79,20 @@ class Restoration:
                 or self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
             ):
                 outbox.discard_partial(debit.position)
+
+    def list_recomputable_debits(self) -> dict[str, int]:
+        """Return the position of each recovered debit that has no partial, by run id."""
+        outbox = self._debits.outbox
+        debits = (outbox.debits[position] for position in outbox.valueless_positions)
+        return {debit.entry.run_id: debit.position for debit in debits if debit.is_recovered}
+
+    def restore_partial(self, command: RestorePartial) -> None:
+        """Apply RestorePartial."""
+        outbox = self._debits.outbox
+        if command.position in outbox.valueless_positions:
+            debit = outbox.debits[command.position]
+            if debit.is_recovered and debit.entry.commitment == command.commitment:
+                outbox.set_partial(debit.position, command.partial)
 
     def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
         """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
