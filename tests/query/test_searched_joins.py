@@ -1,14 +1,17 @@
 """A join in the cost class linear lists no pairs, and equals DuckDB on the original SQL."""
 
+import itertools
 import random
+from unittest.mock import Mock, patch
 
 import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
 from riverbend.engine.operators import ranges
-from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql, load_plain_database
+from riverbend.query.optimizer.pair_rewrites import PairRewriter
+from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
+from tests.query.harness import compile_sql, load_plain_database, remove_bound
 
 EQUALITIES = [
     *("true", "a.sex = b.sex", "b.procedure_code = a.procedure_code", "a.age / 3 = b.age / 3"),
@@ -20,6 +23,7 @@ RANGES = [
     *("abs(a.admit_date - b.admit_date) <= 200", "b.hba1c BETWEEN a.hba1c - 3 AND a.hba1c"),
     "a.admit_date BETWEEN b.admit_date + b.length_of_stay AND b.admit_date + b.length_of_stay + 99",
     "b.admit_date BETWEEN a.admit_date AND a.admit_date + INTERVAL 9 MONTH",
+    "date_diff('month', a.admit_date, b.admit_date) BETWEEN 1 AND 12",
     "b.diagnosis_code BETWEEN a.diagnosis_code AND a.sex",
     "b.total_cost::VARCHAR <= a.total_cost::VARCHAR",
 ]
@@ -50,26 +54,116 @@ def snapshot(tmp_path_factory):
     return write_rows(generate_rows(5, 40), tmp_path_factory.mktemp("searched"))
 
 
-@pytest.mark.parametrize("source", SOURCES)
-def test_a_searched_join_lists_no_pairs(source, snapshot, monkeypatch):
-    pair_counts, list_ranges = [], ranges.list_ranges
-
-    def record_pairs(lows, lengths, patient_count):
-        pair_counts.append(kernels.sum_values(lengths))
-        return list_ranges(lows, lengths, patient_count)
-
-    monkeypatch.setattr(ranges, "list_ranges", record_pairs)
+@pytest.fixture
+def count_without_pairs(snapshot, monkeypatch):
+    """Return a function that executes a count, and checks its value and that it lists no pairs."""
+    monkeypatch.setattr(ranges, "list_ranges", Mock(wraps=ranges.list_ranges))
     monkeypatch.setattr(ranges, "MAX_TESTED_PAIRS_PER_ROW", 0)
-    choose, counts = random.Random(source).choice, set()
+
+    def execute_count(sql):
+        plan = compile_sql(sql, 1000)
+        count = executor.prepare_statistic(plan, snapshot).execute({})[0]
+        assert count == database.execute(sql).fetchone()[0], sql
+        pair_count = sum(kernels.sum_values(call.args[1]) for call in ranges.list_ranges.mock_calls)
+        assert (plan.cost_class, pair_count) == ("linear", 0), sql
+        return count
+
     with load_plain_database(snapshot) as database:
-        for _ in range(40):
-            # If only the right side is read, the sides are exchanged.
-            options = (RANGES, SOURCES[source]) if SOURCES[source] else (RANGES[:4], EXCLUSIONS)
-            link = " AND ".join(map(choose, (EQUALITIES, *options)))
-            sql = "SELECT count(*) FROM " + source.format(link=link, kind=choose(["", "LEFT"]))
-            plan = compile_sql(sql, 1000)
-            count = executor.prepare_statistic(plan, snapshot).execute({})[0]
-            assert (count,) == database.execute(sql).fetchone(), sql
-            assert (plan.cost_class, sum(pair_counts)) == ("linear", 0), sql
-            counts.add(count)
+        yield execute_count
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_generated_links(source, count_without_pairs):
+    choose, counts = random.Random(source).choice, set()
+    # If only the right side is read, the sides are exchanged.
+    options = (RANGES, SOURCES[source]) if SOURCES[source] else (RANGES[:4], EXCLUSIONS)
+    for _ in range(40):
+        link, kind = " AND ".join(map(choose, (EQUALITIES, *options))), choose(["", "LEFT"])
+        counts.add(
+            count_without_pairs("SELECT count(*) FROM " + source.format(link=link, kind=kind))
+        )
     assert len(counts) > 5
+
+
+WITHIN_A_WEEK = "b.admit_date <= a.admit_date + 7"
+GROUP_TESTS = [
+    "max(CASE WHEN b.patient_id IS NOT NULL THEN 1 ELSE 0 END) = 1",
+    *("bool_or(b.visit_id IS NOT NULL)", "bool_and(b.hba1c IS NULL)", "count(*) = 1"),
+    *(
+        "count(b.patient_id) > 1",
+        "max(coalesce(b.hba1c, 7)) = 7",
+        "arg_min(b.age, b.visit_id) > 50",
+    ),
+    f"max(CASE WHEN {WITHIN_A_WEEK} THEN 1 ELSE 0 END) = 0",
+    f"sum(CASE WHEN {WITHIN_A_WEEK} AND b.age > 9 THEN 3 ELSE 2 END) % 3 = 2",
+    f"count(CASE WHEN {WITHIN_A_WEEK} THEN 1 END) = 1",
+    f"min(CASE WHEN {WITHIN_A_WEEK} THEN b.age END) > 50",
+    f"bool_or({WITHIN_A_WEEK})",
+    "NOT bool_and(b.hba1c = a.hba1c)",
+    "count(*) FILTER (b.diagnosis_code = a.diagnosis_code) > 0",
+    "avg(b.hba1c) > max(a.hba1c)",
+    "first(b.hba1c - a.hba1c ORDER BY b.admit_date - a.admit_date DESC, b.visit_id) > 0",
+]
+NEXT_VISIT = "row_number() OVER (PARTITION BY a.visit_id ORDER BY b.admit_date, b.visit_id)"
+SPELLINGS = [
+    *(f"SELECT count(*) FROM (SELECT 1 {BY_VISIT} HAVING {test})" for test in GROUP_TESTS),
+    *(
+        f"SELECT count(DISTINCT {value}) FROM {JOIN}"
+        for value in (
+            "b.patient_id",
+            "CASE WHEN b.hba1c IS NULL THEN a.patient_id END",
+            f"CASE WHEN {WITHIN_A_WEEK} THEN a.patient_id END",
+            "CASE WHEN b.visit_id IS NOT NULL THEN a.visit_id END",
+        )
+    ),
+    "SELECT count(DISTINCT a.visit_id) FILTER (b.patient_id IS NULL), count(DISTINCT a.visit_id), "
+    f"count(DISTINCT b.patient_id) FROM {JOIN}".replace("{kind}", "LEFT"),
+    f"SELECT count(DISTINCT a.visit_id) FROM {JOIN} WHERE b.age > 9",
+    f"SELECT count(DISTINCT b.visit_id) FROM {JOIN} WHERE b.age > 9",
+    f"SELECT count(x) FROM (SELECT b.hba1c - a.hba1c AS x FROM {JOIN} QUALIFY {NEXT_VISIT} = 1)",
+    f"SELECT count(x) FROM (SELECT b.hba1c + 1 AS x, {NEXT_VISIT} AS n FROM {JOIN}) WHERE n = 1",
+]
+
+
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+@pytest.mark.parametrize("template", SPELLINGS)
+def test_common_spellings(template, kind, count_without_pairs):
+    link = "b.admit_date > a.admit_date AND b.admit_date <= a.admit_date + INTERVAL 90 DAY"
+    assert count_without_pairs(template.format(link=link, kind=kind)) > 0
+
+
+class JoinConsumerGenerator(QueryGenerator):
+    """Generates a join, and then an operator that may not need its pairs."""
+
+    def draw_step_count(self):
+        return 0
+
+    def generate_items(self, columns, count):
+        items = self.random.sample(sorted(columns.items()), min(len(columns), count))
+        return [*items, (self.generate_condition(columns, 0), "boolean")]
+
+    def generate_sql(self):
+        self.add_join()
+        self.choose(self.add_group, self.add_group, self.add_window, self.add_projection)()
+        return super().generate_sql()
+
+
+@pytest.mark.parametrize("first_seed", [0, 10_000])
+def test_a_rewrite_keeps_the_values(first_seed, snapshot):
+    def generate_unbounded_case(seed):
+        statistic, plan, parameters = generate_case(seed, True, JoinConsumerGenerator)
+        return statistic.sql, remove_bound(plan), parameters
+
+    rewritten_count, seeds = 0, itertools.count(first_seed)
+    while rewritten_count < 10:
+        sql, plan, parameters = generate_unbounded_case(seed := next(seeds))
+        with patch.object(PairRewriter, "rewrite_aggregation", lambda _, aggregation: aggregation):
+            _, original, _ = generate_unbounded_case(seed)
+        if plan != original:
+            length = sum(item.table.value_count for item in plan.aggregations)
+            actual, expected = (
+                executor.prepare_statistic(item, snapshot).execute(parameters)[:length].tolist()
+                for item in (plan, original)
+            )
+            assert actual == expected, sql
+            rewritten_count += 1

@@ -1,5 +1,7 @@
 """Joins within a patient. The more selective side runs first, and narrows the other's patients."""
 
+import dataclasses
+import functools
 from collections.abc import Callable, Sequence
 
 from riverbend.engine import _kernels as kernels
@@ -176,6 +178,9 @@ class AggregateJoin(Join):
 
     def define_columns(self, binder: Binder, join: relations.Join) -> None:
         """Define the aggregates."""
+        # Binding them here marks the comparisons among the aggregates' own conditions.
+        self._conditions = [bind_conjuncts(binder, item.condition) for item in join.aggregates]
+        self._joins: dict[tuple[Predicate, ...], Join] = {}
         aggregates = ReductionBinder(binder, self.describe_pairs(), may_be_empty=True)
         for aggregate in join.aggregates:
             binder.define_column(aggregate.output, aggregates.bind_aggregate(aggregate))
@@ -188,14 +193,26 @@ class AggregateJoin(Join):
         if self._is_patient_level:
             self.patient_tokens |= aggregates.tokens
 
+    def _narrow_join(self, reduction: Reduction) -> tuple[Join, Reduction]:
+        """Move the conjuncts of reduction that read the left row to a join, for its search."""
+        moved = tuple(item for item in reduction.conjuncts if not item.tokens <= self.right.tokens)
+        if not moved or 1 in (self.left.max_row_count, self.right.max_row_count):
+            return self, reduction
+        if moved not in self._joins:
+            self._joins[moved] = Join(self.left, self.right, [*self.conjuncts, *moved])
+        kept = tuple(item for item in reduction.conjuncts if item not in moved)
+        return self._joins[moved], dataclasses.replace(reduction, conjuncts=kept)
+
     def join_rows(self, left: Rows, right: Rows) -> Rows:
         if not self._is_patient_level:
-            matches = self.find_matches(left, right)
-            return Extended(
-                left,
-                self._own_tokens,
-                lambda column: matches.compute_result(self._reductions[column]),
-            )
+            find_matches = functools.cache(lambda join: join.find_matches(left, right))
+
+            def load_column(column: Operand) -> Vector:
+                join, reduction = self._narrow_join(self._reductions[column])
+                matches: Matches = find_matches(join)
+                return matches.compute_result(reduction)
+
+            return Extended(left, self._own_tokens, load_column)
         reducer = Reducer(
             Regrouped(right, None, kernels.compress_vector(right.groups, left.groups))
         )

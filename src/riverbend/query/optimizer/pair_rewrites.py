@@ -5,50 +5,45 @@ padding of its answer time.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from riverbend.model.expressions import (
     DATE,
-    INTEGER,
-    Column,
     Expression,
     Operation,
-    ValueType,
-    get_column_names,
 )
 from riverbend.model.relations import (
-    Aggregate,
     Filter,
     Group,
     Join,
     Project,
     Relation,
     UnionAll,
-    get_columns,
+    Window,
+    WindowFunction,
     get_inputs,
     get_output_names,
 )
 from riverbend.query import builders as build
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
-from riverbend.query.analysis.inference import DomainInference, is_rejecting_null
+from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
+from riverbend.query.optimizer.match_aggregates import (
+    IDEMPOTENT_AGGREGATES,
+    MatchAggregates,
+    get_read_names,
+    substitute_part,
+)
 from riverbend.query.plan import Aggregation
-from riverbend.query.rewriting import Part, list_expressions, map_expressions, replace_inputs
-
-# A repeated row does not change these aggregates.
-_IDEMPOTENT_AGGREGATES = ("min", "max", "count_distinct")
+from riverbend.query.rewriting import Part, map_expressions, replace_inputs
 
 
 def _ignores_repeats(consumer: Aggregation | Group | Join) -> bool:
     if isinstance(consumer, Aggregation):
         return all(item.kind == "patient_count" for item in consumer.table.components)
-    return all(item.function in _IDEMPOTENT_AGGREGATES for item in consumer.aggregates)
-
-
-def _get_read_names(part: object) -> set[str]:
-    return get_column_names(*list_expressions(part))
+    return all(item.function in IDEMPOTENT_AGGREGATES for item in consumer.aggregates)
 
 
 def _expand_distance(test: Expression) -> Expression:
@@ -78,13 +73,35 @@ class PairRewriter:
                 if relation := matches.create_relation(rewritten):
                     aggregation = replace(rewritten, input=relation)
                     break
-        names, is_set = _get_read_names(aggregation), _ignores_repeats(aggregation)
+        else:
+            aggregation = self._rewrite_distinct_counts(aggregation)
+        names, is_set = get_read_names(aggregation), _ignores_repeats(aggregation)
         return replace(aggregation, input=self._rewrite_relation(aggregation.input, names, is_set))
+
+    def _rewrite_distinct_counts(self, aggregation: Aggregation) -> Aggregation:
+        """Rewrite counts of first rows, which read of the right side only whether it matches."""
+        chain, join = _split_chain(aggregation.input, (Filter, Project, Window))
+        functions = [item for node in chain if isinstance(node, Window) for item in node.functions]
+        first_tests = set(map(_test_first_row, functions))
+        if not isinstance(join, Join) or not _counts_only(aggregation, first_tests):
+            return aggregation
+        for oriented in self._list_orientations(_normalize_join(join)):
+            matches = MatchAggregates(oriented, self._inference, self._numbers)
+            rewritten, operators = matches.replace_null_tests((aggregation, tuple(chain)))
+            others = substitute_part((rewritten, operators), dict.fromkeys(first_tests, build.TRUE))
+            reads_numbers = get_read_names(others) & {item.output.name for item in functions}
+            if not reads_numbers and (relation := matches.create_relation(others)):
+                return replace(rewritten, input=_join_chain(operators, relation))
+        return aggregation
 
     def _rewrite_relation(self, relation: Relation, names: set[str], is_set: bool) -> Relation:
         """Its consumer reads the columns `names` and, if `is_set`, ignores repeated rows."""
         if isinstance(relation, Group):
             relation = self._rewrite_group(relation)
+        elif isinstance(relation, Filter) and isinstance(relation.input, Window):
+            relation = replace(
+                relation, input=self._rewrite_ranking(relation.input, relation.condition, names)
+            )
         elif isinstance(relation, Join):
             relation = _normalize_join(relation)
             for join in self._list_orientations(relation) if is_set else ():
@@ -99,7 +116,7 @@ class PairRewriter:
             isinstance(relation, Join) and relation.kind not in ("inner", "left")
         ):
             flags[-1] = _ignores_repeats(relation)
-        names = names | _get_read_names(relation)
+        names = names | get_read_names(relation)
         pairs = zip(inputs, flags, strict=True)
         return replace_inputs(
             relation, [self._rewrite_relation(item, names, flag) for item, flag in pairs]
@@ -115,15 +132,31 @@ class PairRewriter:
                 return replace(rewritten, input=relation)
         return group
 
+    def _rewrite_ranking(self, window: Window, condition: Expression, names: set[str]) -> Window:
+        """If only each partition's first pair is kept, rank only each left row's first pair."""
+        if not set(map(_test_first_row, window.functions)) <= {
+            *build.split_connective("and", condition)
+        }:
+            return window
+        projects, _ = _split_chain(window.input, (Project,))
+        names = names | get_read_names((condition, window, *projects))
+        for inlined, matches in self._list_alternatives(window, window.input):
+            if first_pairs := matches.select_first_pairs(inlined, names):
+                return replace(window, input=_join_chain(projects, first_pairs))
+        return window
+
     def _list_alternatives(
         self, consumer: Part, relation: Relation
-    ) -> Iterator[tuple[Part, "_Matches"]]:
+    ) -> Iterator[tuple[Part, "MatchAggregates"]]:
         """If `relation` is a projected join, yield `consumer` over each side of that join."""
         while isinstance(relation, Project):
-            consumer, relation = _inline_definitions(consumer, relation), relation.input
+            consumer = substitute_part(
+                consumer, {item.output: item.expression for item in relation.definitions}
+            )
+            relation = relation.input
         if isinstance(relation, Join):
             for join in self._list_orientations(_normalize_join(relation)):
-                yield consumer, _Matches(join, self._inference, self._numbers)
+                yield consumer, MatchAggregates(join, self._inference, self._numbers)
 
     def _list_orientations(self, join: Join) -> list[Join]:
         if (
@@ -138,97 +171,39 @@ class PairRewriter:
         )
 
 
-def _inline_definitions(consumer: Part, project: Project) -> Part:
-    definitions: dict[Expression, Expression] = {
-        item.output: item.expression for item in project.definitions
-    }
-    return map_expressions(
-        consumer, lambda item, _: build.substitute_expressions(item, definitions)
+def _split_chain(relation: Relation, types: tuple[type, ...]) -> tuple[list[Relation], Relation]:
+    """Return the topmost operators that have one of `types`, and their input."""
+    chain = []
+    while isinstance(relation, types):
+        chain.append(relation)
+        (relation,) = get_inputs(relation)
+    return chain, relation
+
+
+def _join_chain(chain: Sequence[Relation], relation: Relation) -> Relation:
+    for operator in reversed(chain):
+        relation = replace_inputs(operator, [relation])
+    return relation
+
+
+def _test_first_row(function: WindowFunction) -> Expression:
+    """Return row_number = 1 or, for another function, a test that no plan has."""
+    number = function.output if function.function == "row_number" else build.NULL
+    return build.make_comparison("equal", number, build.ONE)
+
+
+def _counts_only(aggregation: Aggregation, tests: set[Expression]) -> bool:
+    """Return whether each component counts patients, or only rows that pass one of `tests`."""
+    shared = aggregation.input.condition if isinstance(aggregation.input, Filter) else None
+    conditions = (
+        build.make_and(shared, sample.condition, aggregation.contributions[index].condition)
+        for sample in aggregation.samples
+        for index in sample.component_indexes
+        if aggregation.table.components[index].kind != "patient_count"
     )
+    return all(tests.intersection(build.split_connective("and", item)) for item in conditions)
 
 
 def _normalize_join(join: Join) -> Join:
     tests = map(_expand_distance, build.split_connective("and", join.condition))
     return replace(join, condition=build.make_condition(*tests))
-
-
-class _Matches:
-    """Collects the aggregates over each left row's matches that a consumer of `join` needs."""
-
-    def __init__(self, join: Join, inference: DomainInference, numbers: Iterator[int]) -> None:
-        self._join = join
-        self._inference = inference
-        self._numbers = numbers
-        self._right_names = get_output_names(join.right)
-        self._aggregates: list[Aggregate] = []
-
-    def create_relation(self, consumer: object) -> Relation | None:
-        """Return the left rows with those aggregates, unless `consumer` still needs the pairs."""
-        join = self._join
-        if _get_read_names(consumer) & self._right_names:
-            return None
-        if not self._aggregates:
-            join = replace(join, kind="semi")
-            return join.left if self._join.kind == "left" else join if is_searched(join) else None
-        if join.kind == "left" and not all(map(self._skips_unmatched_row, self._aggregates)):
-            return None
-        has_match = self._test_matches(None) if join.kind == "inner" else None
-        join = replace(join, kind="aggregate", aggregates=tuple(self._aggregates))
-        if not is_searched(join):
-            return None
-        return Filter(join, has_match) if has_match else join
-
-    def _skips_unmatched_row(self, aggregate: Aggregate) -> bool:
-        tests = [*build.split_connective("and", aggregate.condition), aggregate.argument]
-        pairs = itertools.product(filter(None, tests), get_columns(self._join.right))
-        return any(itertools.starmap(is_rejecting_null, pairs))
-
-    def _create_column(self, value_type: ValueType) -> Column:
-        return Column(f"matches#{next(self._numbers)}", value_type)
-
-    def _add_aggregate(self, aggregate: Aggregate) -> Column:
-        self._aggregates.append(aggregate)
-        return aggregate.output
-
-    def _test_matches(self, condition: Expression | None) -> Expression:
-        count = self._add_aggregate(
-            Aggregate(self._create_column(INTEGER), "count", None, condition)
-        )
-        return build.make_comparison("greater", count, build.ZERO)
-
-    def replace_condition(self, expression: Expression, field_name: str) -> Expression:
-        """Return a condition of a pair as whether any of the left row's pairs satisfies it."""
-        tests = build.split_connective("and", expression)
-        pair_tests = [item for item in tests if get_column_names(item) & self._right_names]
-        if field_name != "condition" or not pair_tests:
-            return expression
-        left_tests = (item for item in tests if item not in pair_tests)
-        return build.make_and(*left_tests, self._test_matches(build.make_and(*pair_tests)))
-
-    def split_aggregate(self, aggregate: Aggregate) -> Aggregate | None:
-        """Return an aggregate of the pairs as one of the left rows, if there is one."""
-        function, argument = aggregate.function, aggregate.argument
-        if function in _IDEMPOTENT_AGGREGATES and get_column_names(argument).isdisjoint(
-            self._right_names
-        ):
-            return map_expressions(aggregate, self.replace_condition)
-        if function not in ("count", "sum", "min", "max"):
-            return None
-        if function == "sum" and argument:
-            domain = self._inference.infer_domain(argument, self._join)
-            if not domain.is_bounded or max(-domain.low, domain.high) > 2**31:
-                return None
-        match argument:
-            case Operation("subtract", (later, earlier)) if (
-                function != "sum"
-                and earlier.type == DATE
-                and get_column_names(earlier).isdisjoint(self._right_names)
-            ):
-                date = self._add_aggregate(
-                    replace(aggregate, output=self._create_column(DATE), argument=later)
-                )
-                return Aggregate(aggregate.output, function, build.make_subtract(date, earlier))
-        part = self._add_aggregate(
-            replace(aggregate, output=self._create_column(aggregate.output.type))
-        )
-        return Aggregate(aggregate.output, "sum" if function == "count" else function, part)
