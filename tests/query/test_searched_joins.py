@@ -132,6 +132,16 @@ def test_common_spellings(template, kind, count_without_pairs):
     assert count_without_pairs(template.format(link=link, kind=kind)) > 0
 
 
+def test_a_constant_table_stays_the_right_input(snapshot):
+    sql = """SELECT n, count(DISTINCT patient_id) FROM visits a JOIN visits b USING (patient_id)
+        JOIN (VALUES (90), (150)) t(n) ON a.age + b.age > n GROUP BY n ORDER BY n"""
+    with load_plain_database(snapshot) as database:
+        expected = [count for _, count in database.execute(sql).fetchall()]
+    assert (
+        executor.prepare_statistic(compile_sql(sql), snapshot).execute({})[:2].tolist() == expected
+    )
+
+
 class JoinConsumerGenerator(QueryGenerator):
     """Generates a join, and then an operator that may not need its pairs."""
 

@@ -21,6 +21,7 @@ from riverbend.model.relations import (
     Project,
     Relation,
     UnionAll,
+    Values,
     Window,
     WindowFunction,
     get_inputs,
@@ -166,7 +167,7 @@ class PairRewriter:
             return []
         return (
             [join]
-            if join.kind == "left"
+            if join.kind == "left" or isinstance(join.right, Values)
             else [join, replace(join, left=join.right, right=join.left)]
         )
 
