@@ -119,6 +119,23 @@ def test_slow_replica_raises_no_slot_and_adds_little():
     assert max(map(hospital.get_wait, works)) < slot.get_duration(1, 1) + 0.3
 
 
+def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs():
+    def count_jobs_and_releases(slowdown):
+        hospital, works = HospitalModel(worker_count=4), []
+        hospital.slowdowns = dict.fromkeys(hospital.workers, slowdown)
+        hospital.submit_run(create_slot(12.0), 0.1, "heavy")
+        slots = [create_slot(0.004, 0.032) for _ in range(4)]
+        for index in range(400):
+            works.append(hospital.submit_run(slots[index % 4], 0.015, f"researcher-{index}"))
+            hospital.run_for(0.01)
+        hospital.run_for(30)
+        assert max(map(hospital.get_wait, works)) < 3
+        return len(hospital.attempts), len({time for time, _ in hospital.releases.values()})
+
+    (job_count, release_count), contended_counts = map(count_jobs_and_releases, (1, 4))
+    assert contended_counts[0] < job_count / 2 and contended_counts[1] < release_count / 5
+
+
 def test_run_that_crashes_every_worker_is_returned_to_its_caller():
     hospital = HospitalModel()
     hospital.crashing_workers = set(hospital.workers)
