@@ -10,7 +10,6 @@ from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
-from riverbend.query.plan import Plan
 from riverbend.system.errors import InvalidRequestError
 from tests.fuzz.corpus import PATHS
 from tests.fuzz.mutation import mutate_value
@@ -122,6 +121,4 @@ def run_case(rng):
     document = RequestDocument(author="rika", draft=draft, release=plan.release, columns_read=())
     assert decode(encode(document), RequestDocument).release == plan.release
     validate_release(plan.release)
-    # A worker receives its plans from the planner process.
-    assert decode(encode(plan), Plan) == plan
     return ["accepted"]

@@ -124,7 +124,8 @@ class HospitalModel:
             assert sorted(task.exact_parts) == [b"%3d" % n for n in range(len(task.exact_parts))]
         candidates = task.runs if is_finished and task.part_count == 1 else []
         exact_values = b"%3d" % task.part_index if is_finished and task.part_count > 1 else b""
-        outcome = tasks.Computed(candidates, exact_values, cpu_seconds, cpu_seconds * slowdown)
+        times = cpu_seconds, cpu_seconds * slowdown, cpu_seconds * (slowdown - 1)
+        outcome = tasks.Computed(candidates, exact_values, *times)
         if attempt.worker in self.crashing_workers:
             outcome = UnavailableError("the worker crashed")
         elif any(run.is_invalid for run in task.runs):

@@ -135,9 +135,7 @@ class ComputeDriver:
             await self.wait_until_idle()
             digests = {
                 item: digests.get(item) or self._code.get_request(*item).code_digest
-                for item in self._state.governance.list_recent_integrations(
-                    0, _PLANNED_REQUEST_COUNT
-                )
+                for item in self._state.governance.list_recent_integrations(_PLANNED_REQUEST_COUNT)
             }
             for (request_id, dataset), digest in digests.items():
                 snapshot_id = self._state.governance.datasets[dataset].snapshot_id

@@ -11,7 +11,11 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.contention import ContentionDetector
+from riverbend.owner.compute.contention import (
+    MAX_CONTENDED_JOB_SECONDS,
+    ContentionPolicy,
+    compute_max_job_count,
+)
 from riverbend.owner.compute.jobs import (
     Attempt,
     Batch,
@@ -28,12 +32,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 # Scans are batched up to the first duration, and split over idle workers down to the second.
 _MAX_JOB_SECONDS, _MIN_JOB_SECONDS = 0.2, 0.02
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
-_LONG_JOB_SHARES = ((4.0, 1 / 4), (0.4, 2 / 3))
-# On contended cores, parallel jobs add no throughput. The hospital then runs one job per this much
-# of its backlog, batches up to the second duration, and releases results at the third interval.
-_CONTENDED_BACKLOG_SECONDS = 0.6
-_CONTENDED_JOB_SECONDS = 0.4
-_CONTENDED_RELEASE_SECONDS = 0.2
+_LONG_JOB_SHARES = ((4.0, 1 / 4), (MAX_CONTENDED_JOB_SECONDS, 2 / 3))
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
 _FAIR_SHARE = 1 / 4
 # A scan is interrupted after this much CPU time plus this many times its duration.
@@ -66,10 +65,7 @@ class Scheduler:
         self._jobs: list[Job] = []
         self._virtual_clocks: dict[str, float] = {}
         self._hedge_seconds = _HEDGE_SECONDS
-        self._contention = ContentionDetector()
-        self._is_contended = False
-        self._releases: list[Effect] = []
-        self._release_time = -math.inf
+        self._contention = ContentionPolicy()
         # How long work has been pending since a job last completed, as of _now.
         self._stall_seconds = 0.0
         self._has_pending_work = False
@@ -80,6 +76,7 @@ class Scheduler:
 
     def add_work(self, work: Work) -> None:
         """Queue work, which ends with a Release unless it is cancelled."""
+        self._contention.last_arrival_time = work.arrival_time
         self._queue.append(Batch([work], work.slot))
 
     def finish_attempt(self, attempt: Attempt, outcome: object, now: float) -> None:
@@ -105,7 +102,7 @@ class Scheduler:
         self._stall_seconds += self._has_pending_work * (now - self._now)
         self._now, self.wake_time, self._effects = now, math.inf, []
         due_jobs = self._complete_jobs()
-        self._is_contended = self._contention.is_contended(now)
+        self._contention.update_state(now)
         idle_workers = self._list_idle_workers()
         for job in due_jobs:
             self._repeat_job(job, idle_workers)
@@ -118,12 +115,8 @@ class Scheduler:
         self._has_pending_work = any(work.required_worker is None for work in works)
         if not works:
             self._virtual_clocks.clear()
-        release_time = self._release_time + _CONTENDED_RELEASE_SECONDS
-        if self._releases and (
-            not (self._is_contended and works) or self._has_passed(release_time)
-        ):
-            self._effects += self._releases
-            self._releases, self._release_time = [], now
+        if self._has_passed(self._contention.get_release_time(is_idle=not works)):
+            self._effects += self._contention.take_releases()
         return self._effects
 
     def get_queue_age_seconds(self, now: float) -> float:
@@ -211,9 +204,9 @@ class Scheduler:
         self._charge_researchers(job, end_time - start_time - job.get_duration())
         if isinstance(job.outcome, tasks.Computed):
             end_time = max(end_time, job.first_finished.base_time + job.outcome.wall_seconds)
-            if job.padded_seconds <= _CONTENDED_JOB_SECONDS:
-                replica = job.first_finished.worker.replica
-                self._contention.record_scan(replica, job.outcome, job.padded_seconds, self._now)
+            replica, wait_seconds = job.first_finished.worker.replica, job.outcome.core_wait_seconds
+            if job.padded_seconds:
+                self._contention.record_job(replica, wait_seconds, job.padded_seconds, self._now)
             delay_seconds = min(end_time - start_time - job.padded_seconds, self._hedge_seconds)
             seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
             self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
@@ -239,7 +232,11 @@ class Scheduler:
         for work, outcome in zip(works, outcomes, strict=False):
             if not work.has_ended:
                 work.has_ended = True
-                (self._releases if work.slot else self._effects).append(Release(work, outcome))
+                release = Release(work, outcome)
+                if work.slot:
+                    self._contention.collect_release(release, work.slot.seconds, self._now)
+                else:
+                    self._effects.append(release)
 
     def _list_idle_workers(self) -> list[WorkerId]:
         for worker, attempt in list(self._busy_workers.items()):
@@ -292,15 +289,11 @@ class Scheduler:
             self._virtual_clocks[work.researcher] = max(work.arrival_time, clock) + seconds
 
     def _get_max_job_count(self) -> float:
-        """Return how many jobs may be incomplete. Long jobs and other tasks come on top."""
-        if not self._is_contended:
+        if not self._contention.is_contended:
             return math.inf
-        durations = [job.get_duration() for job in self._jobs]
-        other_count = sum(not 0 < seconds <= _CONTENDED_JOB_SECONDS for seconds in durations)
-        other_count += sum(not batch.slot for batch in self._queue)
-        durations += [batch.slot.seconds for batch in self._queue if batch.slot]
-        backlog_seconds = sum(item for item in durations if item <= _CONTENDED_JOB_SECONDS)
-        return other_count + 1 + backlog_seconds // _CONTENDED_BACKLOG_SECONDS
+        queued = [batch.slot.seconds if batch.slot else 0.0 for batch in self._queue]
+        running = [job.get_duration() for job in self._jobs]
+        return compute_max_job_count(running, queued, self.get_queue_age_seconds(self._now))
 
     def _start_next_job(self, idle_workers: list[WorkerId]) -> bool:
         """Start or refuse the first batch that need not wait. Return False if there is none."""
@@ -319,7 +312,7 @@ class Scheduler:
         if not batch.part_count:
             batch.part_count = 1
             if batch.slot:
-                self._form_batch(batch, batch.slot, 1 if self._is_contended else len(workers))
+                self._form_batch(batch, batch.slot, len(workers))
         if batch.is_needed():
             job = Job(batch, [*batch.works], _build_task(batch))
             self._jobs.append(job)
@@ -358,7 +351,9 @@ class Scheduler:
             message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
             self._release_works(batch.works, [DeadlineError(message)])
             return
-        max_seconds = _CONTENDED_JOB_SECONDS if self._is_contended else _MAX_JOB_SECONDS
+        max_seconds = _MAX_JOB_SECONDS
+        if self._contention.is_contended:
+            max_seconds, idle_count = MAX_CONTENDED_JOB_SECONDS, 1
         if batch.accepts_runs and slot.is_measured:
             max_run_count = min(slot.max_run_count, math.ceil(len(self._queue) / idle_count))
             for other in [item for item in self._queue if item.slot is slot]:

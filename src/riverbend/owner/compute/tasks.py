@@ -72,6 +72,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     # The times of the scan alone. The time of the rest does not depend on the data.
     cpu_seconds: _Seconds
     wall_seconds: _Seconds
+    # How long the worker has waited for a core since its previous task.
+    core_wait_seconds: _Seconds = 0.0
 
 
 class ComputePartials(Call[Computed], frozen=True):

@@ -34,6 +34,7 @@ from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.system.configuration import NodeConfig
+from riverbend.system.cores import read_core_wait_seconds
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
 from riverbend.system.timers import Timer
 from riverbend.transport.approvals import verify_integration
@@ -115,6 +116,7 @@ class _Worker:
         # By dataset, for the snapshot that was used last.
         self._plans: dict[str, PlanCache] = {}
         self._idle_timer = Timer(release_scratch_memory)
+        self._core_wait_seconds = 0.0
         node.on_message = self._handle_message
 
     def _handle_message(self, node: Connection, call_id: int, body: bytes) -> None:
@@ -130,6 +132,7 @@ class _Worker:
             # An exception's text may quote a value, so only its type is logged.
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
+        self._core_wait_seconds = read_core_wait_seconds()
         self._idle_timer.cancel()
         self._idle_timer.schedule_after(_IDLE_SECONDS)
 
@@ -160,19 +163,24 @@ class _Worker:
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
+        times = (
+            cpu_seconds,
+            wall_seconds,
+            max(read_core_wait_seconds() - self._core_wait_seconds, 0),
+        )
         if not exact_values:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)
-            return tasks.Computed([], b"", cpu_seconds, wall_seconds)
+            return tasks.Computed([], b"", *times)
         if task.part_count > 1:
             exact_part = np.concatenate(exact_values).tobytes()
-            return tasks.Computed([], exact_part, cpu_seconds, wall_seconds)
+            return tasks.Computed([], exact_part, *times)
         secrets = task.noise_secret, plans.snapshot.row_digest
         candidates = [
             self._create_candidate(release, run, values, *secrets)
             for run, values in zip(runs, exact_values, strict=True)
         ]
-        return tasks.Computed(candidates, b"", cpu_seconds, wall_seconds)
+        return tasks.Computed(candidates, b"", *times)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""

@@ -180,13 +180,13 @@ class Governance:
             (self._ledger.append_entry(entry), draft.epsilon, draft.max_runs, request_id, dataset),
         )
 
-    def list_recent_integrations(self, after_position: int, limit: int) -> list[tuple[str, str]]:
+    def list_recent_integrations(self, limit: int) -> list[tuple[str, str]]:
         """Return the newest (request id, dataset) pairs that can still run."""
         return self._store.execute(
             "SELECT id, dataset FROM requests INDEXED BY requests_by_integration"
-            " WHERE integration_position > ? AND NOT block_position AND debit_count < max_runs"
+            " WHERE integration_position > 0 AND NOT block_position AND debit_count < max_runs"
             " ORDER BY integration_position DESC LIMIT ?",
-            (after_position, limit),
+            (limit,),
         ).fetchall()
 
     def read_decisions(self, request_id: str, dataset: str) -> RecordedDecisions:

@@ -1,11 +1,9 @@
 """Evaluates expressions over lists of values with DuckDB, which defines the rarer functions."""
 
-import contextlib
-import contextvars
 import functools
 import json
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.model.expressions import TEXT, Column, Expression, Value, walk_expression
@@ -70,7 +68,7 @@ def evaluate_expression(
         return evaluate_constants([expression], parameters) * row_count
     inputs = ", ".join(_render_values(column, columns[column.name]) for column in read_columns)
     result = render_representation(render_expression(expression, parameters), expression.type)
-    return [row[0] for row in _query_executor.get()(f"SELECT {result} FROM (SELECT {inputs})")]
+    return [row[0] for row in execute_query(f"SELECT {result} FROM (SELECT {inputs})")]
 
 
 def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters) -> list[Value]:
@@ -79,7 +77,7 @@ def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters
         render_representation(render_expression(expression, parameters), expression.type)
         for expression in expressions
     )
-    return list(_query_executor.get()(f"SELECT {', '.join(results)}")[0])
+    return list(execute_query(f"SELECT {', '.join(results)}")[0])
 
 
 def _render_values(column: Column, values: Sequence[Value]) -> str:
@@ -105,18 +103,3 @@ def execute_query(sql: str) -> Rows:
         except UnicodeDecodeError:
             # DuckDB's error message quoted one byte of a multi-byte character.
             raise InvalidRequestError("an argument has an unexpected character") from None
-
-
-_query_executor: contextvars.ContextVar[Callable[[str], Rows]] = contextvars.ContextVar(
-    "query_executor", default=execute_query
-)
-
-
-@contextlib.contextmanager
-def delegate_queries(executor: Callable[[str], Rows]) -> Iterator[None]:
-    """Call executor in place of execute_query in the block, so that DuckDB need not be loaded."""
-    token = _query_executor.set(executor)
-    try:
-        yield
-    finally:
-        _query_executor.reset(token)
