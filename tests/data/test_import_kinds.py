@@ -1,6 +1,7 @@
 """Each kind of export that can be misread gives the right values, or names its cause and remedy."""
 
 import datetime
+import uuid
 from decimal import Decimal
 
 import pyarrow as pa
@@ -69,6 +70,11 @@ READABLE_EXPORTS = {
         TEXT,
         create_table([12345678901.0, 470.0, float("nan")]),
         "12345678901 470 None",
+    ),
+    "UUID code": (
+        TEXT,
+        create_table([uuid.UUID(UUID).bytes, None], pa.uuid()),
+        f"{UUID.lower()} None",
     ),
     "float codes": (TEXT, create_csv("470.0", "99213.0", "G0439"), "470 99213 G0439"),
     "declared float code": ('"text", values = ["1", "2"]', create_csv("1.0", "2"), "1 2"),

@@ -84,7 +84,7 @@ class CsvSource:
             remainder, terminator = np.zeros(0, np.uint8), self._parser.terminator
             is_last = False
             while not is_last:
-                block = np.empty(BLOCK_BYTES + 1 + len(terminator), np.uint8)
+                block = _allocate_bytes(BLOCK_BYTES + 1 + len(terminator))
                 size = len(remainder)
                 block[:size] = remainder
                 size += stream.readinto(block[size:BLOCK_BYTES].data)
@@ -103,7 +103,8 @@ class CsvSource:
         """If a literal quote defeats the count of quotes, the parser reports an unclosed one."""
         tail = block[-_LAST_LINE_SEARCH_BYTES:].tobytes()
         end = len(block) - len(tail) + tail.rfind(b"\n") + 1
-        if b"\n" in tail and np.count_nonzero(block[:end] == ord('"')) % 2 == 0:
+        is_quote = np.equal(block[:end], ord('"'), out=_allocate_bytes(end).view(bool))
+        if b"\n" in tail and np.count_nonzero(is_quote) % 2 == 0:
             return end
         records = self._records_pattern.match(block.data)
         return records.end() if records else 0
@@ -115,6 +116,11 @@ class CsvSource:
             is_utf8 = codecs.lookup(self._encoding).name == "utf-8"
             content = stream if is_utf8 else _transcode_stream(stream, self._encoding)
             yield file, io.BufferedReader(content)
+
+
+def _allocate_bytes(count: int) -> Array:
+    """Arrow's pool reuses large buffers, so the one reading thread takes few page faults."""
+    return np.frombuffer(pa.allocate_buffer(count), np.uint8)
 
 
 def _refuse_record(cause: str) -> NoReturn:

@@ -75,8 +75,10 @@ class DateParser:
 
     def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
         """Refuse UTC timestamps that all have one time of day, or two with daylight saving time."""
-        is_utc = match_texts(texts, _UTC_PATTERN)
-        if not is_utc.true_count or _list_time_kinds(texts):
+        if (
+            _list_time_kinds(texts[:100])
+            or not (is_utc := match_texts(texts, _UTC_PATTERN)).true_count
+        ):
             return texts
         is_shifted = pc.and_(is_utc, pc.not_equal(_parse_utc_minutes(texts), 0)).fill_null(False)
         if not is_shifted.true_count or self._evidence.find_reading(

@@ -1,15 +1,17 @@
 """Reads a Parquet file in chunks that can be decoded in parallel."""
 
+import binascii
 import functools
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from riverbend.importing.sources import SourceBatch, SourceChunk, match_columns
-from riverbend.storage.arrow_columns import join_chunks
+from riverbend.storage.arrow_columns import get_text_buffers, join_chunks, trim_texts
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
@@ -106,7 +108,7 @@ def _simplify_array(array: pa.Array) -> pa.Array:
     if pa.types.is_dictionary(array.type):
         return pa.DictionaryArray.from_arrays(array.indices, _simplify_array(array.dictionary))
     if array.type == pa.uuid():
-        return pa.array([value and str(value) for value in array.to_pylist()], pa.string())
+        return _format_uuids(array.storage)
     if array.type in (pa.large_string(), pa.string_view(), pa.null()):
         return array.cast(pa.string())
     if pa.types.is_fixed_size_binary(array.type) or array.type in (
@@ -117,3 +119,10 @@ def _simplify_array(array: pa.Array) -> pa.Array:
     if pa.types.is_decimal(array.type) and array.type.bit_width < 128:
         return array.cast(pa.decimal128(array.type.precision, array.type.scale))
     return array
+
+
+def _format_uuids(uuids: pa.Array) -> pa.Array:
+    _, content = get_text_buffers(uuids.fill_null(bytes(16)).cast(pa.binary()))
+    digits = np.frombuffer(binascii.hexlify(content.data), np.uint8).reshape(-1, 32)
+    texts = trim_texts(np.insert(digits, [8, 12, 16, 20], ord("-"), axis=1))
+    return pc.if_else(uuids.is_valid(), texts, None)
