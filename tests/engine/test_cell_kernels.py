@@ -81,9 +81,6 @@ def draw_input(generator, length, size):
     high = low + int(generator.choice([0, 11, 200, 2000, 2900]))
     table_width = min(item for item in UNSIGNED_TYPES if size <= 2**item)
     table = draw_values(generator, high - low + 1, table_width, size)
-    if generator.random() < 0.5:
-        # A table of few steps takes another kernel.
-        table.sort()
     expected = table[codes.clip(low, high) - low].astype(np.uint64)
     return (source, base, low, high, from_numpy(table), 0, 0, size), expected
 
@@ -126,35 +123,8 @@ def test_cell_totals(plane_count, key_sizes):
                 totals, expected = np.ones((2, len(addends), cell_count), np.uint64)
                 for row, codes in zip(expected, addends, strict=True):
                     np.add.at(row, cells[selected], codes[selected])
-                kernels.accumulate_cells(
-                    totals, argument, plane_count, 0, len(key_sizes), *arguments
-                )
+                kernels.accumulate_cells(totals, argument, plane_count, len(key_sizes), *arguments)
                 np.testing.assert_array_equal(totals, expected)
-
-
-@pytest.mark.parametrize("condition_count", [1, 2, 3])
-@pytest.mark.parametrize(
-    ("plane_count", "key_size"), [(0, 0), (2, 0), (5, 0), (0, 3), (1, 12), (0, 64)]
-)
-def test_each_condition_is_counted_by_cell(condition_count, plane_count, key_size):
-    for generator, length, mask, _ in list_cases(66_000):
-        bit_count = condition_count + plane_count
-        bits = draw_values(generator, length, 64, 2**bit_count)
-        arguments = [from_numpy(bits >> bit & 1 == 1) for bit in range(bit_count)]
-        cells, cell_count = bits >> condition_count, max(key_size, 1) << plane_count
-        if key_size:
-            key_arguments, codes = draw_input(generator, length, key_size)
-            arguments += key_arguments
-            cells += codes << plane_count
-        totals = np.zeros((cell_count, 2**condition_count), np.uint64)
-        counts = bit_count, condition_count, int(key_size > 0)
-        kernels.accumulate_cells(totals, from_numpy(mask), *counts, *arguments)
-        for condition in (0, 1, 2, 4)[: 1 + condition_count]:
-            selected = cells[mask & (bits & condition == condition)].astype(np.int64)
-            np.testing.assert_array_equal(
-                totals[:, np.arange(2**condition_count) & condition == condition].sum(axis=1),
-                np.bincount(selected, minlength=cell_count),
-            )
 
 
 @pytest.mark.parametrize("cell_count", [2, 500])
@@ -164,7 +134,7 @@ def test_partial_sums_of_the_largest_values_do_not_overflow(cell_count, bit_coun
     key = kernels.fill_vector(length, 16, 1), 0, 0, cell_count - 1, 0, 0, 0, cell_count
     values = kernels.fill_vector(length, 32, value), 0, 0, value, 0, 0, 0, value + 1
     totals = np.zeros((2, cell_count), np.uint64)
-    kernels.accumulate_cells(totals, 0, 0, 0, 1, *key, *values)
+    kernels.accumulate_cells(totals, 0, 0, 1, *key, *values)
     assert totals[:, 1].tolist() == totals.sum(axis=1).tolist() == [length, length * value]
 
 
@@ -181,7 +151,7 @@ def test_squares_are_centered_divided_and_added(cell_count, span):
         key = from_numpy(cells), 0, 0, 255, 0, 0, 0, cell_count
         value = from_numpy(codes), 0, 9, 9 + span, 0, span, divisor, span**2 // divisor + 1
         totals, expected = np.zeros((2, cell_count), np.uint64), np.zeros(cell_count, np.int64)
-        kernels.accumulate_cells(totals, from_numpy(mask), 0, 0, 1, *key, *value)
+        kernels.accumulate_cells(totals, from_numpy(mask), 0, 1, *key, *value)
         differences = 2 * (codes.astype(np.int64).clip(9, 9 + span) - 9) - span
         np.add.at(expected, cells[mask], differences[mask] ** 2 // divisor)
         np.testing.assert_array_equal(totals[1], expected)
@@ -202,7 +172,7 @@ def test_cells_stay_inside_the_totals_whatever_the_arguments():
             for row_count in (1, 2):
                 totals = np.zeros((row_count, sizes[0]), np.uint64)
                 kernels.accumulate_cells(
-                    totals, from_numpy(mask), 0, 0, 1, *arguments[: 8 * row_count]
+                    totals, from_numpy(mask), 0, 1, *arguments[: 8 * row_count]
                 )
                 assert (
                     totals[0].sum() >= mask.sum() if row_count > 1 else totals.sum() == mask.sum()

@@ -122,7 +122,7 @@ def test_functions_of_planes(plane_count):
         for argument, selected in ((from_numpy(mask), mask), (0, mask | True)):
             assert_equal(kernels.merge_planes(argument, *planes), codes[selected])
             totals = np.ones(2**plane_count, np.uint64)
-            kernels.accumulate_cells(totals, argument, plane_count, 0, 0, *planes)
+            kernels.accumulate_cells(totals, argument, plane_count, 0, *planes)
             expected = np.bincount(codes[selected], minlength=len(totals)) + 1
             np.testing.assert_array_equal(totals, expected)
             if plane_count == 3:
@@ -362,15 +362,14 @@ def test_invalid_arguments_are_refused():
         (kernels.compute_doubles, 71, 64, create_program([("load", (0,))]), values),
         (kernels.compute_doubles, 70, 64, create_program([("abs", (0,))]), values),
         (kernels.select_instruction_set, "unknown"),
-        (kernels.accumulate_cells, totals[:1], 0, 1, 0, 0, bits),
-        (kernels.accumulate_cells, totals[:1], 0, 0, 0, 0),
-        (kernels.accumulate_cells, totals[:2], 0, 1, 0, 1, bits),
-        (kernels.accumulate_cells, totals[:2], 0, 1, 2, 0, bits),
-        (kernels.accumulate_cells, totals[:2], values, 1, 0, 0, bits),
-        (kernels.accumulate_cells, totals[:2], kernels.fill_vector(9, 1, 0), 1, 0, 0, bits),
-        (kernels.accumulate_cells, totals, 0, 2, 0, 0, bits, kernels.fill_vector(9, 1, 0)),
-        (kernels.accumulate_cells, totals[:2], 0, 0, 0, 1, values, 0, 0, 1, bits, 0, 0, 2),
-        (kernels.accumulate_cells, totals[:0], 0, 0, 0, 1, values, 0, 0, 1, 0, 0, 0, 0),
+        (kernels.accumulate_cells, totals[:1], 0, 1, 0, bits),
+        (kernels.accumulate_cells, totals[:1], 0, 0, 0),
+        (kernels.accumulate_cells, totals[:2], 0, 1, 1, bits),
+        (kernels.accumulate_cells, totals[:2], values, 1, 0, bits),
+        (kernels.accumulate_cells, totals[:2], kernels.fill_vector(9, 1, 0), 1, 0, bits),
+        (kernels.accumulate_cells, totals, 0, 2, 0, bits, kernels.fill_vector(9, 1, 0)),
+        (kernels.accumulate_cells, totals[:2], 0, 0, 1, values, 0, 0, 1, bits, 0, 0, 2),
+        (kernels.accumulate_cells, totals[:0], 0, 0, 1, values, 0, 0, 1, 0, 0, 0, 0),
     ]
     for function, *arguments in calls:
         with pytest.raises(ValueError, match=r"requires|wrong type|too large|does not support"):
@@ -380,7 +379,7 @@ def test_invalid_arguments_are_refused():
 # v: any vector, b: a bitmap, a digit: a vector with elements of that many bytes, w: a width,
 # n: any integer, t: totals, z: 0 or 1.
 SIGNATURES = {
-    "accumulate_cells": "tbzzzvnnnvzzn",
+    "accumulate_cells": "tbzzvnnnvzzn",
     "blend_values": "wbvv",
     "bound_runs": "b42n",
     "broadcast_runs": "vb",

@@ -139,10 +139,8 @@ def sum_values(values: Vector, /) -> int: ...
 def accumulate_cells(totals: NDArray[Any], /, *arguments: Vector | int) -> None:
     """Add the count, and then the sum of each value, of the rows in a mask to totals by cell.
 
-    The arguments are a mask or 0, plane_count, condition_count, key_count, up to 8 planes, up to 4
-    keys and up to 4 values. A cell's lowest bits are the planes, and its next digits the keys. The
-    first condition_count planes, up to 3, are conditions: a count is then exact modulo 2**64 only
-    when summed over both values of all conditions, or of all but one.
+    The arguments are a mask or 0, plane_count, key_count, up to 8 planes, up to 4 keys and up to 4
+    values. A cell's lowest bits are the planes, and its next digits the keys.
 
     A key or a value is eight arguments: codes, base, low, high, table, center, divisor and size. It
     is x = table[min(max(codes + base, low), high) - low], where a table of 0 is the identity. If

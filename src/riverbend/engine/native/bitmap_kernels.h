@@ -473,9 +473,6 @@ const Kernels KERNELS = {
     .bound_patients = bound_patients,
     .match_planes = match_planes,
     .merge_planes = merge_planes,
-#ifdef AVX2_ONLY
-    .translate_steps = translate_steps,
-#endif
     .square_differences = square_differences,
     .extract_planes = extract_planes,
     .find_chunk_end = find_chunk_end,

@@ -148,26 +148,6 @@ KERNEL void bound_run_pairs(u64 *output, const u64 *mask, EqualRuns runs, u32 li
 }
 #endif
 
-/* Bounds runs that are longer than one field and at most as long as two. */
-KERNEL void bound_split_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
-    u64 excesses[2][MAX_EQUAL_RUN_COUNT], bits[2];
-    const unsigned __int128 window = ((unsigned __int128)1 << limit) - 1;
-    size_t lengths[2] = {MAX_FIELD_LENGTH, runs.length - MAX_FIELD_LENGTH}, max_count = 0;
-    for (size_t run = 0, begin = runs.begin; run < runs.run_count; run++, begin += runs.length) {
-        for (int part = 0; part < 2; part++) {
-            memcpy(&bits[part], (const u8 *)mask + begin / 8 + part * MAX_FIELD_LENGTH / 8, 8);
-            bits[part] = keep_low_bits(bits[part] >> begin % 8, lengths[part]);
-        }
-        size_t count = POPCOUNT(bits[0]) + POPCOUNT(bits[1]), start = runs.seeds[run] * count >> 16;
-        unsigned __int128 excess = ~(window << start | window >> (count - start));
-        excesses[0][run] = excess, excesses[1][run] = excess >> POPCOUNT(bits[0]) % 64;
-        max_count = MAX(max_count, count);
-    }
-    for (int part = 0; part < 2 && max_count > limit; part++)
-        CLEAR_EXCESSES(runs.begin + part * MAX_FIELD_LENGTH, runs.length, runs.run_count,
-                       lengths[part], excesses[part][index]);
-}
-
 /* runs.length exceeds limit. */
 KERNEL void bound_equal_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
 #ifdef AVX2
@@ -183,8 +163,6 @@ KERNEL void bound_equal_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 l
         const u64 window = set_low_bits(limit);
         CLEAR_EXCESSES(runs.begin, runs.length, runs.run_count, runs.length,
                        find_excess(window, POPCOUNT(bits), runs.seeds[index]));
-    } else if (runs.length <= 2 * MAX_FIELD_LENGTH) {
-        bound_split_runs(output, mask, runs, limit);
     } else {
         for (size_t run = 0, begin = runs.begin; run < runs.run_count; run++, begin += runs.length)
             bound_run(output, mask, begin, begin + runs.length, runs.seeds[run], limit);

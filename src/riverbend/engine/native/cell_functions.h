@@ -3,10 +3,8 @@
 
 #define MAX_KEY_COUNT 4
 #define MAX_VALUE_COUNT 4
-#define MAX_CONDITION_COUNT 3
 #define INPUT_ARGUMENT_COUNT 8
 #define MAX_REPLICATED_CELL_COUNT 1024
-#define MAX_PREFETCHED_LENGTH (16 * PLANE_LENGTH)
 
 typedef struct {
     u64 *totals;
@@ -14,44 +12,18 @@ typedef struct {
     /* row_count is an estimate of the rows in mask. */
     size_t length, row_count, cell_count;
     int plane_count, key_count, value_count;
-    /* So many of the lowest planes are conditions that count_by_planes counts one at a time. */
-    int condition_count;
     /* The keys, and then the values. */
     Input inputs[MAX_KEY_COUNT + MAX_VALUE_COUNT];
-    /* The counts of count_supersets: of all rows, and then of each condition's. */
+    /* The counts of count_supersets. */
     _Alignas(64) u64 superset_counts[MAX_PLANE_CELL_COUNT][8];
     /* Four replicas of the counts, and of the sums of each value. */
     u64 replicas[1 + MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
-    Prefetches prefetches;
     /* Each points to one of the chunks. read_input alternates between the two of `codes`. */
     Chunk *cells, *codes[2], *spare;
     Chunk chunks[4];
 } Accumulator;
 
 static int get_bit_count(u64 number) { return number ? 64 - __builtin_clzll(number) : 0; }
-
-static void add_prefetch(Prefetches *prefetches, const void *data, int bit_width, size_t first,
-                         size_t length) {
-    prefetches->ranges[prefetches->count].address = (uintptr_t)data + first * bit_width / 8;
-    prefetches->ranges[prefetches->count++].line_count = length * bit_width / 512;
-}
-
-/* Lists the inputs of as many rows as `rows` has, from `first` on. It leaves out an input of which
- * the selected rows would skip many cache lines. */
-static void plan_prefetches(Accumulator *state, Selection rows, size_t first) {
-    size_t length = MIN(rows.end - rows.first, state->length - MIN(first, state->length));
-    Prefetches *prefetches = &state->prefetches;
-    prefetches->count = 0;
-    if (length > MAX_PREFETCHED_LENGTH) return;
-    if (state->mask) add_prefetch(prefetches, state->mask, 1, first, length);
-    for (int bit = 0; bit < state->plane_count; bit++)
-        add_prefetch(prefetches, state->planes[bit], 1, first, length);
-    for (int index = 0; index < state->key_count + state->value_count; index++) {
-        Argument source = state->inputs[index].source;
-        if (rows.row_count * 512 >= 3 * length * source.bit_width)
-            add_prefetch(prefetches, source.data, source.bit_width, first, length);
-    }
-}
 
 static void swap_chunks(Chunk **a, Chunk **b) {
     Chunk *first = *a;
@@ -93,11 +65,6 @@ static void compute_cells(Accumulator *state, Selection rows, int has_planes, in
     swap_chunks(&state->cells, &state->spare);
 }
 
-/* Returns the entries of superset_counts for all rows, or for one condition. */
-static size_t get_superset_stride(const Accumulator *state) {
-    return ((state->cell_count >> state->condition_count) + 7) / 8 * 8;
-}
-
 /* Counts the first row_count rows of mask, or of all if it is NULL, by their cell. Its lowest bits
  * are the plane_count planes at word `first_word`, and its others the bytes of state->cells. */
 static void count_by_planes(Accumulator *state, int plane_count, size_t first_word, const u64 *mask,
@@ -118,34 +85,18 @@ static void count_by_planes(Accumulator *state, int plane_count, size_t first_wo
         if (row_count % 64) rows[row_count / 64] &= ~(~0ull << row_count % 64);
         mask = rows;
     }
-    int condition_count = state->condition_count;
-    size_t cell_count = state->cell_count >> condition_count, stride = get_superset_stride(state);
-    kernels->count_supersets(state->superset_counts, cell_count, planes + condition_count, mask,
-                             &state->prefetches);
-    for (int index = 0; index < condition_count; index++) {
-        static const Prefetches nothing;
-        _Alignas(64) Plane matches;
-        kernels->combine_bits(matches, mask, planes[index], PLANE_LENGTH, 0b1000);
-        kernels->count_supersets(state->superset_counts + (1 + index) * stride, cell_count,
-                                 planes + condition_count, matches, &nothing);
-    }
+    kernels->count_supersets(state->superset_counts, state->cell_count, planes, mask);
 }
 
 static void clear_superset_counts(Accumulator *state) {
-    memset(state->superset_counts, 0,
-           (1 + state->condition_count) * get_superset_stride(state) * sizeof(u64[8]));
+    memset(state->superset_counts, 0, (state->cell_count + 7) / 8 * 8 * sizeof(u64[8]));
 }
 
-/* Derives each cell's own count by inclusion and exclusion, as if no row met two conditions, and
- * adds it to the totals. */
+/* Derives each cell's own count by inclusion and exclusion, and adds it to the totals. */
 static void add_superset_counts(Accumulator *state) {
     u64 counts[MAX_PLANE_CELL_COUNT] = {0};
-    int condition_count = state->condition_count;
-    for (int index = 0; index <= condition_count; index++)
-        for (size_t cell = 0; cell < state->cell_count >> condition_count; cell++)
-            for (int lane = 0; lane < 8; lane++)
-                counts[cell << condition_count | 1 << index >> 1] +=
-                    state->superset_counts[index * get_superset_stride(state) + cell][lane];
+    for (size_t cell = 0; cell < state->cell_count; cell++)
+        for (int lane = 0; lane < 8; lane++) counts[cell] += state->superset_counts[cell][lane];
     for (size_t bit = 1; bit < state->cell_count; bit *= 2)
         for (size_t cell = bit; cell < state->cell_count; cell = (cell + 1) | bit)
             counts[cell ^ bit] -= counts[cell];
@@ -159,33 +110,10 @@ static void count_in_place(Accumulator *state) {
         size_t size = MIN(state->length - first, PLANE_LENGTH);
         Selection rows = {first, first + size, size};
         if (state->key_count) compute_cells(state, rows, 0, 8);
-        plan_prefetches(state, rows, first + 2 * PLANE_LENGTH);
         count_by_planes(state, state->plane_count, first / 64,
                         state->mask ? state->mask + first / 64 : NULL, size);
     }
     add_superset_counts(state);
-}
-
-/* A lane of sum_by_cell adds up to 32, 64 or 128 of a tile's values. */
-static int get_lane_width(const Input *value) {
-    int bit_count = get_bit_count(value->size - 1);
-    return bit_count <= 11 ? 16 : bit_count <= 26 ? 32 : 64;
-}
-
-static void sum_by_lanes(Accumulator *state, u64 *sums, const Input *value, Selection rows) {
-    int width = state->cell_count == 1 ? get_code_width(value) : get_lane_width(value);
-    u8 *values = read_input(state->codes, value, rows, width);
-    if (state->cell_count == 1) {
-        *sums += get_typed(width)->sum(values, rows.row_count);
-        return;
-    }
-    size_t length = WORD_COUNT(rows.row_count) * 64;
-    void *cells = state->spare;
-    memset(values + rows.row_count * width / 8, 0, (length - rows.row_count) * width / 8);
-    get_typed(width)->convert[get_width_index(8)](cells, state->cells, length);
-    FOR_EACH_TILE()
-        get_typed(width)->sum_by_cell(sums, state->cell_count, get_address(cells, first, width),
-                                      get_address(values, first, width), size);
 }
 
 /* Advances rows to the next chunk that has a selected row, and returns whether there is one. */
@@ -197,14 +125,13 @@ static int select_chunk(Accumulator *state, Selection *rows) {
                                                          &rows->row_count)
                                : rows->first + rows->row_count;
     } while (!rows->row_count);
-    plan_prefetches(state, *rows, rows->end);
     return 1;
 }
 
 #define FOR_EACH_CHUNK(rows)                                                                       \
     for (Selection rows = {.mask = state->mask}; select_chunk(state, &rows);)
 
-/* Makes a vector pass over the selected rows for each of a few cells. */
+/* Makes vector passes over the selected rows, for counts in a few cells or for sums in one. */
 static void accumulate_by_passes(Accumulator *state) {
     size_t cell_count = state->cell_count;
     clear_superset_counts(state);
@@ -215,9 +142,12 @@ static void accumulate_by_passes(Accumulator *state) {
         } else {
             state->totals[0] += rows.row_count;
         }
-        for (int index = 0; index < state->value_count; index++)
-            sum_by_lanes(state, state->totals + (1 + index) * cell_count,
-                         &state->inputs[state->key_count + index], rows);
+        for (int index = 0; index < state->value_count; index++) {
+            const Input *value = &state->inputs[state->key_count + index];
+            int width = get_code_width(value);
+            state->totals[1 + index] +=
+                get_typed(width)->sum(read_input(state->codes, value, rows, width), rows.row_count);
+        }
     }
     add_superset_counts(state);
 }
@@ -266,7 +196,7 @@ static void accumulate_by_rows(Accumulator *state) {
             if (is_narrow)
                 kernels->accumulate_narrow(totals, stride, (u16 *)state->cells, codes,
                                            index == first_index ? 1ull << count_shift : 0,
-                                           rows.row_count, &state->prefetches);
+                                           rows.row_count);
             else
                 kernels->accumulate_wide(totals, stride, state->cells, cell_width, codes,
                                          rows.row_count);
@@ -278,7 +208,6 @@ static void accumulate_by_rows(Accumulator *state) {
 /* Chooses the cheapest method. Costs are in passes of count_supersets over one cell. */
 static void accumulate_rows(Accumulator *state) {
     size_t cell_count = state->cell_count, scalar_cost = kernels->max_pass_count;
-    size_t pass_cost = (1 + state->condition_count) * (cell_count >> state->condition_count);
     size_t key_cost = 0, step_cost = scalar_cost / 4;
     state->cells = &state->chunks[0], state->spare = &state->chunks[1];
     state->codes[0] = &state->chunks[2], state->codes[1] = &state->chunks[3];
@@ -288,20 +217,18 @@ static void accumulate_rows(Accumulator *state) {
         if (index < state->key_count) {
             int is_fast = !input->table.vector || (input->is_translated && input->high < 256);
             key_cost += is_fast ? step_cost : scalar_cost;
-        } else {
-            pass_cost += ((cell_count + 3) / 4 * 3 + 2) * get_lane_width(input) / 2;
         }
     }
     /* Selecting a key or the planes takes a step for each row, whether or not it is selected. */
     size_t selection_cost = state->length * (state->key_count + !!state->plane_count) * step_cost +
-                            state->row_count * (pass_cost + key_cost + step_cost);
-    int is_countable = cell_count > 1 && cell_count <= MAX_PLANE_CELL_COUNT &&
-                       pass_cost <= scalar_cost && !state->value_count;
-    is_countable &= !state->key_count || state->row_count >= state->length / 8;
-    if (is_countable && state->length * (pass_cost + key_cost * 3 / 2) <= selection_cost)
+                            state->row_count * (cell_count + key_cost + step_cost);
+    int is_countable = cell_count > 1 && cell_count <= MIN(MAX_PLANE_CELL_COUNT, scalar_cost) &&
+                       !state->value_count;
+    int is_dense = !state->key_count || state->row_count >= state->length / 8;
+    if (is_countable && is_dense &&
+        state->length * (cell_count + key_cost * 3 / 2) <= selection_cost)
         count_in_place(state);
-    else if (cell_count == 1 || (cell_count <= MAX_PLANE_CELL_COUNT &&
-                                 pass_cost <= MAX(state->value_count, 1) * scalar_cost))
+    else if (is_countable || cell_count == 1)
         accumulate_by_passes(state);
     else
         accumulate_by_rows(state);
@@ -310,17 +237,15 @@ static void accumulate_rows(Accumulator *state) {
 /* Reads the arguments that follow the totals into state. Returns None, or NULL after an error. */
 static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects, Py_ssize_t count) {
     Argument arguments[MAX_ARGUMENT_COUNT], mask;
-    if (parse_arguments(objects, MIN(count, 4), "xnnn", arguments) < 0) return NULL;
+    if (parse_arguments(objects, MIN(count, 3), "xnn", arguments) < 0) return NULL;
     mask = arguments[0];
-    u64 plane_count = arguments[1].number, key_count = arguments[3].number;
-    u64 condition_count = arguments[2].number;
-    REQUIRE(condition_count <= MIN(plane_count, MAX_CONDITION_COUNT));
+    u64 plane_count = arguments[1].number, key_count = arguments[2].number;
     REQUIRE(plane_count <= MAX_PLANE_COUNT && key_count <= MAX_KEY_COUNT);
-    Py_ssize_t input_count = (count - 4 - (Py_ssize_t)plane_count) / INPUT_ARGUMENT_COUNT;
-    REQUIRE(count == 4 + (Py_ssize_t)plane_count + input_count * INPUT_ARGUMENT_COUNT);
+    Py_ssize_t input_count = (count - 3 - (Py_ssize_t)plane_count) / INPUT_ARGUMENT_COUNT;
+    REQUIRE(count == 3 + (Py_ssize_t)plane_count + input_count * INPUT_ARGUMENT_COUNT);
     REQUIRE(input_count >= (Py_ssize_t)key_count && input_count - key_count <= MAX_VALUE_COUNT);
     REQUIRE(plane_count + input_count > 0);
-    objects += 4;
+    objects += 3;
     state->cell_count = 1 << plane_count;
     for (size_t index = 0; index < plane_count + input_count; index++) {
         const char *format = index < plane_count ? "B" : "Vnnnxnnn";
@@ -347,8 +272,6 @@ static PyObject *parse_accumulator(Accumulator *state, PyObject *const *objects,
     REQUIRE(!mask.vector || (mask.bit_width == 1 && mask.length == state->length));
     state->plane_count = plane_count, state->key_count = key_count;
     state->value_count = input_count - key_count;
-    /* One condition costs no less by itself, and sums need each row's own cell. */
-    state->condition_count = condition_count > 1 && !state->value_count ? condition_count : 0;
     state->row_count = mask.vector ? estimate_set_bits(mask.vector) : state->length;
     state->mask = mask.data;
     Py_RETURN_NONE;

@@ -1,44 +1,8 @@
 /* Kernels that count and add up rows by cell. bitmap_kernels.h includes this file. */
 
-#define PREFETCH_PART_COUNT 32
 /* The table of a shuffle that counts the set bits of a nibble. */
 #define NIBBLE_BIT_COUNTS _mm256_setr_epi64x(0x0302020102010100, 0x0403030203020201,              \
                                              0x0302020102010100, 0x0403030203020201)
-
-/* Prefetches the parts from first up to end, out of PREFETCH_PART_COUNT, of each range. */
-KERNEL __attribute__((always_inline)) void prefetch_parts(const Prefetches *prefetches,
-                                                          size_t first, size_t end) {
-    for (int index = 0; index < prefetches->count; index++) {
-        uintptr_t address = prefetches->ranges[index].address;
-        size_t count = prefetches->ranges[index].line_count;
-        for (size_t line = count * first / PREFETCH_PART_COUNT;
-             line < count * end / PREFETCH_PART_COUNT; line++)
-            __builtin_prefetch((const void *)(address + 64 * line), 0, 2);
-    }
-}
-
-#ifdef AVX2_ONLY
-/* Its cost depends on the steps of one page, where that of translate depends on the pages. */
-KERNEL void translate_steps(u8 *restrict output, const StepTable *table, const u8 *indexes,
-                            size_t length) {
-    const __m256i nibble = _mm256_set1_epi8(15), bases = load_lookup_table(table->bases);
-    for (size_t first = 0; first < length; first += 64) {
-        __m256i pages[2], entries[2], results[2];
-        for (int half = 0; half < 2; half++) {
-            __m256i codes = LOAD_256(indexes + first + 32 * half);
-            pages[half] = _mm256_srli_epi16(codes, 4) & nibble, entries[half] = codes & nibble;
-            results[half] = _mm256_shuffle_epi8(bases, pages[half]);
-        }
-        for (int step = 0; step < table->step_count; step++)
-            for (int half = 0; half < 2; half++) {
-#define LOOK_UP_PAGE(array) _mm256_shuffle_epi8(load_lookup_table(table->array[step]), pages[half])
-                __m256i is_past = _mm256_cmpgt_epi8(entries[half], LOOK_UP_PAGE(thresholds));
-                results[half] = _mm256_add_epi8(results[half], is_past & LOOK_UP_PAGE(deltas));
-            }
-        for (int half = 0; half < 2; half++) STORE_256(output + first + 32 * half, results[half]);
-    }
-}
-#endif
 
 /* Writes (2 * code - center)**2, where the difference wraps to a signed number of 32 bits. */
 KERNEL void square_differences(u64 *restrict output, const u32 *codes, size_t length, u32 center) {
@@ -137,13 +101,10 @@ KERNEL __attribute__((always_inline)) void count_subsets(u64 (*totals)[8], const
  * that cell's code. That takes one AND per cell, where an exact match would take two operations.
  * counts has MAX_PLANE_CELL_COUNT cells. The lowest three planes are intersected in registers. */
 KERNEL void count_supersets(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,
-                            const u64 *rows, const Prefetches *prefetches) {
+                            const u64 *rows) {
     _Alignas(64) Plane intersections[MAX_PLANE_CELL_COUNT / 8];
     size_t group_count = (cell_count + 7) / 8;
-    size_t part_count = (PREFETCH_PART_COUNT + group_count - 1) / group_count;
     for (size_t index = 0; index < group_count; index++) {
-        prefetch_parts(prefetches, index * part_count,
-                       MIN((index + 1) * part_count, PREFETCH_PART_COUNT));
         const u64 *mask = rows;
         if (index) {
             size_t rest = index & (index - 1);
@@ -170,21 +131,12 @@ KERNEL void count_supersets(u64 (*counts)[8], size_t cell_count, const u64 *cons
 /* Adds addend, and each value unless values is NULL, to its cell. Consecutive rows often share a
  * cell, so they add to four tables that lie stride apart. */
 KERNEL void accumulate_narrow(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
-                              u64 addend, size_t length, const Prefetches *prefetches) {
+                              u64 addend, size_t length) {
     u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
     size_t index = 0;
-#define ADD_ROWS(value)                                                                            \
-    for (size_t part = 0; part < PREFETCH_PART_COUNT; part++) {                                    \
-        prefetch_parts(prefetches, part, part + 1);                                                \
-        size_t end = length * (part + 1) / PREFETCH_PART_COUNT;                                    \
-        for (; index + 8 <= end; index += 8)                                                       \
-            for (int row = 0; row < 8; row++) tables[row % 4][cells[index + row]] += value;        \
-    }
-    if (values) {
-        ADD_ROWS(values[index + row] + addend)
-    } else {
-        ADD_ROWS(addend)
-    }
+    for (; index + 8 <= length; index += 8)
+        for (int row = 0; row < 8; row++)
+            tables[row % 4][cells[index + row]] += (values ? values[index + row] : 0) + addend;
     for (; index < length; index++) totals[cells[index]] += (values ? values[index] : 0) + addend;
 }
 

@@ -3,13 +3,12 @@
 
 KERNEL void broadcast_32(void *output, const void *input, const u64 *starts, size_t length);
 
-/* Clears the bit of each element in the words from first up to end whose key's stamp is already the
- * number of its run. Runs are numbered from first_run, and it returns the next number. */
-KERNEL u32 TYPED(clear_repeats)(u64 *output, const T *keys, const u64 *starts, size_t first,
-                                size_t end, u32 *stamps, u32 last, u32 first_run) {
-    u32 run = first_run, numbers[80];
+/* A key's stamp is the number of the latest run in which it occurred, counted from 1. */
+KERNEL void TYPED(mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
+                                 u32 *stamps, u32 last) {
+    u32 run = 0, numbers[80];
     for (int index = 0; index < 80; index++) numbers[index] = index;
-    for (size_t word = first; word < end; word++) {
+    for (size_t word = 0; word < WORD_COUNT(length); word++) {
         u64 later_starts = starts[word] | 1;
         u32 clamped[64], runs[64], previous[64];
         u8 flags[64];
@@ -17,7 +16,7 @@ KERNEL u32 TYPED(clear_repeats)(u64 *output, const T *keys, const u64 *starts, s
         broadcast_32(runs, numbers, &later_starts, 64);
         for (int index = 0; index < 64; index++) {
             runs[index] += run;
-            clamped[index] = MIN(keys[word * 64 + index], last);
+            clamped[index] = MIN(((const T *)keys)[word * 64 + index], last);
         }
 #pragma GCC unroll 16
         for (int index = 0; index < 64; index++) {
@@ -27,44 +26,8 @@ KERNEL u32 TYPED(clear_repeats)(u64 *output, const T *keys, const u64 *starts, s
         }
         run += POPCOUNT(later_starts) - 1;
         for (int index = 0; index < 64; index++) flags[index] = -(previous[index] != runs[index]);
-        output[word] &= pack_flags(flags);
+        output[word] = pack_flags(flags);
     }
-    return run + 1;
-}
-
-/* Marks the keys that equal no earlier one of their run. No run is longer than
- * MAX_SHORT_RUN_LENGTH. */
-KERNEL void TYPED(mark_short_runs)(u64 *output, const T *keys, const u64 *starts, size_t length) {
-    TYPED(Window) window;
-    TYPED(initialize_window)(&window);
-    for (size_t first = 0; first < length; first += WINDOW_TILE_LENGTH) {
-        size_t size = WORD_COUNT(MIN(length - first, WINDOW_TILE_LENGTH)) * 64;
-        T counts[WINDOW_TILE_LENGTH];
-        TYPED(read_window)(&window, keys, starts, first, length);
-        for (size_t index = 0; index < size; index += REGISTER_LENGTH)
-            *(TYPED(SignedLanes) *)(counts + index) =
-                TYPED(count_neighbors)(&window, index, EARLIER_AND_EQUAL);
-        TYPED(match)(output + first / 64, counts, NULL, NULL, size, 0, 0);
-    }
-}
-
-/* Comparing neighbors is faster than stamps if the mean run has at most MAX_COMPARED_BYTES. */
-KERNEL void TYPED(mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
-                                 size_t run_count, u32 *stamps, u32 last) {
-    if (length * sizeof(T) > run_count * MAX_COMPARED_BYTES) {
-        memset(output, 255, WORD_COUNT(length) * 8);
-        TYPED(clear_repeats)(output, keys, starts, 0, WORD_COUNT(length), stamps, last, 1);
-        return;
-    }
-    u64 *short_starts = memcpy(stamps + (last | 1) + 1, starts, WORD_COUNT(length) * 8);
-    for (size_t first, end = 0; find_long_run(starts, length, &first, &end);)
-        for (size_t index = first; index < end; index = (index | 63) + 1)
-            short_starts[index / 64] |= ~0ull >> (64 - MIN(end - index, 64)) << index % 64;
-    TYPED(mark_short_runs)(output, keys, short_starts, length);
-    u32 run = 1;
-    for (size_t first, end = 0; find_long_run(starts, length, &first, &end);)
-        run = TYPED(clear_repeats)(output, keys, starts, first / 64, WORD_COUNT(end), stamps, last,
-                                   run);
 }
 
 /* A key's stamp is the number of its latest group, counted from 1. It belongs to an earlier run if

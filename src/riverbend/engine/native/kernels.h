@@ -35,22 +35,6 @@ typedef u64 Plane[PLANE_WORD_COUNT];
 
 /* A result is stored, is stored inverted, or is added to the output modulo 2. */
 enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
-/* A table of up to 256 bytes, in pages of 16. An entry is its page's base, plus the delta of each
- * of the page's steps whose threshold is below the entry's index in the page. */
-typedef struct {
-    int step_count;
-    u8 bases[16], thresholds[15][16], deltas[15][16];
-} StepTable;
-
-/* Arrays that are read next. A kernel that does not wait for memory prefetches them meanwhile. */
-typedef struct {
-    int count;
-    struct {
-        uintptr_t address;
-        size_t line_count;
-    } ranges[2 * MAX_PLANE_COUNT + 1];
-} Prefetches;
-
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 /* In the order of DOUBLE_OPCODES in vectors.py. */
 enum double_opcode {
@@ -115,10 +99,9 @@ typedef struct {
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
                    const u32 *lows, const u32 *highs, size_t length);
     int (*is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed);
-    /* stamps has last + 1 elements, all zero, then one more and room for a copy of starts. */
+    /* In both, stamps has last + 1 elements, all zero. */
     void (*mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
-                          size_t run_count, u32 *stamps, u32 last);
-    /* stamps has last + 1 elements, all zero. */
+                          u32 *stamps, u32 last);
     void (*number_groups)(u32 *output, u64 *first_rows, const void *keys, const u64 *starts,
                           size_t length, u32 *stamps, u32 last);
     /* length is at most TILE_LENGTH. */
@@ -126,9 +109,6 @@ typedef struct {
                             size_t length, int operation);
     /* scratch has as many elements as keys. */
     void (*sort)(u32 *output, u32 *scratch, const void *keys, const u64 *starts, size_t length);
-    /* No lane's sum over length / (512 / width) values may exceed the width. */
-    void (*sum_by_cell)(u64 *totals, size_t cell_count, const void *cells, const void *values,
-                        size_t length);
     u64 (*sum)(const void *input, size_t length);
 } TypedKernels;
 
@@ -184,15 +164,14 @@ typedef struct {
                          size_t length, int truth_table);
     void (*merge_planes)(u8 *output, const u64 *const *planes, int plane_count, const u64 *mask,
                          size_t length);
-    /* cell_kernels.h documents the next seven. translate_steps is NULL if translate is faster. */
-    void (*translate_steps)(u8 *output, const StepTable *table, const u8 *indexes, size_t length);
+    /* cell_kernels.h documents the next six. */
     void (*square_differences)(u64 *output, const u32 *codes, size_t length, u32 center);
     void (*extract_planes)(Plane *planes, const u8 *codes, int bit_count);
     size_t (*find_chunk_end)(const u64 *mask, size_t first, size_t length, size_t *row_count);
     void (*count_supersets)(u64 (*counts)[8], size_t cell_count, const u64 *const *planes,
-                            const u64 *rows, const Prefetches *prefetches);
+                            const u64 *rows);
     void (*accumulate_narrow)(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
-                              u64 addend, size_t length, const Prefetches *prefetches);
+                              u64 addend, size_t length);
     void (*accumulate_wide)(u64 *totals, size_t stride, const void *cells, int cell_width,
                             const u64 *values, size_t length);
 } Kernels;

@@ -2,30 +2,10 @@
 
 /* The entries of a small table, split by byte. The last entry repeats to the end of its page. */
 typedef struct {
-    int bit_width, has_steps;
+    int bit_width;
     size_t entry_count;
-    StepTable steps;
     u8 bytes[4][MAX_TRANSLATED_LENGTH];
 } Translation;
-
-/* Fills table from 256 entries, of which entry_count can be looked up. Returns whether
- * translate_steps is then faster than translate. */
-static int find_steps(StepTable *table, const u8 *entries, size_t entry_count) {
-    if (!kernels->translate_steps || entry_count > 256) return 0;
-    memset(table, 0, sizeof(StepTable));
-    for (int page = 0; page < 16; page++, entries += 16) {
-        int step = 0;
-        table->bases[page] = entries[0];
-        for (int index = 0; index < 15; index++) {
-            if (entries[index + 1] == entries[index]) continue;
-            table->thresholds[step][page] = index;
-            table->deltas[step++][page] = entries[index + 1] - entries[index];
-        }
-        table->step_count = MAX(table->step_count, step);
-    }
-    /* A step takes five operations and a page three. */
-    return 5 * (size_t)table->step_count + 4 < 3 * ((entry_count + 15) / 16);
-}
 
 /* Fills translation from the first entry_count entries of table, and returns 1, if that is faster
  * than gather for index_count indexes. */
@@ -41,8 +21,6 @@ static int prepare_translation(Translation *translation, Argument table, size_t 
         for (size_t index = 0; index < (entry_count + 255) / 256 * 256; index++)
             translation->bytes[byte][index] =
                 ((u8 *)table.data)[MIN(index, entry_count - 1) * byte_count + byte];
-    translation->has_steps =
-        byte_count == 1 && find_steps(&translation->steps, translation->bytes[0], entry_count);
     return 1;
 }
 
@@ -55,12 +33,9 @@ static void translate_indexes(void *output, const Translation *translation, cons
         kernels->split_bytes(low_bytes, high_bytes, indexes, length);
         indexes = low_bytes;
     }
-    if (translation->has_steps)
-        kernels->translate_steps(output, &translation->steps, indexes, length);
-    else
-        get_typed(translation->bit_width)
-            ->translate(output, translation->bytes, translation->entry_count, indexes, high_bytes,
-                        length);
+    get_typed(translation->bit_width)
+        ->translate(output, translation->bytes, translation->entry_count, indexes, high_bytes,
+                    length);
 }
 
 static void gather_elements(Vector *result, Argument table, Argument indexes) {

@@ -244,7 +244,6 @@ KERNEL int find_long_run(const u64 *starts, size_t length, size_t *first, size_t
     _Pragma("GCC unroll 1") for (size_t index = 0; index < SEARCH_BATCH_LENGTH; index++)
 /* Differences of indexes within a short run fit a signed byte. */
 #define MAX_SHORT_RUN_LENGTH 128
-#define MAX_COMPARED_BYTES (MIN(REGISTER_BYTES, 32) / 2)
 #define WINDOW_TILE_LENGTH 2048
 #define WINDOW_LENGTH (WINDOW_TILE_LENGTH + 2 * MAX_SHORT_RUN_LENGTH)
-enum neighbor_comparison { EARLIER_AND_EQUAL, EARLIER_AND_GREATER, LATER_AND_LESS };
+enum neighbor_comparison { EARLIER_AND_GREATER, LATER_AND_LESS };

@@ -109,12 +109,11 @@ FUNCTION(mark_distinct) {
     u64 key_count = arguments[2].number;
     REQUIRE(keys.bit_width > 1 && key_count > 0 && key_count <= MAX_LENGTH &&
             has_first_start(arguments[1]));
-    size_t run_count = count_set_bits(arguments[1].vector);
-    COMPUTE_WITH_SCRATCH(length, 1, key_count + 1 + 2 * WORD_COUNT(length), 32, {
+    COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
         memset(scratch->data, 0, key_count * sizeof(u32));
         get_typed(keys.bit_width)
-            ->mark_distinct(result->data, keys.data, arguments[1].data, length, run_count,
-                            scratch->data, key_count - 1);
+            ->mark_distinct(result->data, keys.data, arguments[1].data, length, scratch->data,
+                            key_count - 1);
     });
     return (PyObject *)result;
 }

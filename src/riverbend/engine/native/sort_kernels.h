@@ -42,9 +42,7 @@ KERNEL __attribute__((always_inline)) TYPED(SignedLanes)
             distance += comparison == LATER_AND_LESS ? 1 : -1;
             TYPED(SignedLanes) other = READ_LANES(keys, distance);
             is_same = READ_LANES(runs, 0) == READ_LANES(runs, distance);
-            counts += is_same & (comparison == EARLIER_AND_EQUAL ? other == own
-                                 : comparison == LATER_AND_LESS  ? other < own
-                                                                 : other > own);
+            counts += is_same & (comparison == LATER_AND_LESS ? other < own : other > own);
         }
     } while (has_set_bit((Words)is_same));
     return counts;

@@ -230,39 +230,6 @@ KERNEL void TYPED(scatter)(void *output, u32 last, const void *input, const u32 
         ((T *)output)[MIN(indexes[first], last)] = ((const T *)input)[first];
 }
 
-/* Makes one pass for every four cells. length is a multiple of 64. */
-KERNEL void TYPED(sum_by_cell)(u64 *totals, size_t cell_count, const void *cells,
-                               const void *values, size_t length) {
-    for (size_t first_cell = 0; first_cell < cell_count; first_cell += 4) {
-#ifdef AVX512
-        __m512i lane_sums[4] = {0};
-        for (size_t first = 0; first < length; first += LANE_COUNT) {
-            __m512i codes = LOAD((const T *)cells + first);
-            __m512i addends = LOAD((const T *)values + first);
-            for (int cell = 0; cell < 4; cell++)
-                lane_sums[cell] = SIMD(mask_add)(
-                    lane_sums[cell], SIMD_COMPARE(cmpeq)(codes, SIMD(set1)(first_cell + cell)),
-                    lane_sums[cell], addends);
-        }
-        T sums[4][LANE_COUNT];
-        for (int cell = 0; cell < 4; cell++) STORE(sums[cell], lane_sums[cell]);
-#else
-        T sums[4][LANE_COUNT] = {0};
-        for (int cell = 0; cell < 4; cell++)
-            for (size_t first = 0; first < length; first += LANE_COUNT)
-                for (int lane = 0; lane < LANE_COUNT; lane++)
-                    sums[cell][lane] +=
-                        ((const T *)values)[first + lane] &
-                        -(T)(((const T *)cells)[first + lane] == (T)(first_cell + cell));
-#endif
-        for (size_t cell = 0; cell < MIN(cell_count - first_cell, 4); cell++) {
-            u64 total = 0;
-            for (int lane = 0; lane < LANE_COUNT; lane++) total += sums[cell][lane];
-            totals[first_cell + cell] += total;
-        }
-    }
-}
-
 KERNEL u64 TYPED(sum)(const void *input, size_t length) {
     u64 total = 0;
     for (size_t first = 0; first < length; first += 65536) {
@@ -306,7 +273,6 @@ static const TypedKernels TYPED(kernels) = {
     .number_groups = TYPED(number_groups),
     .reduce_by_index = TYPED(reduce_by_index),
     .mark_distinct = TYPED(mark_distinct),
-    .sum_by_cell = TYPED(sum_by_cell),
     .sum = TYPED(sum),
 };
 

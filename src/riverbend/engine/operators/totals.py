@@ -52,7 +52,6 @@ class Pass:
         self.cell_count = cell.size << len(conditions)
         self.size = (1 + len(values)) * self.cell_count
         self._planes = [*conditions, *cell.planes]
-        self._condition_count = len(conditions)
         self._key_count = len(cell.keys)
         self.sources: list[Operand] = []
         self._arguments: list[tuple[Vector | int, ...]] = []
@@ -90,9 +89,9 @@ class Pass:
             last_code = 2 ** len(planes) - 1
             # The selected planes become the first key, with no base, table or square.
             key = kernels.merge_planes(mask, *planes), 0, 0, last_code, 0, 0, 0, last_code + 1
-            addends = [0, 0, 0, 1 + self._key_count, *key]
+            addends = [0, 0, 1 + self._key_count, *key]
         else:
-            addends = [mask, len(planes), self._condition_count, self._key_count, *planes]
+            addends = [mask, len(planes), self._key_count, *planes]
         for source, arguments in zip(self.sources, self._arguments, strict=True):
             addends += holder.read_differences(source)
             addends += arguments
