@@ -5,13 +5,18 @@ fits. Its rows are in date order within each 8 million, so a patient's rows are 
 """
 
 import argparse
+import contextlib
+import itertools
+import mmap
+import multiprocessing
 import os
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -30,7 +35,6 @@ from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.cores import count_cores
-from riverbend.system.threads import open_thread_pool
 
 _PART_ROW_COUNT = 8_000_000
 _SNAPSHOT_SCRIPT = """
@@ -82,17 +86,38 @@ def write_part(directory: Path, file_format: str, row_count: int, seed: int) -> 
     return compute_checksums(rows)
 
 
+def check_segment(path: Path, index: int) -> tuple[int, ...]:
+    """Return the checksums of one segment of the snapshot at path."""
+    snapshot = open_snapshot(path)
+    patient = sum(segment.patient_count for segment in snapshot.manifest.segments[:index])
+    (batch,) = snapshot.read_batches(None, range(patient, patient + 1))
+    return compute_checksums(batch)
+
+
+def sum_checksums(function: Callable[..., tuple[int, ...]], *arguments: Sequence[int]) -> list[int]:
+    """Call function on each of arguments in other processes, and add up its results."""
+    with ProcessPoolExecutor(min(count_cores(), 16), multiprocessing.get_context("spawn")) as pool:
+        return list(map(sum, zip(*pool.map(function, *arguments), strict=True)))
+
+
+def read_resident_kilobytes(pid: int) -> int:
+    """Return the resident memory of a process and its children."""
+    total = 0
+    with contextlib.suppress(OSError):
+        total = int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * mmap.PAGESIZE // 1000
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            total += sum(read_resident_kilobytes(int(child)) for child in path.read_text().split())
+    return total
+
+
 def measure_process(arguments: Sequence[object]) -> Usage:
     """Run Python with arguments."""
     start = time.perf_counter()
     process = subprocess.Popen([sys.executable, *map(str, arguments)], stdout=subprocess.DEVNULL)
     peak_kilobytes = 0
-    # ru_maxrss would include the memory of this process, which the child has until it executes.
     while not (result := os.wait4(process.pid, os.WNOHANG))[0]:
-        fields = Path(f"/proc/{process.pid}/status").read_text().split()
-        if "VmHWM:" in fields:
-            peak_kilobytes = int(fields[fields.index("VmHWM:") + 1])
-        time.sleep(0.01)
+        peak_kilobytes = max(peak_kilobytes, read_resident_kilobytes(process.pid))
+        time.sleep(0.05)
     _, process.returncode, usage = result
     if process.returncode:
         raise SystemExit(f"{arguments} failed")
@@ -110,36 +135,28 @@ def measure_publication(input_directory: Path, work_directory: Path) -> Usage:
 
 def measure_format(arguments: argparse.Namespace, file_format: str, directory: Path) -> bool:
     """Print the figures of one input format, and return whether the snapshot has the right rows."""
-    starts, all_cores = range(0, arguments.rows, _PART_ROW_COUNT), os.sched_getaffinity(0)
-    with open_thread_pool(min(count_cores(), 16)) as pool:
-        tasks = (
-            partial(
-                write_part,
-                directory,
-                file_format,
-                min(_PART_ROW_COUNT, arguments.rows - start),
-                arguments.seed + index,
+    sizes = [
+        len(range(arguments.rows)[start:][:_PART_ROW_COUNT])
+        for start in range(0, arguments.rows, _PART_ROW_COUNT)
+    ]
+    seeds = range(arguments.seed, arguments.seed + len(sizes))
+    checksums = expected = sum_checksums(partial(write_part, directory, file_format), sizes, seeds)
+    all_cores = os.sched_getaffinity(0)
+    usages: dict[str, list[Usage]] = {step: [] for step in arguments.steps}
+    for repetition, step in itertools.product(range(arguments.repeats), arguments.steps):
+        with tempfile.TemporaryDirectory() as output:
+            os.sched_setaffinity(0, sorted(all_cores)[: arguments.cores])
+            script = _DUCKDB_SCRIPT if step == "duckdb" else _SNAPSHOT_SCRIPT
+            usages[step].append(
+                measure_publication(directory, Path(output))
+                if step == "replicas"
+                else measure_process(["-c", script, directory, output, file_format])
             )
-            for index, start in enumerate(starts)
-        )
-        expected = list(map(sum, zip(*pool.run_tasks(tasks), strict=True)))
-        usages: dict[str, list[Usage]] = {step: [] for step in arguments.steps}
-        checksums = expected
-        for repetition in range(arguments.repeats):
-            for step in arguments.steps:
-                with tempfile.TemporaryDirectory() as output:
-                    os.sched_setaffinity(0, sorted(all_cores)[: arguments.cores])
-                    script = _DUCKDB_SCRIPT if step == "duckdb" else _SNAPSHOT_SCRIPT
-                    usages[step].append(
-                        measure_publication(directory, Path(output))
-                        if step == "replicas"
-                        else measure_process(["-c", script, directory, output, file_format])
-                    )
-                    os.sched_setaffinity(0, all_cores)
-                    if step == "snapshot" and not repetition:
-                        batches = open_snapshot(next(Path(output).iterdir())).read_batches()
-                        sums = pool.run_tasks(partial(compute_checksums, item) for item in batches)
-                        checksums = list(map(sum, zip(*sums, strict=True)))
+            os.sched_setaffinity(0, all_cores)
+            if step == "snapshot" and not repetition:
+                (path,) = Path(output).iterdir()
+                indexes = range(len(open_snapshot(path).segments))
+                checksums = sum_checksums(partial(check_segment, path), indexes)
     medians = {step: statistics.median(item.seconds for item in usages[step]) for step in usages}
     for step, items in usages.items():
         seconds, cpu_seconds, peaks = zip(*items, strict=True)

@@ -14,7 +14,7 @@ from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
 from riverbend.model.schema import load_schema
 from riverbend.storage.snapshot import open_snapshot
-from riverbend.storage.writer import write_snapshot
+from riverbend.storage.writer import open_writer_pools, write_snapshot
 from riverbend.system.errors import InvalidRequestError
 
 SCHEMA_TEXT = """
@@ -124,6 +124,22 @@ def test_integer_index_has_a_partition_for_each_value(tmp_path, schema):
         row for value in CONCEPT_IDS for row, other in enumerate(values) if other == value
     ]
     assert segment.read_array("concept_id/rows").tolist() == expected_rows
+
+
+def test_worker_processes_give_the_same_snapshot_and_refusal(tmp_path, schema, monkeypatch):
+    tables = draw_tables()
+    expected_id = write_tables(tables, schema, tmp_path, segment_row_count=1_000)
+    monkeypatch.setattr("riverbend.storage.spilled_segments.MIN_PROCESS_ROW_COUNT", 1)
+    monkeypatch.delattr("riverbend.storage.spilled_segments.write_segment")
+    monkeypatch.setattr("riverbend.storage.writer._BLOCK_ROW_COUNT", 100)
+    monkeypatch.setattr("riverbend.storage.spill.RUN_ROW_COUNT", 200)
+    with open_writer_pools() as pools:
+        options = {"segment_row_count": 1_000, "pools": pools}
+        assert write_tables(tables, schema, tmp_path / "parallel", **options) == expected_id
+        tables["person"] = pa.concat_tables([tables["person"]] * 2)
+        with pytest.raises(InvalidRequestError, match="has 2 rows in person"):
+            write_tables(tables, schema, tmp_path / "refused", **options)
+    assert not list((tmp_path / "refused").iterdir())
 
 
 def test_second_row_of_a_patient_is_refused(tmp_path, schema):

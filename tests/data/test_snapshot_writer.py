@@ -192,3 +192,9 @@ def test_patients_of_one_size_and_cohort_are_adjacent(tmp_path):
     snapshot = open_snapshot(tmp_path / write_snapshot(batches, SCHEMA, tmp_path))
     codes = snapshot.segments[0].read_codes(snapshot.columns["diagnosis_code"])
     assert np.count_nonzero(np.diff(codes)) == 2
+
+
+def test_trees_do_not_depend_on_the_size_of_chunks(tmp_path, monkeypatch):
+    expected_id = write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
+    monkeypatch.setattr("riverbend.storage.trees._CHUNK_ROW_COUNT", 333)
+    assert write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path) == expected_id

@@ -27,11 +27,11 @@ from riverbend.storage.writer import (
 from riverbend.synthetic.rows import generate_block, split_blocks
 from riverbend.synthetic.segments import (
     SegmentTask,
-    SegmentWorker,
     plan_synthetic_layout,
     write_synthetic_segment,
 )
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.task_processes import TaskProcess
 
 # With these, 1.2 billion rows in 40 hospitals range from 5 to 150 million.
 _MAX_SIZE_RATIO = 30
@@ -131,13 +131,13 @@ def _write_in_workers(
     tasks: list[SegmentTask], worker_count: int, on_rows: Callable[[int], None]
 ) -> dict[str, WrittenSegment]:
     """Return the segments by path. The largest start first, so that the workers end together."""
-    idle_workers: queue.SimpleQueue[SegmentWorker] = queue.SimpleQueue()
+    idle_workers: queue.SimpleQueue[TaskProcess] = queue.SimpleQueue()
     row_counts: queue.SimpleQueue[int] = queue.SimpleQueue()
 
     def write_in_idle_worker(task: SegmentTask) -> WrittenSegment:
         worker = idle_workers.get()
         try:
-            return worker.write_segment(task, row_counts.put)
+            return worker.execute_task(task, WrittenSegment, row_counts.put)
         finally:
             idle_workers.put(worker)
 
@@ -146,7 +146,7 @@ def _write_in_workers(
         pool = concurrent.futures.ThreadPoolExecutor(worker_count)
         stack.callback(pool.shutdown, cancel_futures=True)
         for _ in range(worker_count):
-            worker = SegmentWorker()
+            worker = TaskProcess(SegmentTask.__module__)
             pipes.callback(worker.close)
             stack.callback(worker.kill)
             idle_workers.put(worker)

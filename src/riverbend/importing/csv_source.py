@@ -29,7 +29,7 @@ from riverbend.storage.arrow_columns import Array
 from riverbend.system.errors import InvalidRequestError
 
 # Also the limit on the length of one record.
-BLOCK_BYTES = 16 << 20
+BLOCK_BYTES = 32 << 20
 MAX_SOURCE_COLUMN_COUNT = 2_000
 # Below the longest field that the csv module accepts.
 _HEADER_SEARCH_BYTES = 120 << 10

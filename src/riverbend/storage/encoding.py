@@ -1,7 +1,8 @@
 """Encodes the rows of whole patients as codes, in an order that the input order cannot change."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +23,6 @@ from riverbend.storage.months import to_months
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.values import (
     EncodedRows,
-    ValueEncoder,
     concatenate_identifiers,
     narrow_codes,
 )
@@ -57,11 +57,15 @@ class BlockEncoder:
     """Encodes blocks for one layout, on any thread."""
 
     def __init__(
-        self, layout: Layout, value_encoders: Sequence[ValueEncoder], checks_spellings: bool = False
+        self,
+        layout: Layout,
+        distinct_values: Sequence[Mapping[str, Iterable[Any]]],
+        checks_spellings: bool = False,
     ) -> None:
+        """distinct_values is by table and column, in the order of a ValueEncoder's numbers."""
         self._unit = layout.schema.privacy_unit
         self._checks_spellings = checks_spellings
-        self._tables = list(map(_TableEncoder, layout.list_tables(), value_encoders))
+        self._tables = list(map(_TableEncoder, layout.list_tables(), distinct_values))
 
     def encode_block(self, tables: Sequence[EncodedRows]) -> PatientBlock:
         """Encode tables, which hold every row of at least one patient, in any order."""
@@ -96,14 +100,15 @@ class BlockEncoder:
 
 
 class _TableEncoder:
-    def __init__(self, layout: Layout, value_encoder: ValueEncoder) -> None:
+    def __init__(self, layout: Layout, distinct_values: Mapping[str, Iterable[Any]]) -> None:
         self._layout = layout
         self._schema = schema = layout.schema
         self.identifier_names = list_ranked_identifiers(schema)
         self._codes_by_number, self._text_hashes = {}, {}
         for name in (column.name for column in schema.columns if column.type == "text"):
-            dictionary, numbers = layout.columns[name].dictionary, value_encoder.value_numbers[name]
-            codes = np.argsort([*map(numbers.__getitem__, dictionary), 0])
+            dictionary = layout.columns[name].dictionary
+            codes_by_text = {text: code for code, text in enumerate(dictionary)}
+            codes = np.array([len(dictionary), *map(codes_by_text.get, distinct_values[name])])
             self._codes_by_number[name] = narrow_codes(codes, len(dictionary))
             # Codes depend on other patients' values, so the text itself is hashed.
             self._text_hashes[name] = hash_texts(pa.array([*dictionary, ""]))

@@ -8,7 +8,7 @@ import functools
 import os
 import threading
 from collections.abc import Iterable, Iterator
-from typing import IO, Any, NamedTuple
+from typing import IO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -27,9 +27,19 @@ RUN_ROW_COUNT = 1 << 20
 _SLOT_COUNT = 1 << 18
 _NULL_INTEGER = -(2**63)
 
+# The name, NumPy type and shape of each field of a record.
+_Fields = tuple[tuple[str, str, tuple[int, ...]], ...]
+
+
+class SpilledRows(NamedTuple):
+    """Some rows of an open file, as the byte ranges of each type of record."""
+
+    descriptor: int
+    extents: list[tuple[_Fields, list[tuple[int, int]]]]
+
 
 class _Run(NamedTuple):
-    record_type: np.dtype[Any]
+    fields: _Fields
     # By bucket and for one more, the position of its first record in the file.
     byte_offsets: Array
 
@@ -50,48 +60,50 @@ class RowSpill:
         self._runs = list(pool.run_tasks(tasks))
         self.bucket_row_counts = self.slot_row_counts.reshape(BUCKET_COUNT, -1).sum(axis=1)
 
-    def read_buckets(self, buckets: range) -> EncodedRows:
-        """Return every row of buckets."""
-        extents: dict[np.dtype[Any], list[tuple[int, int]]] = {}
-        for record_type, byte_offsets in self._runs:
+    def locate_buckets(self, buckets: range) -> SpilledRows:
+        """Return where the rows of buckets are."""
+        extents: dict[_Fields, list[tuple[int, int]]] = {}
+        for fields, byte_offsets in self._runs:
             start, end = byte_offsets.item(buckets.start), byte_offsets.item(buckets.stop)
             if start < end:
-                extents.setdefault(record_type, []).append((start, end))
-        parts = [
-            _unpack_records(self._read_extents(item).view(key)) for key, item in extents.items()
-        ]
-        if not parts:
-            columns = {column.name: pa.nulls(0) for column in self.encoder.schema.columns}
-            return self.encoder.encode_batch(pa.record_batch(columns))
-        return _concatenate_rows(parts)
-
-    def _read_extents(self, extents: list[tuple[int, int]]) -> Array:
-        content = np.empty(sum(end - start for start, end in extents), np.uint8)
-        remainder = content.data
-        for start, end in extents:
-            if os.preadv(self._descriptor, [remainder[: end - start]], start) != end - start:
-                raise OSError("the temporary file of rows is truncated")
-            remainder = remainder[end - start :]
-        return content
+                extents.setdefault(fields, []).append((start, end))
+        return SpilledRows(self._descriptor, list(extents.items()))
 
     def _write_run(self, batches: list[pa.RecordBatch]) -> _Run:
         rows = _concatenate_rows(list(map(self.encoder.encode_batch, batches)))
         batches.clear()
         hashes = hash_identifiers(rows.identifiers[self.encoder.schema.privacy_unit])
         slots = hashes.view(np.int64) & (_SLOT_COUNT - 1)
-        records = _pack_records(rows, sort_rows([slots]))
+        fields, records = _pack_records(rows, sort_rows([slots]))
         row_counts = np.bincount(slots, minlength=_SLOT_COUNT)
         with self._lock:
             self.slot_row_counts += row_counts
             start = self._byte_count
             self._byte_count += records.nbytes
-        content, written_count = records.view(np.uint8).data, 0
+        content, written_count = records.ravel().data, 0
         while written_count < len(content):
             written_count += os.pwrite(
                 self._descriptor, content[written_count:], start + written_count
             )
         offsets = np.append(0, row_counts.reshape(BUCKET_COUNT, -1).sum(axis=1).cumsum())
-        return _Run(records.dtype, start + offsets * records.itemsize)
+        return _Run(fields, start + offsets * records.shape[1])
+
+
+def read_spilled_rows(rows: SpilledRows, schema: Schema) -> EncodedRows:
+    """Return rows, which belong to the table schema."""
+    parts = []
+    for fields, extents in rows.extents:
+        content = np.empty(sum(end - start for start, end in extents), np.uint8)
+        remainder = content.data
+        for start, end in extents:
+            if os.preadv(rows.descriptor, [remainder[: end - start]], start) != end - start:
+                raise OSError("the temporary file of rows is truncated")
+            remainder = remainder[end - start :]
+        parts.append(_unpack_records(content.view(list(fields))))
+    if parts:
+        return _concatenate_rows(parts)
+    columns = {column.name: pa.nulls(0) for column in schema.columns}
+    return ValueEncoder(schema).encode_batch(pa.record_batch(columns))
 
 
 def _collect_runs(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
@@ -119,19 +131,19 @@ def _concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
     )
 
 
-def _pack_records(rows: EncodedRows, order: Array) -> Array:
+def _pack_records(rows: EncodedRows, order: Array) -> tuple[_Fields, Array]:
     """Return rows in order. A code is unsigned, and an identifier is signed or padded text."""
-    fields = dict(rows.codes)
+    columns = dict(rows.codes)
     for name, array in rows.identifiers.items():
         if array.type == pa.int64() and pc.min(array).as_py() != _NULL_INTEGER:
-            fields[name] = array.fill_null(_NULL_INTEGER).to_numpy()
+            columns[name] = array.fill_null(_NULL_INTEGER).to_numpy()
         else:
-            fields[name] = pad_texts(array.cast(pa.string()))
-    records = np.empty(len(order), [(name, a.dtype, a.shape[1:]) for name, a in fields.items()])
-    for name, values in fields.items():
+            columns[name] = pad_texts(array.cast(pa.string()))
+    fields = tuple((name, values.dtype.str, values.shape[1:]) for name, values in columns.items())
+    records = np.empty(len(order), list(fields))
+    for name, values in columns.items():
         records[name] = values
-    content = records.view(np.uint8).reshape(len(order), -1)
-    return content.take(order, axis=0).ravel().view(records.dtype)
+    return fields, records.view(np.uint8).reshape(len(order), -1).take(order, axis=0)
 
 
 def _unpack_records(records: Array) -> EncodedRows:

@@ -18,11 +18,11 @@ import pyarrow as pa
 
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.encoding import BlockEncoder, PatientBlock
 from riverbend.storage.format import FORMAT_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
-from riverbend.storage.segment import WrittenSegment, write_segment
+from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill
+from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_segment
 from riverbend.system.cores import count_cores
 from riverbend.system.files import replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
@@ -34,11 +34,12 @@ _BLOCK_ROW_COUNT = 1 << 18
 _MAX_BLOCK_COUNT = 1 << 10
 # Writing a full segment takes about half of this.
 _MEMORY_BYTES_PER_SEGMENT = 1_500_000_000
+_MAX_SEGMENT_THREAD_COUNT = 6
 _STAGING_PREFIX = ".staging-"
 
 
 class WriterPools(NamedTuple):
-    """The threads of one or more writers. The task of a segment waits for tasks in `compute`."""
+    """The threads of one or more writers. A large segment also gets a process."""
 
     compute: ThreadPool
     segments: ThreadPool
@@ -87,23 +88,29 @@ def write_snapshot(
             spills.append(RowSpill(file, table, batches_by_table[table.table], pool))
             column_count = len(list_ranked_identifiers(table))
             identifier_counts = identifier_counts + spills[-1].slot_row_counts * column_count
-        value_encoders = [spill.encoder for spill in spills]
-        distinct_values = [item.value_numbers for item in value_encoders]
+        distinct_values = [
+            {name: list(values) for name, values in spill.encoder.value_numbers.items()}
+            for spill in spills
+        ]
         layout = plan_layout(schema, distinct_values, int(identifier_counts.max()))
-        encoder = BlockEncoder(layout, value_encoders, checks_spellings)
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
-
-        def encode_buckets(buckets: range) -> PatientBlock:
-            return encoder.encode_block([spill.read_buckets(buckets) for spill in spills])
+        groups = _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count)
+        thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
 
         def write_buckets(index: int, buckets: range) -> WrittenSegment:
-            groups = _group_buckets(buckets, row_counts, block_row_count)
-            blocks = list(pool.run_tasks(partial(encode_buckets, group) for group in groups))
-            return write_segment(get_segment_path(staging_directory, index), layout, blocks, pool)
+            blocks = _group_buckets(buckets, row_counts, block_row_count)
+            task = SpilledSegment(
+                str(get_segment_path(staging_directory, index)),
+                layout,
+                distinct_values,
+                [[spill.locate_buckets(block) for spill in spills] for block in blocks],
+                checks_spellings,
+                thread_count if pools else 1,
+            )
+            return write_spilled_segment(task, row_counts[buckets.start : buckets.stop].sum())
 
-        groups = _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count)
         results = segment_pool.run_tasks(
             partial(write_buckets, *item) for item in enumerate(groups)
         )
