@@ -76,6 +76,7 @@ READABLE_EXPORTS = {
         create_table([uuid.UUID(UUID).bytes, None], pa.uuid()),
         f"{UUID.lower()} None",
     ),
+    "float codes with commas": (TEXT, create_csv("470,0", "99213,0"), "470 99213"),
     "float codes": (TEXT, create_csv("470.0", "99213.0", "G0439"), "470 99213 G0439"),
     "declared float code": ('"text", values = ["1", "2"]', create_csv("1.0", "2"), "1 2"),
     "sodium": (TEXT, create_csv("Na", "K", ""), "K Na None"),
@@ -212,6 +213,7 @@ def test_ambiguous_export_names_the_option_that_gives_its_values(import_parts, n
         (COST, create_table([1234567.89], pa.float32()), "32-bit float.*round_decimals"),
         (DAY, create_csv("31.01.2024", "3/10/2024"), "set date_format to %d/%m/%Y or"),
         (DAY, create_table([(2**32 + 5) * 86_400_000], pa.timestamp("ms")), "row 1, column value"),
+        (TEXT, create_csv("4.49411E+14"), "scientific notation.*export it as text"),
         (ICD10, create_csv("25000"), "does not match the column's pattern.*translate it"),
     ],
 )

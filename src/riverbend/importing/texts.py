@@ -11,9 +11,9 @@ from riverbend.importing.distinct_values import Evidence, Problems, has_match, m
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
 
-_FLOAT_INTEGER_PATTERN = r"(-?(?:0|[1-9]\d*))\.0+"
+_FLOAT_INTEGER_PATTERN = r"(-?(?:0|[1-9]\d*))[.,]0+"
 # ICD-9 has codes such as 250.0, but none with more digits before the point.
-_LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})\.0+"
+_LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _MIN_FLOAT_CODE_COUNT = 10
 # Without a letter, a number may have lost its leading zeros, so no dot can be placed in it.
 _LETTER_CODE_PATTERN = re.compile(r"[A-Za-z]{1,3}[0-9][0-9A-Za-z]{0,8}(\.[0-9A-Za-z]{0,8})?")
@@ -60,7 +60,7 @@ class TextParser:
         if is_open and self._is_verbatim:
             return texts
         if is_open or self._has_numeric_codes:
-            texts = self._restore_numeric_codes(texts, problems)
+            texts = self._restore_numeric_codes(_reject_rounded_numbers(texts, problems), problems)
         return self._apply_pattern(texts, problems) if self._column.pattern else texts
 
     def _find_declared_value(self, text: str) -> str:
@@ -130,12 +130,7 @@ def parse_identifiers(texts: pa.Array, problems: Problems) -> pa.Array:
     texts = problems.reject_texts(texts, is_total, "marks a row of totals; remove that row")
     if not has_match(texts, r"-?\d+([.,]|[eE]\+).*"):
         return texts
-    for pattern, cause in (
-        (r"-?\d([.,]\d+)?[eE]\+\d+|-?\d[.,]\d+[eE]\d+", "is in scientific notation"),
-        (r"-?(9\d{15}|\d{17,})\.0", "was exported as a float"),
-    ):
-        cause += ", which drops digits and merges identifiers; export it as text"
-        texts = problems.reject_texts(texts, match_texts(texts, pattern), cause)
+    texts = _reject_rounded_numbers(texts, problems)
     texts = problems.reject_texts(
         texts,
         match_texts(texts, r"-?[1-9]\d{0,2}([.,]\d{3})+"),
@@ -172,6 +167,16 @@ def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
 def fold_text(text: str) -> str:
     """Return text without differences of case and Unicode composition."""
     return _compose_text(text).casefold()
+
+
+def _reject_rounded_numbers(texts: pa.Array, problems: Problems) -> pa.Array:
+    for pattern, cause in (
+        (r"-?\d([.,]\d+)?[eE]\+\d+|-?\d[.,]\d+[eE]\d+", "is in scientific notation"),
+        (r"-?(9\d{15}|\d{17,})\.0", "was exported as a float"),
+    ):
+        cause += ", which drops digits and merges values; export it as text"
+        texts = problems.reject_texts(texts, match_texts(texts, pattern), cause)
+    return texts
 
 
 def _compose_text(text: str) -> str:

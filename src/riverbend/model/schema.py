@@ -258,10 +258,6 @@ def _validate_table(schema: Schema) -> None:
         for find_problem in (_find_type_problem, _find_text_problem, _find_pattern_problem):
             if problem := find_problem(column):
                 raise InvalidRequestError(f"column {column.name}: {problem}")
-        if column.name in _RESERVED_NAMES:
-            raise InvalidRequestError(
-                f"column name {column.name} is reserved; choose another, and list this in aliases"
-            )
     if len({column.name for column in schema.columns}) < len(schema.columns):
         raise InvalidRequestError("two columns have the same name")
     unit = schema.get_column(schema.privacy_unit)
@@ -362,6 +358,10 @@ def _is_plain_text(text: str) -> bool:
 
 def _parse_column(name: str, table: object) -> Column:
     _validate_name("column", name)
+    if name in _RESERVED_NAMES:
+        raise InvalidRequestError(
+            f"column name {name} is reserved; choose another, and list this one in aliases"
+        )
     try:
         declaration = msgspec.convert(table, _ColumnDeclaration)
         fields = msgspec.structs.asdict(declaration)
