@@ -334,13 +334,20 @@ class Scheduler:
         return math.inf, len(self._snapshot_ids)
 
     def _must_wait(self, batch: Batch, slot: Slot) -> bool:
-        """Tell whether the batch could leave too few workers for short jobs."""
+        """Tell whether the batch would take workers or cores that shorter jobs need."""
         if not slot.is_measured and any(job.batch.slot is slot for job in self._jobs):
             return True
         seconds = slot.get_duration(len(batch.works), batch.part_count or slot.get_max_part_count())
         min_seconds, max_count = self._get_worker_limit(seconds)
-        durations = (job.get_duration() for job in self._jobs for _ in job.attempts)
-        return seconds > min_seconds and sum(item > min_seconds for item in durations) >= max_count
+        if seconds <= min_seconds:
+            return False
+        durations = [job.get_duration() for job in self._jobs for _ in job.attempts]
+        long_count = sum(item > min_seconds for item in durations)
+        # On contended cores it would slow the shorter jobs, so it waits up to its own duration.
+        is_early = (
+            self._contention.is_contended and self._now < batch.works[0].arrival_time + seconds
+        )
+        return long_count >= max_count or (is_early and long_count < len(durations))
 
     def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
         """Add queued runs to a batch of one, and split it. Refuse a run that cannot be in time."""
