@@ -10,7 +10,10 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import combine_cutoff_counts
 from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
+from riverbend.model.expressions import TEXT, Column, Constant
 from riverbend.privacy.sensitivity import compute_sensitivity
+from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.analysis.warnings import list_warnings
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
@@ -145,3 +148,9 @@ def test_the_join_limit_multiplies_the_rows_of_both_tables(tmp_path):
         USING (patient_id) JOIN drugs d USING (patient_id)
         WHERE d.refills * a.length_of_stay * b.length_of_stay >= 0""")
     assert assert_same_values(plan, clinic.write_tables(tables, tmp_path), {}).tolist() == [1, 2]
+
+
+def test_a_text_column_that_the_optimizer_adds_has_a_length():
+    texts = TextLengthCheck(DomainInference({}))
+    texts.measure_text(Constant("x" * 300, TEXT), [])
+    assert texts.bound_length(Column("matches#0", TEXT), []) == 300

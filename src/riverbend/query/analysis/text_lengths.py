@@ -49,7 +49,8 @@ class TextLengthCheck:
                 values = self._inference.infer_domain(expression, None).values or ()
                 return max((len(str(value)) for value in values), default=MAX_TEXT_BYTES)
             case Column():
-                return self._column_lengths[expression.name]
+                # A column that the optimizer adds holds a text that was measured already.
+                return self._column_lengths.get(expression.name, self._greatest_length)
             case Call():
                 return self._measure_call(expression, lengths)
         return max(lengths)
