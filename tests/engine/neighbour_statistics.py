@@ -48,6 +48,8 @@ class NeighbourQueryGenerator(QueryGenerator):
 
     def __init__(self, seed):
         super().__init__(seed, is_portable=False)
+        # A small alphabet makes the characters of different arguments coincide.
+        self.metacharacters = self.random.sample(METACHARACTERS, self.choose(1, 2, 4))
         self.domains = PARAMETER_DOMAINS | {"code": {"type": "text", "values": RARE_CODES}}
         self.domains["mask"] = {"type": "text", "values": [self.generate_pattern()]}
         if len(self.tables) == 1 and self.draw_chance(0.5):
@@ -81,14 +83,14 @@ class NeighbourQueryGenerator(QueryGenerator):
     def generate_pattern(self):
         parts = list(self.choose(*CODES, *RARE_CODES)[: self.random.randint(1, 4)])
         for _ in range(self.random.randint(0, 2)):
-            parts.insert(self.random.randint(0, len(parts)), self.choose(*METACHARACTERS))
+            parts.insert(self.random.randint(0, len(parts)), self.choose(*self.metacharacters))
         return "".join(parts)
 
     def generate_value(self, kind, columns, depth):
         if kind == "pattern":
             return self.choose("$mask", f"'{self.generate_pattern()}'")
         if kind == "character":
-            return f"'{self.choose(*METACHARACTERS)}'"
+            return f"'{self.choose(*self.metacharacters)}'"
         if kind == "any":
             kind = self.choose(*FUNCTION_TEMPLATES, *columns.values())
         is_missing = kind not in columns.values()

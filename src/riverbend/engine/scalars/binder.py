@@ -60,7 +60,8 @@ from riverbend.model.expressions import (
 Parameters = Mapping[str, Any]
 Function = Operation | Call
 # What no parameter affects in one statistic: its constants, its functions over columns' domains,
-# and the terms that are bound from those. A term is static if it is a key.
+# and the terms that are bound from those. A term is static if it is a key. Each value of a text
+# parameter counts as a constant.
 StaticCache = dict[object, Any]
 
 Result = TypeVar("Result")
@@ -111,6 +112,9 @@ class Binder:
             )
         if isinstance(expression, Parameter):
             value = self.parameters[expression.name]
+            if isinstance(value, str):
+                # A text parameter has few values, so the tables of each are worth keeping.
+                return self.bind_term(Constant(value, expression.type))
             items = value if isinstance(value, tuple) else (value,)
             return Table(
                 None,

@@ -30,6 +30,8 @@ from riverbend.storage.months import to_days, to_months
 
 # DuckDB gives NULL for a position that does not fit in 32 bits.
 _MAX_POSITION = 2**30
+# These are NULL only if an argument is, so their results need no test of their own.
+_TOTAL_FUNCTIONS = ("upper", "lower", "regexp_matches", "regexp_full_match")
 _MONTH_COUNTS = {"month": 1, "quarter": 3, "year": 12}
 # Each is valid for integers from 1 to _MAX_POSITION.
 _TEXT_FUNCTIONS: dict[str, Callable[..., Any]] = {
@@ -52,9 +54,11 @@ def evaluate_call(call: Call, arguments: Sequence[Array]) -> Array:
     result = _evaluate_common_call(call, arguments)
     if result is None:
         pairs = zip(call.arguments, arguments, strict=True)
-        return evaluate_with_duckdb(
+        result = evaluate_with_duckdb(
             call, {key: item for key, item in pairs if isinstance(key, Column)}
         )
+        if call.function in _TOTAL_FUNCTIONS:
+            result = result.values
     return finish_result(result, arguments, call.type)
 
 
