@@ -67,7 +67,8 @@ def _estimate_error(
         case "count" | "sum":
             return ErrorEstimate(name, margin * unit)
         case "mean":
-            return ErrorEstimate(name, margin * unit / (2 * row_count), row_count)
+            mean_margin = margin / (2 * row_count) + component.rounding_margin
+            return ErrorEstimate(name, mean_margin * unit, row_count)
         case "var_pop" | "var_samp":
             variance_margin = margin * component.divisor * unit**2 / (4 * row_count)
             return ErrorEstimate(name, variance_margin, row_count)

@@ -89,6 +89,8 @@ def estimate_measure(
         if measure.function == "mean":
             values = _divide(moments[1], moments[0])
             values += component.lower + component.upper
+            if component.rounding_margin:
+                values += 2 * component.rounding_margin * _choose_signs(moments[1], measure)
             values *= unit / 2
             limits = (component.lower * unit, component.upper * unit)
         else:
@@ -105,6 +107,17 @@ def estimate_measure(
     return values
 
 
+def _choose_signs(totals: Floats, measure: Measure) -> Floats:
+    """Return 0 for each estimate, and for each replicate -1 or 1: the end that an error takes.
+
+    The choice differs by measure and cell, or the errors would cancel in a difference.
+    """
+    seed = zlib.crc32(totals[0, ..., :2].tobytes(), zlib.crc32(measure.name.encode()))
+    signs = np.where(default_rng(seed).random((len(totals), totals.shape[-1])) < 0.5, 1.0, -1.0)
+    signs[:, 0] = 0
+    return signs
+
+
 def _divide(sums: Floats, counts: Floats) -> Floats:
     # A replicate whose count is not positive stands for a tiny count, and so an extreme ratio.
     divisors = np.maximum(counts, 0.5)
@@ -116,7 +129,12 @@ def _estimate_variance(moments: Sequence[Floats], component: Component, measure:
     squared_width = (component.upper - component.lower) ** 2
     offset = squared_width // component.divisor // 2
     mean_squares = (_divide(centered_squares, counts) + offset) * component.divisor
+    signs = _choose_signs(centered_squares, measure)
+    # Each square was rounded down to a multiple of divisor.
+    mean_squares += (signs > 0) * (component.divisor - 1)
     variances = np.clip(mean_squares - _divide(centered_sums, counts) ** 2, 0, squared_width) / 4
+    if component.rounding_margin:
+        variances = np.maximum(np.sqrt(variances) + signs * component.rounding_margin, 0) ** 2
     if measure.function == "var_samp":
         variances *= _divide(counts, counts - 1)
     return variances
@@ -130,10 +148,8 @@ def compute_discrete_ranks(counts: Floats, fraction: float) -> Floats:
 def _estimate_quantile(histograms: Floats, component: Component, measure: Measure) -> Floats:
     cumulative_counts = np.cumsum(histograms, axis=1)
     counts = np.round(cumulative_counts[:, -1])
-    # A row can lie anywhere in its bin, so each replicate takes one end of the bin. The choice
-    # differs by measure and cell, or the widths would cancel in a difference of quantiles.
-    seed = zlib.crc32(histograms[0, :, 0].tobytes(), zlib.crc32(measure.name.encode()))
-    takes_end = default_rng(seed).random(counts.shape) < 0.5
+    # A row can lie anywhere in its bin, so each replicate takes one end of the bin.
+    takes_end = _choose_signs(histograms, measure) > 0
     if measure.function == "quantile_disc":
         ranks = compute_discrete_ranks(counts, measure.fraction)
         return _find_ranked_value(cumulative_counts, ranks, component, takes_end)

@@ -31,11 +31,13 @@ MAX_BOUND_MAGNITUDE = 2**30
 MAX_CELL_TABLES = 32
 MAX_COMPONENTS = 128
 MAX_PARTIAL_VALUES = 100_000
-_MAX_CUTOFF_COUNTS = 2 * MAX_COMPONENTS + MAX_CELL_TABLES
+_MAX_CUTOFF_COUNTS = 3 * MAX_COMPONENTS + 2 * MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
+# A sum that drops decimal places counts the patients with a value that changes by more than this.
+MAX_ROUNDING_PERCENT = 2
 
-# The bound on a patient's rows or cells, the bounds of a value, declared keys, or a row limit.
-CutoffCause = Literal["rows", "groups", "clamping", "keys", "join"]
+# The bound on a patient's rows or cells, a value's bounds or unit, declared keys, or a row limit.
+CutoffCause = Literal["rows", "groups", "clamping", "rounding", "keys", "join"]
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -77,7 +79,7 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     divisor: int = 1
     # If positive, bins grow as model/bins.py defines. Otherwise each has the width `divisor`.
     octave_bins: int = 0
-    # For a histogram: whether its values are rounded to x, which widens each bin by one unit.
+    # Whether values are rounded to x, which widens the interval of a quantile, mean or variance.
     is_rounded: bool = False
     cutoff_cause: CutoffCause | None = None
     affected_columns: tuple[str, ...] = ()
@@ -96,7 +98,7 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def rounding_margin(self) -> float:
-        """How far a histogram's value can lie outside its bin. Version 1 never has is_rounded."""
+        """How far a row's value can lie from its x. Version 1 never has is_rounded."""
         return 0.5 if self.is_rounded or self.scale < 0 else 0
 
     @property

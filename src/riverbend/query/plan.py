@@ -43,6 +43,7 @@ class CutoffTest(msgspec.Struct, frozen=True):
     rows      the patient has more than `max_rows` rows in the sample
     groups    her rows in the sample have more than `max_cells` distinct cells
     clamping  one of her rows in the sample, kept or not, satisfies `condition`
+    rounding  likewise
     """
 
     cause: CutoffCause

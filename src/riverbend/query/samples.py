@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from riverbend.model.expressions import Expression
 from riverbend.model.relations import Filter
-from riverbend.model.release import CellTable, Component, CutoffCause
+from riverbend.model.release import MAX_ROUNDING_PERCENT, CellTable, Component, CutoffCause
 from riverbend.query import builders as build
 from riverbend.query.analysis.noise_flow import ALL_CELLS, MeasureId
 from riverbend.query.plan import Aggregation, CutoffTest, Sample
@@ -124,4 +124,9 @@ def _describe_test(aggregation: Aggregation, test: CutoffTest) -> str:
     if test.cause == "groups":
         return f"rows in more than {format_count(aggregation.max_cells, 'group')}"
     component = aggregation.table.components[test.component_indexes[0]]
+    if test.cause == "rounding":
+        return (
+            f"a value that changes by over {MAX_ROUNDING_PERCENT}% when rounded to a multiple of "
+            f"{component.format_amount(1)}"
+        )
     return f"a value outside {component.describe_range()}"

@@ -87,7 +87,7 @@ class Sample:
             additions += row_additions
         return additions, [
             count_matching_patients(rows, predicates)
-            if test.cause == "clamping"
+            if test.cause in ("clamping", "rounding")
             else excess_counts[test.cause]
             for test, predicates in zip(self._sample.cutoff_tests, self._cutoff_tests, strict=True)
         ]

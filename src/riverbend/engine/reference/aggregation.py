@@ -46,9 +46,9 @@ def render_sample(
             sql = f"CASE WHEN {render_expression(condition, parameters)} THEN {sql} END"
         items.append(f"{sql} AS value_{index}")
     for index, test in enumerate(sample.cutoff_tests):
-        if test.cause == "clamping":
+        if test.cause in ("clamping", "rounding"):
             sql = render_expression(test.condition, parameters) if test.condition else "TRUE"
-            items.append(f"{sql} AS clamped_{index}")
+            items.append(f"{sql} AS changed_{index}")
     rows = f"SELECT {', '.join(items)} FROM ({source.sql})"
     if sample.condition is not None:
         rows += f" WHERE {render_expression(sample.condition, parameters)}"
@@ -79,8 +79,7 @@ def _render_cutoff_counts(aggregation: Aggregation, sample: Sample, keys: list[s
         sql = {
             "rows": f"count(*) > {aggregation.max_rows}",
             "groups": f"count(DISTINCT row({', '.join(keys)})) > {aggregation.max_cells}",
-            "clamping": f"bool_or(clamped_{index})",
-        }[test.cause]
+        }.get(test.cause, f"bool_or(changed_{index})")
         flags.append(f"{sql} AS affected_{index}")
         counts.append(f"count(CASE WHEN affected_{index} THEN 1 END)")
     nulls = "NULL, " * (len(keys) + len(sample.component_indexes))

@@ -1,5 +1,6 @@
 """Lowers the SQL aggregates of one patient's rows, or of cells, to the plan's few aggregates."""
 
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
@@ -13,6 +14,7 @@ from riverbend.model.expressions import (
     ValueType,
 )
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
+from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.scopes import Block
@@ -20,7 +22,17 @@ from riverbend.query.refusals import RefusalError
 
 # A floating-point sum depends on the order of its terms, and so on how an executor batches other
 # patients' rows. One patient's doubles are therefore summed in fixed point.
-_FIXED_POINT = ValueType("decimal", 6)
+_MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
+# The sum of 2**24 such terms, which is the limit on a patient's rows in a step, fits in 64 bits.
+_MAX_TERM = 5e11
+_UNITS = ValueType("decimal", 0)
+
+
+def _choose_scale(magnitude: float) -> int:
+    """Return the decimal places in which doubles up to `magnitude` can be summed, or else 0."""
+    if magnitude * 10**_MAX_SUM_SCALE <= _MAX_TERM:
+        return _MAX_SUM_SCALE
+    return math.floor(math.log10(max(_MAX_TERM / magnitude, 1)))
 
 
 class AggregateLowering:
@@ -124,8 +136,29 @@ class AggregateLowering:
     def _add_sum(self, value: Expression, condition: Expression | None) -> Expression:
         if value.type != DOUBLE or self._block.level != "patient":
             return self.add_aggregate("sum", value, condition=condition)
-        total = self.add_aggregate("sum", build.make_cast(value, _FIXED_POINT), condition=condition)
-        return build.make_cast(total, DOUBLE)
+        compilation = self._block.compilation
+        if compilation.declarations.is_version_1:
+            return self._add_fixed_point_sum(value, condition, _MIN_SUM_SCALE)
+        domain = compilation.inference.infer_domain(value, self._block.relation, condition)
+        magnitude = max(-domain.low, domain.high)
+        if (scale := _choose_scale(magnitude)) >= _MIN_SUM_SCALE:
+            return self._add_fixed_point_sum(value, condition, scale)
+        # No one scale suits a wide range, so integer parts and fractions are summed separately.
+        fraction = build.make_subtract(value, build.make_cast(value, _UNITS))
+        return build.make_add(
+            self._add_fixed_point_sum(value, condition, 0),
+            self._add_fixed_point_sum(fraction, condition, _choose_scale(0.5)),
+        )
+
+    def _add_fixed_point_sum(
+        self, value: Expression, condition: Expression | None, scale: int
+    ) -> Expression:
+        if scale > MAX_SCALE:
+            factor = build.make_constant(10.0**scale)
+            total = self._add_fixed_point_sum(build.make_multiply(value, factor), condition, 0)
+            return build.make_divide(total, factor)
+        term = build.make_cast(value, ValueType("decimal", scale))
+        return build.make_cast(self.add_aggregate("sum", term, condition=condition), DOUBLE)
 
     def _lower_numeric(self, call: AggregateCall, value: Expression) -> Expression:
         name, condition = call.name, call.condition

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from decimal import Decimal
 from fractions import Fraction
 from typing import Any, NamedTuple
 
@@ -26,6 +27,7 @@ from riverbend.model.release import (
     MAX_BOUND_MAGNITUDE,
     MAX_COMPONENTS,
     MAX_PARTIAL_VALUES,
+    MAX_ROUNDING_PERCENT,
     MAX_SENSITIVITY,
     CellTable,
     Component,
@@ -33,6 +35,7 @@ from riverbend.model.release import (
     Measure,
 )
 from riverbend.model.scalars import Scalar, ScalarType, count_decimal_places, parse_scalar
+from riverbend.model.schema import MAX_SCALE
 from riverbend.model.statistic import MAX_CELLS, KeyDomain, expand_key_domain
 from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
@@ -44,7 +47,8 @@ from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
-_DOUBLE_SCALE = 6
+# A double has this many decimal places, or as many significant digits if its range is below 1.
+_DOUBLE_SCALE, _MAX_DOUBLE_SCALE = 6, 18
 # Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
 _DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
 # A histogram with many cells gets no more bins than equal ones would take.
@@ -83,6 +87,8 @@ class _ClampedValue(NamedTuple):
     # The tests for a row that enters the aggregate, and for a value that is clamped if any can be.
     entry_condition: Expression | None
     clamping_condition: Expression | None
+    # The test for a value that rounding changes much, if the range made it drop decimal places.
+    rounding_condition: Expression | None
 
 
 class CellTableBuilder:
@@ -232,9 +238,8 @@ class CellTableBuilder:
         name = node.name if isinstance(node, exp.Column) else format_node(node)
         advice = f'add under [bounds]: "{name}" = [low, high]'
         domain = self._infer_domain(argument, call.condition)
-        scale = _DOUBLE_SCALE if argument.type == DOUBLE else argument.type.scale
-        if argument.type == DOUBLE and domain.is_integral:
-            scale = 0
+        is_double = argument.type == DOUBLE and not domain.is_integral
+        scale = full_scale = _DOUBLE_SCALE if is_double else argument.type.scale
         bounds = self._compilation.declarations.bounds.find_entry(column_names, node)
         if bounds is not None:
             low, high = Fraction(bounds.low), Fraction(bounds.high)
@@ -252,12 +257,10 @@ class CellTableBuilder:
             )
         if low == high:
             low, high = min(low, Fraction(0)), max(high, Fraction(0)) + (low == 0)
-        largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
         if max(-low, high) > 10**15:
             raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
-        while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
-            scale -= 1
         is_quantile = call.name.startswith("quantile")
+        scale = self._choose_scale(low, high, scale, is_double, is_quantile)
         if is_quantile and scale < 0 and bounds is None and not self._is_version_1:
             raise RefusalError(
                 "its argument's range is so wide that values would be rounded to multiples of "
@@ -272,22 +275,41 @@ class CellTableBuilder:
             tests.append(build.make_comparison("less", value, Constant(lower, value.type)))
         if domain.high > upper * argument_unit:
             tests.append(build.make_comparison("greater", value, Constant(upper, value.type)))
-        is_double = argument.type == DOUBLE and not domain.is_integral
+        rounding_condition = None
+        if call.name == "sum" and scale < full_scale:
+            # A sum has no count of its rows, so its interval cannot include their rounding.
+            rounding_condition = _test_rounding(argument, scale)
         return _ClampedValue(
             *(value, lower, upper, scale),
             is_double=is_double,
             is_rounded=is_double or scale < argument.type.scale,
             entry_condition=build.make_condition(call.condition, self._test_presence(value, call)),
             clamping_condition=build.make_connective("or", tests) if tests else None,
+            rounding_condition=rounding_condition,
         )
+
+    def _choose_scale(
+        self, low: Fraction, high: Fraction, scale: int, is_double: bool, is_quantile: bool
+    ) -> int:
+        """Return the decimal places in which values from `low` to `high` with `scale` are added."""
+        largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
+        if not self._is_version_1:
+            # The sensitivity of a histogram does not depend on its values.
+            largest = MAX_BOUND_MAGNITUDE if is_quantile else largest
+            max_scale = _MAX_DOUBLE_SCALE if is_double else scale
+            while scale < max_scale and max(-low, high) * 10**scale < 10 ** (_DOUBLE_SCALE - 1):
+                scale += 1
+        while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
+            scale -= 1
+        return scale
 
     def _add_value_component(
         self, kind: Any, label: str, clamped: _ClampedValue, call: AggregateCall
     ) -> int:
-        width, divisor, octave_bins, is_rounded = clamped.upper - clamped.lower, 1, 0, False
+        width, divisor, octave_bins = clamped.upper - clamped.lower, 1, 0
+        is_rounded = clamped.is_rounded and not self._is_version_1
         if kind == "histogram":
             divisor, octave_bins = self._choose_bins(clamped)
-            is_rounded = clamped.is_rounded and not self._is_version_1
         elif kind == "centered_square":
             divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
         bins = divisor, octave_bins, is_rounded
@@ -321,6 +343,8 @@ class CellTableBuilder:
                 tests.append(CutoffTest("rows", indexes))
             if clamped and clamped.clamping_condition is not None:
                 tests.append(CutoffTest("clamping", indexes, clamped.clamping_condition))
+            if clamped and clamped.rounding_condition is not None:
+                tests.append(CutoffTest("rounding", indexes, clamped.rounding_condition))
             condition = clamped.entry_condition if clamped else contribution.condition
             self._samples.append(Sample(condition, indexes, tuple(tests)))
         self._components.setdefault(key, component)
@@ -401,6 +425,20 @@ def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Valu
     return encoded
 
 
+def _test_rounding(value: Expression, scale: int) -> Expression:
+    """Return whether rounding `value` to `scale` changes it by over MAX_ROUNDING_PERCENT."""
+    # Rounding adds half a unit at most, so cheap comparisons decide for most rows.
+    limit = build.make_constant(Decimal(50 // MAX_ROUNDING_PERCENT).scaleb(-scale))
+    units = build.make_multiply(value, build.make_constant(10.0**scale))
+    error = build.make_subtract(build.make_cast(units, ValueType("decimal", 0)), units)
+    share = build.make_operation("abs", DOUBLE, build.make_divide(error, units))
+    return build.make_and(
+        build.make_comparison("less", value, limit),
+        build.make_comparison("greater", value, build.make_negation(limit)),
+        build.make_comparison("greater", share, build.make_constant(MAX_ROUNDING_PERCENT / 100)),
+    )
+
+
 def _convert_units(value: Expression, domain: Domain, scale: int) -> Expression:
     """Return `value` as an integer or a decimal whose representation counts units of 10**-scale."""
     if value.type != DOUBLE and value.type.scale == scale:
@@ -416,4 +454,6 @@ def _convert_units(value: Expression, domain: Domain, scale: int) -> Expression:
         )
     if scale < 0:
         value, scale = build.make_divide(value, build.make_constant(10**-scale)), 0
+    elif scale > MAX_SCALE:
+        value, scale = build.make_multiply(value, build.make_constant(10.0**scale)), 0
     return build.make_cast(value, ValueType("decimal", scale))
