@@ -60,6 +60,7 @@ def test_unknown_name_is_not_found(cli, get_profile, user, command):
         ("'f' <> sex", ["sex is never 'f'"]),
         ("sex IN ('F', 'male', 'X')", ["sex is never 'X'", "sex is never 'male'"]),
         ("patient_id IN (SELECT patient_id FROM visits WHERE sex = 'W')", ["sex is never 'W'"]),
+        ("diagnosis_code IN ('I10', 'e119')", ["diagnosis_code is never 'e119'. Import writes 'E"]),
         ("sex = 'F' AND diagnosis_code = 'any' AND upper(visit_type) = 'INPATIENT'", []),
     ],
 )

@@ -78,6 +78,7 @@ READABLE_EXPORTS = {
     ),
     "float codes with commas": (TEXT, create_csv("470,0", "99213,0"), "470 99213"),
     "float codes": (TEXT, create_csv("470.0", "99213.0", "G0439"), "470 99213 G0439"),
+    "repeated header in another case": (TEXT, "person,value\n1,I10\nPERSON,VALUE\n", "I10"),
     "declared float code": ('"text", values = ["1", "2"]', create_csv("1.0", "2"), "1 2"),
     "sodium": (TEXT, create_csv("Na", "K", ""), "K Na None"),
     "sodium in Parquet": (TEXT, create_table(["NA", "K", None]), "K NA None"),
@@ -170,6 +171,21 @@ AMBIGUOUS_EXPORTS = {
         create_csv("2024-01-31", "3/10/2024"),
         {"date_format": "%m/%d/%Y"},
         [datetime.date(2024, 1, 31), datetime.date(2024, 3, 10)],
+    ),
+    "UTC midnights and an open end": (
+        DAY,
+        create_csv("2023-12-31T23:00:00Z", "2024-06-30T22:00:00Z", "9999-12-31T00:00:00Z"),
+        BERLIN,
+        [datetime.date(2024, 1, 1), datetime.date(2024, 7, 1), datetime.date(9999, 12, 31)],
+    ),
+    "UTC midnights and one time of day": (
+        DAY,
+        create_table(
+            [datetime.datetime(2024, 1, day, 23, 7 * (day == 9)) for day in range(1, 10)],
+            pa.timestamp("us", "UTC"),
+        ),
+        BERLIN,
+        [datetime.date(2024, 1, day + 1) for day in range(1, 10)],
     ),
     **{
         f"UTC midnights, {name}": (

@@ -40,11 +40,11 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
+from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.client.decisions import describe_outage
 from riverbend.client.forecasts import get_utc_date
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
-from riverbend.client.reviews import review_request
 from riverbend.client.synchronous import Client
 from riverbend.protocol.documents import DecisionKind
 from riverbend.protocol.hub_calls import RequestState
@@ -110,11 +110,10 @@ def dry_run_request(
 @format_option
 def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> None:
     """Send a request to the data owners of its datasets."""
-    with connect(profile) as client, show_progress("Submitting the request"):
-        request = client.submit_request(path)
-        review = review_request(request, client.list_datasets(request.datasets), client.group)
-    for warning in review.warnings:
-        print_note(f"Warning: {warning}")
+    with connect(profile) as client:
+        with show_progress("Submitting the request"):
+            request = client.submit_request(path)
+        print_sql_warnings(client, request)
     print_request_state(request, output_format)
     if output_format == "table":
         print_collaborator_note(request)

@@ -21,7 +21,9 @@ from riverbend.cli.options import (
     parameters_option,
     profile_option,
     request_id_argument,
+    require_confirmation,
     timeout_option,
+    yes_option,
 )
 from riverbend.cli.output import (
     OutputFormat,
@@ -31,6 +33,7 @@ from riverbend.cli.output import (
     show_progress,
 )
 from riverbend.cli.results import print_result
+from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import RiverbendError
@@ -82,6 +85,7 @@ _MAX_NAMED_OWNERS = 3
     "and otherwise run again.",
 )
 @click.option("--wait/--no-wait", default=True, help="Wait for the result and print it.")
+@yes_option
 @format_option
 def submit_run(
     request_id: str,
@@ -93,6 +97,7 @@ def submit_run(
     idempotency_key: str | None,
     reuse: bool | None,
     wait: bool,
+    is_confirmed: bool,
     output_format: OutputFormat,
 ) -> None:
     """Run an integrated request. This spends epsilon of each dataset that contributes."""
@@ -106,6 +111,8 @@ def submit_run(
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             earlier_run = run
+            if print_sql_warnings(client, client.get_request(request_id)) and is_interactive():
+                require_confirmation("Spend the budget on this run?", is_confirmed)
             with show_progress("Submitting the run"):
                 run = client.submit_run(
                     request_id, parameters, names, epsilon, deadline_seconds, idempotency_key

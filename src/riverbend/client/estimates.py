@@ -142,7 +142,7 @@ def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
     from riverbend.query.compiler import compile_statistic
 
     plan = compile_statistic(draft.statistic, schema)
-    release, review = plan.release, review_plan(plan, schema)
+    release, review = plan.release, review_plan(plan, schema, draft.statistic.parameters)
     return RequestCheck(
         title=draft.title,
         datasets=list(draft.datasets),

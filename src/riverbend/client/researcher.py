@@ -143,12 +143,12 @@ class ResearcherClient(BaseClient):
         self._require_role("submit requests", "researcher")
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
+            # Release 0.1 made another document of the same file, and its outcome still stands.
+            with contextlib.suppress(InvalidRequestError, NotFoundError):
+                statistic = replace(draft.statistic, version=msgspec.UNSET)
+                earlier = self._build_request(replace(draft, statistic=statistic), schemas)
+                return await self.get_request(documents.compute_request_id(encode(earlier)))
             document = self._build_request(draft, schemas)
-        # Release 0.1 made another document of the same file, and its outcome still stands.
-        with contextlib.suppress(InvalidRequestError, NotFoundError):
-            statistic = replace(draft.statistic, version=msgspec.UNSET)
-            earlier = self._build_request(replace(draft, statistic=statistic), schemas)
-            return await self.get_request(documents.compute_request_id(encode(earlier)))
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
         return await self.get_request(documents.compute_request_id(signed.payload))

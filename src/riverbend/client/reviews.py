@@ -1,7 +1,7 @@
 """What a request would release, derived from its plan and not from its author's words."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from riverbend.aggregator.description import describe_release
 from riverbend.client.models import Dataset, Request
 from riverbend.model.schema import Schema
-from riverbend.model.statistic import Statistic
+from riverbend.model.statistic import ParameterDomain, Statistic
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
 from riverbend.query.render.description import describe_aggregation
@@ -36,19 +36,27 @@ def review_request(request: Request, datasets: Sequence[Dataset], hospital: str)
 def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
     from riverbend.query.compiler import compile_statistic
 
-    schema = decode(encoded_schema, Schema)
+    statistic, schema = decode(encoded_statistic, Statistic), decode(encoded_schema, Schema)
     try:
-        plan = compile_statistic(decode(encoded_statistic, Statistic), schema)
+        plan = compile_statistic(statistic, schema)
     except InvalidRequestError as error:
         return Review(["Nothing with the present schema, which refuses its SQL."], [str(error)])
-    return review_plan(plan, schema)
+    review = review_plan(plan, schema, statistic.parameters)
+    if statistic.is_version_1:
+        try:
+            compile_statistic(replace(statistic, version=2), schema)
+        except InvalidRequestError as error:
+            review.warnings.append(f"Only Riverbend 0.1 accepted this SQL: {error}")
+    return review
 
 
-def review_plan(plan: Plan, schema: Schema) -> Review:
+def review_plan(
+    plan: Plan, schema: Schema, parameters: Mapping[str, ParameterDomain] | None = None
+) -> Review:
     """Return the review of a compiled statistic."""
     from riverbend.query.analysis.warnings import list_warnings
 
     descriptions = [describe_aggregation(item, schema) for item in plan.aggregations]
     cohorts, tables = zip(*descriptions, strict=True)
     release = replace(plan.release, tables=(*tables, *plan.release.tables[len(tables) :]))
-    return Review(describe_release(release, cohorts), list_warnings(plan, schema))
+    return Review(describe_release(release, cohorts), list_warnings(plan, schema, parameters))

@@ -151,7 +151,7 @@ class RecordParser:
         rows = np.flatnonzero(~np.asarray(pc.ascii_is_decimal(batch[first_index])))
         for name, column in zip(self._header, batch.columns, strict=False):
             fields = pc.utf8_trim(column.take(rows), _BLANK_CHARACTERS + '"')
-            is_name = pc.equal(fields, name.strip(_BLANK_CHARACTERS + '"'))
+            is_name = pc.equal(pc.utf8_lower(fields), name.strip(_BLANK_CHARACTERS + '"').lower())
             rows = rows[np.asarray(pc.or_(is_name, match_texts(fields, _DECORATION_PATTERN)))]
         has_data = np.ones(batch.num_rows, bool)
         has_data[rows] = False

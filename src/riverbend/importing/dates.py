@@ -1,5 +1,6 @@
 """Parses dates, and reduces timestamps to their dates."""
 
+import collections
 import contextlib
 import datetime
 import functools
@@ -32,6 +33,7 @@ _UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
 _QUARTER_HOUR_PATTERN = r"[^:]*:(00|15|30|45)(:00([.,]0+)?)?([^:.,\d].*)?"
 _MINUTES_PER_DAY = 1440
 _HAS_TIMES = "times of day"
+_MIN_MIDNIGHT_SHARE = 0.75
 
 
 class DateParser:
@@ -48,7 +50,7 @@ class DateParser:
             source = source.cast(pa.timestamp(source.type.unit, self._time_zone))
         elif source.type.tz:
             times = source.cast(pa.time64("ns")).view(pa.int64()).drop_null().to_numpy()
-            if times.any() and not (times % (15 * 60 * 10**9)).any():
+            if times.any() and (times % (15 * 60 * 10**9) == 0).mean() >= _MIN_MIDNIGHT_SHARE:
                 return source
         # A cast to date32 would wrap a day count of more than 32 bits.
         ticks_per_day = pa.scalar(datetime.timedelta(1), pa.duration(source.type.unit)).value
@@ -74,7 +76,7 @@ class DateParser:
         return pc.coalesce(instants.cast(pa.date32()).view(pa.int32()).cast(pa.int64()), days)
 
     def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
-        """Refuse UTC timestamps that all have one time of day, or two with daylight saving time."""
+        """Refuse UTC timestamps that mostly have one time of day, or two an hour apart."""
         if (
             _list_time_kinds(texts[:100])
             or not (is_utc := match_texts(texts, _UTC_PATTERN)).true_count
@@ -142,12 +144,13 @@ def _parse_utc_minutes(texts: pa.Array) -> pa.Array:
 
 
 def _list_time_kinds(texts: pa.Array) -> set[str]:
+    """Neither 00:00, as in the marker 9999-12-31, nor a few other times are a proof of times."""
     timestamps = texts.filter(match_texts(texts, _UTC_PATTERN))
-    if match_texts(timestamps, _QUARTER_HOUR_PATTERN).false_count:
-        return {_HAS_TIMES}
-    minutes = _parse_utc_minutes(timestamps).drop_null().unique().to_pylist()
-    is_one_hour_apart = len(minutes) == 2 and abs(minutes[0] - minutes[1]) in (60, 23 * 60)
-    return set() if len(minutes) < 2 or is_one_hour_apart else {_HAS_TIMES}
+    quarter_hours = timestamps.filter(match_texts(timestamps, _QUARTER_HOUR_PATTERN))
+    counts = collections.Counter(_parse_utc_minutes(quarter_hours).drop_null().to_pylist())
+    total_count = len(timestamps) - counts.pop(0, 0)
+    midnight_count = max((counts[minute] + counts[minute + 60] for minute in counts), default=0)
+    return {_HAS_TIMES} if midnight_count < _MIN_MIDNIGHT_SHARE * total_count else set()
 
 
 def _list_day_month_formats(separator: str, texts: pa.Array) -> set[str]:

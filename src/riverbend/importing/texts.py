@@ -8,15 +8,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from riverbend.importing.distinct_values import Evidence, Problems, has_match, match_texts
+from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, list_code_spellings
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
 
-_FLOAT_INTEGER_PATTERN = r"(-?(?:0|[1-9]\d*))[.,]0+"
 # ICD-9 has codes such as 250.0, but none with more digits before the point.
 _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _MIN_FLOAT_CODE_COUNT = 10
-# Without a letter, a number may have lost its leading zeros, so no dot can be placed in it.
-_LETTER_CODE_PATTERN = re.compile(r"[A-Za-z]{1,3}[0-9][0-9A-Za-z]{0,8}(\.[0-9A-Za-z]{0,8})?")
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
 
@@ -65,7 +63,7 @@ class TextParser:
 
     def _find_declared_value(self, text: str) -> str:
         column = self._column
-        for spelling in (text, fold_text(text), re.sub(f"^{_FLOAT_INTEGER_PATTERN}$", r"\1", text)):
+        for spelling in (text, fold_text(text), re.sub(f"^{FLOAT_INTEGER_PATTERN}$", r"\1", text)):
             if spelling in self._declared_values:
                 return self._declared_values[spelling]
         listed_values = ", ".join(column.values[:10]) + (", ..." if column.values[10:] else "")
@@ -75,19 +73,17 @@ class TextParser:
 
     def _restore_numeric_codes(self, texts: pa.Array, problems: Problems) -> pa.Array:
         """Read 99213.0 as 99213, and 470.0 as 470 if the column was exported as floats."""
-        if not has_match(texts, _FLOAT_INTEGER_PATTERN):
+        if not has_match(texts, FLOAT_INTEGER_PATTERN):
             return texts
         if self._has_numeric_codes:
-            return _remove_fraction(texts, _FLOAT_INTEGER_PATTERN)
+            return _remove_fraction(texts, FLOAT_INTEGER_PATTERN)
         restored = _remove_fraction(texts, _LONG_FLOAT_INTEGER_PATTERN)
-        is_ambiguous = match_texts(restored, _FLOAT_INTEGER_PATTERN)
+        is_ambiguous = match_texts(restored, FLOAT_INTEGER_PATTERN)
         if not is_ambiguous.true_count:
             return restored
         code_type = self._evidence.find_reading("code type", _list_code_types, texts)
         if code_type:
-            return (
-                _remove_fraction(texts, _FLOAT_INTEGER_PATTERN) if code_type == "float" else texts
-            )
+            return _remove_fraction(texts, FLOAT_INTEGER_PATTERN) if code_type == "float" else texts
         cause = (
             "may be a code with a dot, or an integer code exported as a float; in a mapping, list "
             "the column in verbatim_columns or in integer_code_columns"
@@ -99,7 +95,7 @@ class TextParser:
         column = self._column
         is_match = match_texts(texts, column.pattern)
         others = texts.filter(pc.invert(is_match)).unique()
-        spellings = pa.array(map(_list_spellings, others.to_pylist()), pa.list_(pa.string()))
+        spellings = pa.array(map(list_code_spellings, others.to_pylist()), pa.list_(pa.string()))
         is_candidate = match_texts(spellings.flatten(), column.pattern)
         candidates: list[list[str]] = [[] for _ in range(len(others))]
         for index, spelling in zip(
@@ -152,7 +148,7 @@ def group_spellings(texts: Iterable[str]) -> list[list[str]]:
 
 def is_code(text: str) -> bool:
     """Return whether text has the form of a code such as E11.9 or 250.00."""
-    return bool(_LETTER_CODE_PATTERN.fullmatch(text) or _NUMERIC_CODE_PATTERN.fullmatch(text))
+    return bool(LETTER_CODE_PATTERN.fullmatch(text) or _NUMERIC_CODE_PATTERN.fullmatch(text))
 
 
 def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
@@ -189,18 +185,8 @@ def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:
 
 def _list_code_types(texts: pa.Array) -> set[str]:
     """Return "text" if texts prove that their codes have dots, or "float" if they are floats."""
-    is_float = match_texts(texts, _FLOAT_INTEGER_PATTERN)
+    is_float = match_texts(texts, FLOAT_INTEGER_PATTERN)
     if has_match(texts.filter(pc.invert(is_float)), r".*\d\.\d.*"):
         return {"text"}
     has_many = is_float.true_count >= _MIN_FLOAT_CODE_COUNT
     return {"float"} if has_many or has_match(texts, _LONG_FLOAT_INTEGER_PATTERN) else set()
-
-
-def _list_spellings(text: str) -> list[str]:
-    forms = {text, re.sub(f"^{_FLOAT_INTEGER_PATTERN}$", r"\1", text)}
-    if _LETTER_CODE_PATTERN.fullmatch(text):
-        code = text.replace(".", "")
-        forms.add(code)
-        if code == text:
-            forms.update(f"{code[:index]}.{code[index:]}" for index in range(1, len(code)))
-    return list({spelling for form in forms for spelling in (form, form.upper(), form.lower())})

@@ -1,22 +1,37 @@
 """Valid SQL that is probably a mistake, which noise would hide once the budget is spent."""
 
-from collections.abc import Iterator
+import re
+from collections.abc import Iterator, Mapping
 
-from riverbend.model.expressions import Column, Constant, Operation, walk_expression
+from riverbend.model.codes import list_code_spellings
+from riverbend.model.expressions import (
+    TEXT,
+    Column,
+    Constant,
+    Operation,
+    Parameter,
+    walk_expression,
+)
 from riverbend.model.relations import Scan, walk_relation
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
+from riverbend.model.statistic import ParameterDomain
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.rewriting import list_expressions
 from riverbend.system.text import quote_value
 
 _MAX_LISTED_VALUES = 10
+_MAX_WARNING_COUNT = 20
+# This bounds the backtracking of a schema's pattern.
+_MAX_CODE_LENGTH = 12
 # Few patients have more rows than this.
 _MANY_ROWS = 1_000
 
 
-def list_warnings(plan: Plan, schema: Schema) -> list[str]:
-    """Name each text that a column's declared values exclude, and a low limit on patients."""
+def list_warnings(
+    plan: Plan, schema: Schema, parameters: Mapping[str, ParameterDomain] | None = None
+) -> list[str]:
+    """Name each text that a column's values or pattern exclude, and a low limit on patients."""
     warnings = set()
     row_count = min((item.max_unchecked_rows for item in plan.aggregations), default=_MANY_ROWS)
     if row_count < _MANY_ROWS:
@@ -25,7 +40,7 @@ def list_warnings(plan: Plan, schema: Schema) -> list[str]:
             "Filter or aggregate before joining, and carry fewer columns and shorter texts."
         )
     for aggregation in plan.aggregations:
-        for column, text in _list_compared_texts(aggregation, schema):
+        for column, text in _list_compared_texts(aggregation, schema, parameters or {}):
             name, values = column.name, column.values
             if values and text not in values:
                 listed_values = ", ".join(map(quote_value, values[:_MAX_LISTED_VALUES]))
@@ -33,13 +48,25 @@ def list_warnings(plan: Plan, schema: Schema) -> list[str]:
                 warnings.add(
                     f"{name} is never {quote_value(text)}. Its values are {listed_values}{suffix}"
                 )
-    return sorted(warnings)
+            elif spelling := _find_imported_spelling(column, text):
+                warnings.add(
+                    f"{name} is never {quote_value(text)}. Import writes {quote_value(spelling)}."
+                )
+    return sorted(warnings)[:_MAX_WARNING_COUNT]
+
+
+def _find_imported_spelling(column: SchemaColumn, text: str) -> str | None:
+    """Return the spelling with which import replaces text, if there is one."""
+    if not column.pattern or len(text) > _MAX_CODE_LENGTH:
+        return None
+    matches = [item for item in list_code_spellings(text) if re.fullmatch(column.pattern, item)]
+    return matches[0] if len(matches) == 1 and text not in matches else None
 
 
 def _list_compared_texts(
-    aggregation: Aggregation, schema: Schema
+    aggregation: Aggregation, schema: Schema, parameters: Mapping[str, ParameterDomain]
 ) -> Iterator[tuple[SchemaColumn, str]]:
-    """Yield (schema column, text constant) for each test of equality or membership."""
+    """Yield (schema column, constant or parameter value) for each equality or membership test."""
     relations = list(walk_relation(aggregation.input))
     sources = {
         column.name: schema.list_tables()[relation.table_index].get_column(source)
@@ -52,5 +79,8 @@ def _list_compared_texts(
         if isinstance(node, Operation) and node.operator in ("equal", "not_equal", "in"):
             names = [item.name for item in node.arguments if isinstance(item, Column)]
             values = [item.value for item in node.arguments if isinstance(item, Constant)]
+            for item in node.arguments:
+                if isinstance(item, Parameter) and item.type == TEXT and item.name in parameters:
+                    values += parameters[item.name].values or ()
             for name in sources.keys() & names:
                 yield from ((sources[name], value) for value in values if isinstance(value, str))

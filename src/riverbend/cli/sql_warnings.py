@@ -1,0 +1,20 @@
+"""Printing the probable mistakes in a request's SQL."""
+
+from typing import TYPE_CHECKING
+
+from riverbend.cli.output import print_note, show_progress
+
+if TYPE_CHECKING:
+    from riverbend.client.models import Request
+    from riverbend.client.synchronous import Client
+
+
+def print_sql_warnings(client: "Client", request: "Request") -> bool:
+    """Print the warnings of request, and return whether there are any."""
+    from riverbend.client.reviews import review_request
+
+    with show_progress("Checking the SQL"):
+        review = review_request(request, client.list_datasets(request.datasets), client.group)
+    for warning in review.warnings:
+        print_note(f"Warning: {warning}")
+    return bool(review.warnings)
