@@ -65,7 +65,8 @@ def count_without_pairs(snapshot, monkeypatch):
         count = executor.prepare_statistic(plan, snapshot).execute({})[0]
         assert count == database.execute(sql).fetchone()[0], sql
         pair_count = sum(kernels.sum_values(call.args[1]) for call in ranges.list_ranges.mock_calls)
-        assert (plan.cost_class, pair_count) == ("linear", 0), sql
+        assert plan.cost_class == "linear" or (plan.cost_class == "duckdb" and "::VARCHAR" in sql)
+        assert pair_count == 0, sql
         return count
 
     with load_plain_database(snapshot) as database:

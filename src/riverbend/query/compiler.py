@@ -72,7 +72,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     columns_read = _list_columns_read(aggregations, schema)
     memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
     duckdb_reason = memory.find_duckdb_reason()
-    costs = CostAnalysis(compilation.cardinalities)
+    costs = CostAnalysis(compilation.cardinalities, compilation.inference)
     return Plan(
         tuple(aggregations),
         _build_release(query, aggregations, compilation),

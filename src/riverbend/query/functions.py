@@ -4,6 +4,12 @@ from typing import NamedTuple
 
 from riverbend.model.expressions import BOOLEAN, DATE, DOUBLE, INTEGER, TEXT, ValueType
 
+# The most entries of a function's lookup table over one column (350 years of dates), and several.
+MAX_TABLE_SIZE = 2**17
+MAX_JOINT_TABLE_SIZE = 2**16
+# The size that stands for the secret size of a stored dictionary.
+NOMINAL_DICTIONARY_SIZE = 2**11
+
 
 class Signature(NamedTuple):
     """A function's types, and the DuckDB SQL that defines it.

@@ -192,7 +192,7 @@ class RangeMatches(Matches):
         self._right = right
         self._candidate_rows = filter_rows(restrict_rows(left, right.groups), search.left_conjuncts)
         self._candidates = find_mask(self._candidate_rows, left)
-        self._ranges = search.method.find_ranges(self._candidate_rows, right)
+        self.ranges = search.method.find_ranges(self._candidate_rows, right)
 
     @cached_property
     def _excluded_ranges(self) -> Ranges:
@@ -210,10 +210,10 @@ class RangeMatches(Matches):
 
     @cached_property
     def by_left_row(self) -> Rows:
-        return Regrouped(self._ranges.list_pairs(self._search.pair_conjuncts), None, self.matched)
+        return Regrouped(self.ranges.list_pairs(self._search.pair_conjuncts), None, self.matched)
 
     def compute_result(self, reduction: Reduction) -> Vector:
-        search, ranges = self._search, self._ranges
+        search, ranges = self._search, self.ranges
         if not search.method.keeps_order:
             keys = [*reduction.sort_keys, POSITION] if reduction.function == "first" else []
             reduction = dataclasses.replace(reduction, is_sorted=False, sort_keys=keys)
@@ -235,7 +235,13 @@ class RangeMatches(Matches):
 class RangeSearch:
     """Splits a condition into tests of one side, limits of a range, and tests of pairs."""
 
-    def __init__(self, right: Operator, conjuncts: Sequence[Predicate], keeps_order: bool) -> None:
+    def __init__(
+        self,
+        right: Operator,
+        conjuncts: Sequence[Predicate],
+        keeps_order: bool,
+        may_sort: bool = True,
+    ) -> None:
         """If keeps_order, the rows of each range stay in row order."""
         pair_conjuncts = [item for item in conjuncts if item.tokens & right.tokens]
         tests = {item: test for item in pair_conjuncts if (test := find_test(item, right.tokens))}
@@ -244,7 +250,7 @@ class RangeSearch:
             item for item in (*conjuncts, *validity) if item.tokens.isdisjoint(right.tokens)
         )
         self._right_conjuncts = [item for item in validity if item.tokens <= right.tokens]
-        equalities = [test for test in tests.values() if test.kind == "equal"]
+        equalities = [test for test in tests.values() if test.kind == "equal" and may_sort]
         orderings = [test for test in tests.values() if test.kind == "ordering"]
         options = [[test for test in orderings if right.is_sorted(test.key)]]
         if not keeps_order:
@@ -254,6 +260,9 @@ class RangeSearch:
         self.pair_conjuncts = tuple(
             item for item in pair_conjuncts if tests.get(item) not in (*equalities, *orderings)
         )
+        self._unsorted_search = None
+        if self.method.sort_keys and self.method.keeps_order and len(orderings) > 1:
+            self._unsorted_search = RangeSearch(right, conjuncts, True, may_sort=False)
         self.exclusion, self.extreme_limit = None, None
         if len(self.pair_conjuncts) == 1 and (test := tests.get(self.pair_conjuncts[0])):
             if test.kind == "not_equal":
@@ -261,6 +270,10 @@ class RangeSearch:
             elif len(test.limits) == 1:
                 self.extreme_limit = test.limits[0]
 
-    def find_matches(self, left: Rows, right: Rows) -> Matches:
+    def find_matches(self, left: Rows, right: Rows) -> RangeMatches:
         """Return the matches in one block."""
+        if self._unsorted_search:
+            matches = self._unsorted_search.find_matches(left, right)
+            if matches.ranges.has_few_pairs:
+                return matches
         return RangeMatches(self, left, filter_rows(right, self._right_conjuncts))

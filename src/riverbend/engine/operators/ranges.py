@@ -44,8 +44,8 @@ from riverbend.engine.vectors import (
 )
 from riverbend.query.limits import MAX_LISTED_PAIRS
 
-# Up to this many pairs for each left row, testing them costs less than a second search.
-MAX_TESTED_PAIRS_PER_ROW = 4
+# Up to this many pairs for each left row, testing them costs less than a sort or a second search.
+MAX_TESTED_PAIRS_PER_ROW = 8
 _COUNT_ENCODING = get_integer_encoding(0, 2**31, False)
 
 

@@ -100,7 +100,7 @@ class SearchMethod:
             test for test in equalities if self.keeps_order and right.is_sorted(test.key)
         ]
         tests = [test for test in equalities if test not in sorted_tests]
-        self._sort_keys = pack_keys(
+        self.sort_keys = pack_keys(
             [test.key for test in (*tests, *orderings[: not self.keeps_order])]
         )
         self._limits = [
@@ -116,7 +116,7 @@ class SearchMethod:
             kernels.broadcast_runs(kernels.compress_vector(ends, runs), left.starts)
             for ends in (right.offsets, right.limits)
         )
-        ordered = sort_rows(right, self._sort_keys)
+        ordered = sort_rows(right, self.sort_keys)
         rows = ordered or right
         if not self.keeps_order:
             positions = ordered.permutation if ordered else create_sequence(0, right.length)

@@ -13,7 +13,6 @@ from riverbend.engine.operators.packed_arrays import open_packed_arrays
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.encodings import (
     BIT,
-    NOMINAL_DICTIONARY_SIZE,
     Encoding,
     get_integer_encoding,
 )
@@ -21,6 +20,7 @@ from riverbend.engine.scalars.operands import Operand, Tokens, create_column, cr
 from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.vectors import from_numpy, to_numpy
 from riverbend.model.schema import Column, Index
+from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
 from riverbend.storage.format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,

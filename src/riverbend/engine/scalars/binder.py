@@ -33,7 +33,6 @@ from riverbend.engine.scalars.operands import (
 )
 from riverbend.engine.scalars.row_functions import bind_to_duckdb, bind_to_numpy, create_evaluator
 from riverbend.engine.scalars.tables import (
-    MAX_JOINT_SIZE,
     Table,
     Term,
     combine_codes,
@@ -56,6 +55,7 @@ from riverbend.model.expressions import (
     Parameter,
     encode_value,
 )
+from riverbend.query.functions import MAX_JOINT_TABLE_SIZE, MAX_TABLE_SIZE
 
 Parameters = Mapping[str, Any]
 Function = Operation | Call
@@ -66,8 +66,6 @@ StaticCache = dict[object, Any]
 
 Result = TypeVar("Result")
 
-# A function without a kernel is tabulated up to this size, which holds 350 years of dates.
-_MAX_WIDE_TABLE_SIZE = 2**17
 _MAX_CACHE_SIZE = 6144
 _INFINITY = 2**65
 # The range of a - b for which each comparison holds, and whether to take its inside.
@@ -280,7 +278,7 @@ class Binder:
         sources = list(dict.fromkeys(item.source for item in tables if item.source))
         sizes = [source.encoding.size for source in sources]
         public_size = math.prod(source.encoding.public_size for source in sources)
-        if len(tables) < len(arguments) or public_size > MAX_JOINT_SIZE:
+        if len(tables) < len(arguments) or public_size > MAX_JOINT_TABLE_SIZE:
             return None
 
         def evaluate() -> Array:
@@ -303,7 +301,7 @@ def _widen_to_table(term: Term) -> Term:
     if (
         isinstance(term, Operand)
         and term.encoding.is_integer
-        and MAX_DOMAIN_SIZE < term.encoding.count <= _MAX_WIDE_TABLE_SIZE
+        and MAX_DOMAIN_SIZE < term.encoding.count <= MAX_TABLE_SIZE
     ):
         return Table(term, term.encoding.get_domain())
     return term

@@ -25,7 +25,6 @@ from riverbend.engine.scalars.operands import (
     merge_tokens,
 )
 from riverbend.engine.scalars.tables import (
-    MAX_JOINT_SIZE,
     Table,
     Term,
     create_reader,
@@ -34,6 +33,7 @@ from riverbend.engine.scalars.tables import (
     to_operand,
     to_table,
 )
+from riverbend.query.functions import MAX_JOINT_TABLE_SIZE
 
 
 def is_null_constant(term: Term) -> bool:
@@ -70,7 +70,7 @@ def unify_terms(terms: Sequence[Term]) -> list[Operand]:
 def _unite_dictionaries(encodings: Sequence[Encoding]) -> Encoding:
     values = np.concatenate([item.dictionary for item in encodings if item.dictionary is not None])
     size = sum(item.public_size for item in encodings)
-    if size > MAX_JOINT_SIZE:
+    if size > MAX_JOINT_TABLE_SIZE:
         return ANY_TEXT if values.dtype == object else ANY_DOUBLE
     is_private = any(item.is_private for item in encodings)
     return create_dictionary_encoding(values, False, False, size if is_private else 0)

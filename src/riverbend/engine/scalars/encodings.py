@@ -19,8 +19,6 @@ from riverbend.storage.format import get_bit_width
 # The most integer codes for which an expression is evaluated over the whole domain.
 MAX_DOMAIN_SIZE = 2**14
 MAX_CODE_COUNT = 2**64 - 1
-# The size that stands for the secret size of a stored dictionary.
-NOMINAL_DICTIONARY_SIZE = 2**11
 _SIGN_BIT = np.uint64(2**63)
 
 

@@ -47,8 +47,6 @@ from riverbend.storage.format import get_bit_width
 
 # translate looks up a table of this many entries in registers.
 _REGISTER_TABLE_SIZE = 256
-# The greatest public size of a table over several sources, or of a union of dictionaries.
-MAX_JOINT_SIZE = 2**16
 _NULLABLE_BOOLEAN = get_integer_encoding(0, 1, True)
 _IS_TRUE, _IS_FALSE = np.array([0, 1, 0]), np.array([1, 0, 0])
 
