@@ -201,6 +201,9 @@ class RangeMatches(Matches):
 
     @cached_property
     def matched(self) -> Vector:
+        if self._search.lists_pairs and self._search.pair_conjuncts:
+            pairs = self.ranges.list_pairs(self._search.pair_conjuncts)
+            return kernels.expand_vector(pairs.groups, self._candidates, 0)
         return self.compute_result(EXISTS)
 
     @property
@@ -239,10 +242,11 @@ class RangeSearch:
         self,
         right: Operator,
         conjuncts: Sequence[Predicate],
-        keeps_order: bool,
+        lists_pairs: bool,
         may_sort: bool = True,
     ) -> None:
-        """If keeps_order, the rows of each range stay in row order."""
+        """If lists_pairs, the rows of each range stay in row order."""
+        self.lists_pairs = lists_pairs
         pair_conjuncts = [item for item in conjuncts if item.tokens & right.tokens]
         tests = {item: test for item in pair_conjuncts if (test := find_test(item, right.tokens))}
         validity = list_conjuncts(item for test in tests.values() for item in test.validity)
@@ -253,7 +257,7 @@ class RangeSearch:
         equalities = [test for test in tests.values() if test.kind == "equal" and may_sort]
         orderings = [test for test in tests.values() if test.kind == "ordering"]
         options = [[test for test in orderings if right.is_sorted(test.key)]]
-        if not keeps_order:
+        if may_sort and not lists_pairs:
             options += ([item for item in orderings if item.has_key_of(test)] for test in orderings)
         orderings = max(options, key=len)
         self.method = SearchMethod(right, equalities, orderings)
@@ -262,7 +266,7 @@ class RangeSearch:
         )
         self._unsorted_search = None
         if self.method.sort_keys and self.method.keeps_order and len(orderings) > 1:
-            self._unsorted_search = RangeSearch(right, conjuncts, True, may_sort=False)
+            self._unsorted_search = RangeSearch(right, conjuncts, lists_pairs, may_sort=False)
         self.exclusion, self.extreme_limit = None, None
         if len(self.pair_conjuncts) == 1 and (test := tests.get(self.pair_conjuncts[0])):
             if test.kind == "not_equal":

@@ -288,6 +288,8 @@ def match_table(
     """Return where truth_table[code of source] is true."""
     if source and source.encoding.is_private:
         return _match_private_codes(source, truth_table, facts)
+    if source in (ALWAYS, NEVER):
+        truth_table = truth_table[-1:] if source is ALWAYS else truth_table[:1]
     key = truth_table.tobytes()
     if b"\1" not in key:
         return NEVER

@@ -1,0 +1,35 @@
+# Joins without pairs
+
+A plan that lists pairs of rows is padded for 1 or 12 s, so it cannot be part of a burst. Three of the 125 request files were
+such plans, and so was nearly every way to write a readmission rate as a `JOIN`.
+
+| Option | Verdict |
+|---|---|
+| List pairs lazily, as 0.1 did | It saves CPU, but the plan cannot promise it, so the padding stays. |
+| Cap each row's matches at the row bound | Not built. Kept rows would no longer be equally likely. |
+| **Rewrite the plan, and search** | Chosen. The compiler knows the class, and such a join needs no row limit. |
+
+The optimizer turns a join into a semi or aggregate join if its consumer reads only counts, sums, extremes, flags or the first row
+of one side. The engine sorts by all equalities and one more key. One further comparison is a test of each range's extreme, or
+for `<>` a difference of two counts. Requests of version 1 keep their joins, which decide whom they leave out.
+
+All 125 files are now linear or a single pass. `python -m benchmarks.dialect --rows 1000000`, CPU ns per row, one run of each
+version at the same time on a heavily loaded machine, where unchanged code varied by up to a factor of two:
+
+| Construct | 0.1 | Now |
+|---|--:|--:|
+| Distinct count of earlier visits, as a window | 1,082 | 13 |
+| `arg_max` of earlier visits | 212 | 33 |
+| `EXISTS` a costlier visit | 149 | 15 |
+| `EXISTS` a later visit of twice the cost | 98 | 30 |
+| Maximum of earlier visits | 81 | 6 |
+| `EXISTS` a later visit with another code | 64 | 24 |
+
+Always sorting by an equality doubled the time of a join with a short date range, from 8 to 15 ms. A block with at most 8 pairs
+per row now tests them instead, which is still linear.
+
+Pairs remain for a count of the pairs themselves, a median or distinct count of the matches, a condition under `OR`, and
+arithmetic over both sides.
+
+The differential tests found two bugs: an aggregate's own condition was not applied to a range's extreme, and a constant table
+could be swapped to the left side.
