@@ -17,7 +17,7 @@ from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_CO
 # How the work for a patient with n rows grows, in ascending order:
 #   single_pass       n, in one pass over the stored rows
 #   linear            n or n log n, with groups, windows or joins
-#   duckdb            one of those, in DuckDB instead of the kernels
+#   duckdb            one of those, if DuckDB executes it or computes a text for each row
 #   enumerated_pairs  n squared
 #   sorted_pairs      n squared, and the pairs are sorted or listed by DuckDB
 CostClass = Literal["single_pass", "linear", "duckdb", "enumerated_pairs", "sorted_pairs"]
