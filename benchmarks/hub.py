@@ -32,7 +32,9 @@ from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.model.request_file import MAX_RUNS
 from riverbend.system.configuration import HUB_GROUP
 
-_START_DELAY_SECONDS = 4.0
+_START_DELAY_SECONDS = 3.0
+# The runs that one process prepares in a second, with their clients.
+_PREPARED_RUNS_PER_SECOND = 500
 
 
 def _build_parser() -> argparse.ArgumentParser:
@@ -119,21 +121,27 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
     ]
     names = cluster.get_node_names(HUB_GROUP)
     context = multiprocessing.get_context("spawn")
-    with concurrent.futures.ProcessPoolExecutor(2 * count, context) as pool:
+    with (
+        concurrent.futures.ProcessPoolExecutor(2 * count, context) as pool,
+        context.Manager() as manager,
+    ):
         for burst_index, runs in enumerate(bursts):
-            start_time = time.time() + _START_DELAY_SECONDS
+            start_time = (
+                time.time() + _START_DELAY_SECONDS + len(runs) / count / _PREPARED_RUNS_PER_SECOND
+            )
             if arguments.start_time:
                 scheduled_time = arguments.start_time + burst_index * arguments.interval
                 if scheduled_time < start_time:
                     sys.exit(f"burst {burst_index + 1} is late; raise --start-time or --interval")
                 start_time = scheduled_time
+            is_finished = manager.Event()
             submit = functools.partial(pool.submit, hub_scripts.run_script)
             answers = [
                 submit(
                     hub_scripts.answer_runs,
                     cluster.directory,
                     hospitals[index::count],
-                    start_time + arguments.window,
+                    is_finished,
                     value_counts,
                     arguments.round_trip,
                 )
@@ -151,8 +159,13 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
             ]
             time.sleep(max(0, start_time - time.time()))
             before = sample_processes(cluster, names)
-            latencies = [latency for future in submissions for latency in future.result()]
+            concurrent.futures.wait(submissions)
             cpu_seconds = subtract_samples(sample_processes(cluster, names), before)
+            if arguments.start_time:
+                # Other shards may still await these owners.
+                time.sleep(max(0, start_time + arguments.interval * 0.7 - time.time()))
+            is_finished.set()
+            latencies = [latency for future in submissions for latency in future.result()]
             report_count = sum(future.result() for future in answers)
             print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
             print(

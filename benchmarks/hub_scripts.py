@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import itertools
+import math
 import os
 import resource
+import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from pathlib import Path
@@ -29,6 +31,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.ledger import OutcomeEntry, Policy
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
+from riverbend.system.errors import OverloadedError
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 
@@ -37,8 +40,6 @@ _TIMEOUT_SECONDS = 120.0
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
-# Owners stop once none in their process has had a run for this long after the last submission.
-_IDLE_SECONDS = 4.0
 
 
 def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
@@ -66,7 +67,6 @@ class ScriptedOwner:
         self._has_answers = asyncio.Event()
         self._session, self._report_numbers = 0, itertools.count(1)
         self.report_count = 0
-        self.last_run_time = 0.0
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
@@ -122,7 +122,6 @@ class ScriptedOwner:
                 partial = _build_partial(run_id, self._name, value_counts[run.request_id])
                 self._answers.append(hub_calls.Answer(run_id, "", partial))
                 self._has_answers.set()
-                self.last_run_time = time.time()
             await asyncio.sleep(round_trip_seconds)
 
     async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
@@ -151,16 +150,15 @@ def _build_partial(run_id: str, owner: str, value_count: int) -> bytes:
 async def answer_runs(
     directory: Path,
     hospitals: Sequence[str],
-    end_time: float,
+    is_finished: threading.Event,
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
 ) -> int:
-    """Play hospitals until idle after the Unix time end_time. Return the number of reports."""
+    """Play hospitals until is_finished is set. Return the number of reports."""
     owners = [ScriptedOwner(directory, name) for name in hospitals]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
-        while time.time() < max([end_time, *(o.last_run_time for o in owners)]) + _IDLE_SECONDS:
-            await asyncio.sleep(0.2)
+        await asyncio.to_thread(is_finished.wait)
         for task in tasks:
             task.cancel()
     for owner in owners:
@@ -214,9 +212,13 @@ async def submit_runs(
         hub = shared_clients.get(run.researcher) or create_client(run.researcher)
         document, signed = _sign_run(credentials[run.researcher], run)
         await asyncio.sleep(start_time + run.offset_seconds - time.time())
-        await _execute_run(hub, document, signed)
-        if has_new_connections:
-            hub.close()
+        try:
+            await _execute_run(hub, document, signed)
+        except OverloadedError:
+            return math.inf
+        finally:
+            if has_new_connections:
+                hub.close()
         return time.time() - start_time - run.offset_seconds
 
     shared_clients = {} if has_new_connections else {name: create_client(name) for name in profiles}

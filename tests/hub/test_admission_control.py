@@ -6,6 +6,7 @@ import pytest
 
 from riverbend import OverloadedError
 from riverbend.hub.admission import (
+    MAX_DELAYED_RUN_COUNT,
     UNTIMED_RUN_COUNT,
     AdmissionControl,
     Overload,
@@ -38,9 +39,16 @@ class Hub:
         for key in list(self.inbox)[:count]:
             del self.inbox[key]
 
+    def delay_runs(self):
+        for _ in range(MAX_DELAYED_RUN_COUNT):
+            assert isinstance(self.assess_run(), Undecided)
+
     def assess_run(self, deadline_seconds=30, owners=("a", "b")):
         run = SimpleNamespace(
-            researcher="rika", owners=owners, deadline_milliseconds=1000 * deadline_seconds
+            run_id=next(self._sequences),
+            researcher="rika",
+            owners=owners,
+            deadline_milliseconds=1000 * deadline_seconds,
         )
         obstacle = self._control.reserve_capacity(run)
         if obstacle is None:
@@ -66,6 +74,7 @@ def test_a_burst_is_admitted_whatever_the_speed():
 
 def test_a_slow_owner_refuses_only_the_runs_that_it_would_make_late(hub):
     hub.answer_runs(25, 0.5)
+    hub.delay_runs()
     assert isinstance(hub.assess_run(), Undecided)
     hub.answer_runs(75, 1.5)
     refusal = hub.assess_run()
@@ -93,8 +102,16 @@ def test_a_run_waits_through_an_owners_first_second(hub):
     assert hub.assess_run() is None
 
 
+def test_a_few_runs_wait_five_seconds_for_a_slow_start(hub):
+    hub.answer_runs(10, 3)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(10, 5)
+    assert isinstance(hub.assess_run(), OverloadedError)
+
+
 def test_refused_runs_that_return_at_their_retry_times_just_fit(hub):
     hub.answer_runs(100, 2)
+    hub.delay_runs()
     retry_times = [hub.now + hub.assess_run().retry_after_seconds for _ in range(200)]
     for retry_time in retry_times:
         hub.answer_runs(round(50 * (retry_time - hub.now)), retry_time - hub.now)

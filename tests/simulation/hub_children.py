@@ -34,6 +34,11 @@ class FakeBlobFiles:
         return self._blobs.get(blob_id)
 
     def read_item(self, extent):
+        simulation = get_process().simulation
+        # While messages are lost, reads fail on every disk for a tenth of each second.
+        if simulation.network.loss_probability and simulation.now % 1 < 0.1:
+            simulation.path_counts["item unreachable"] += 1
+            return None
         end = extent.offset + ITEM_HEADER.size + extent.length
         return unpack_item(extent, self._blobs.get(extent.blob_id, b"")[extent.offset : end])
 

@@ -223,7 +223,11 @@ class HubLossWorkload(NetworkWorkload):
 
     async def _submit_run(self, researcher, document, allows_conflict=True):
         with contextlib.suppress(*[ConflictError] * allows_conflict, OverloadedError):
-            return await super()._submit_run(researcher, document, allows_conflict)
+            status = await super()._submit_run(researcher, document, allows_conflict)
+            if status and status.state == "running":
+                call = hub_calls.GetRunStatus(document.compute_id(), wait=True)
+                status = await self._call_for_run(researcher, call.run_id, call)
+            return status
 
     async def _read_result(self, researcher, run_id):
         try:
@@ -256,6 +260,7 @@ class HubLossInjector(NetworkFaultInjector):
             if is_restore or fault.__name__.startswith("_remove"):
                 self._weights[index] = 0
         self._hub_backups = []
+        self._cut_probability = self._random.choice([0.02, 0.2])
 
     def start(self):
         super().start()
@@ -272,7 +277,7 @@ class HubLossInjector(NetworkFaultInjector):
     def _react_to_transition(self, owner):
         """Cut an owner off just after a hold, until the hub has lost the verdict."""
         super()._react_to_transition(owner)
-        if self._is_running and self._simulation.draw_chance(0.03):
+        if self._is_running and self._simulation.draw_chance(self._cut_probability):
             groups, network = self._deployment.groups, self._simulation.network
             links = {
                 (hub, name) for hub in groups["hub"].replicas for name in groups[owner].replicas
@@ -280,15 +285,16 @@ class HubLossInjector(NetworkFaultInjector):
             if self._simulation.draw_chance(0.6):
                 links |= {(name, hub) for hub, name in links}
             network.blocked_links |= links
+            self._cut_probability = 0.01
             if self._simulation.draw_chance(0.5):
                 self._simulation.schedule(0, self._back_up_hub)
-            self._simulation.schedule(2.2, self._lose_hub)
+            self._simulation.schedule(2.2, self._lose_hub, owner)
             self._simulation.schedule(2.3, network.blocked_links.difference_update, links)
 
     def _back_up_hub(self):
         self._hub_backups.append(self._deployment.create_backup("hub"))
 
-    def _lose_hub(self):
+    def _lose_hub(self, first_owner=None):
         if not self._is_running:
             return
         path_counts, backups = self._simulation.path_counts, self._hub_backups
@@ -315,7 +321,7 @@ class HubLossInjector(NetworkFaultInjector):
             if self._restores_owners and self._simulation.draw_chance(0.4):
                 path_counts["hub restored with a hospital"] += 1
                 self._restore_owner(owner)
-            if self._simulation.draw_chance(0.5):
+            if owner != first_owner and self._simulation.draw_chance(0.6):
                 self._partition_owner(owner)
 
 

@@ -1,6 +1,9 @@
 """Deliberate bugs in the hub, in the form of release_mutations.RELEASE_BUGS."""
 
+from riverbend.hub.blobs.maintenance import StoreMaintenance
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway_api import GatewayApi
+from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
@@ -14,6 +17,57 @@ HUB_BUGS = {
     "referencing a blob after one copy": (
         _NO_QUORUM,
         (BlobStore, "write_blob", "self._map.voter_count // 2 + 1", "1"),
+    ),
+    "counting the copy of an earlier incarnation": (
+        _NO_QUORUM,
+        (BlobTable, "check_quorum", "current_count < blob.quorum_count", "False"),
+    ),
+    "collecting without a fence": (
+        _NO_QUORUM,
+        (
+            StoreMaintenance,
+            "_collect_garbage",
+            "await self._link.call(messages.FenceStore())",
+            "pass",
+        ),
+    ),
+    "repairing no blob": (
+        _NO_QUORUM,
+        (StoreMaintenance, "_run_pass", "sorted(missing_ids)", "[]"),
+    ),
+    "keeping a refused envelope": (
+        "erasure of refused envelopes",
+        (HubState, "_apply_report_group", "len(adopted), erasures)", "len(adopted))"),
+    ),
+    "keeping an unreferenced blob": (
+        "erasure of refused envelopes",
+        (StoreMaintenance, "_collect_garbage", "count >= ORPHAN_PASS_COUNT", "False"),
+    ),
+    "applying a report that overtakes another": (
+        "receipts have a gap",
+        (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
+    ),
+    "forgetting the verdicts of an archived run": (
+        "settled without the hub's acceptance",
+        (
+            VerdictRule,
+            "apply_answer",
+            "_get_outcome(owner not in entry.refused_owners)",
+            "Outcome.UNKNOWN_RUN",
+        ),
+    ),
+    "admitting an archived run again": (
+        "UNIQUE constraint failed: runs.id",
+        (
+            HubState,
+            "_admit_run",
+            "if entry := self.runs.find_entry(admission.run_id):",
+            "if (entry := self.runs.find_entry(admission.run_id)) and entry.run:",
+        ),
+    ),
+    "reading a run without a barrier": (
+        "stale or invented|no run has the id",
+        (GatewayApi, "_find_runs", "await self._pass_barrier()", "pass"),
     ),
 }
 
@@ -52,5 +106,13 @@ HUB_LOSS_BUGS = {
     "refusing an envelope that may have been released": (
         "released partial has no debit",
         (VerdictRule, "_decide_lost_claim", "= _may_have_left(answer, partial)", "= False"),
+    ),
+    "charging before the witnesses are synced": (
+        "refusal became a charge",
+        (VerdictRule, "_decide_lost_claim", "not self._owners.are_all_synced()", "False"),
+    ),
+    "ignoring a witness": (
+        "refusal became a charge",
+        (VerdictRule, "apply_expiry", "in entry.excluded_owners:", "in ():"),
     ),
 }

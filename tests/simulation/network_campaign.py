@@ -11,6 +11,7 @@ from tests.simulation.deployment import Deployment
 from tests.simulation.fakes import install_fakes
 from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.revocation_probe import probe_revocations
 from tests.simulation.scheduler import Simulation
 
 FAULT_DURATION_SECONDS = 8
@@ -74,6 +75,7 @@ RARE_PATHS = (
     "report overtakes another",
     "request rejected",
     "request withdrawn",
+    "revoked caller refused",
     "run refused with ConflictError",
     "run refused with OverloadedError",
     "run submitted again",
@@ -136,6 +138,7 @@ def run_seed(seed):
         wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
         faults.start()
         workload.start_task(workload.generate_load())
+        workload.start_task(probe_revocations(deployment, workload))
         simulation.run_for(FAULT_DURATION_SECONDS)
         faults.stop()
         workload.is_running = False

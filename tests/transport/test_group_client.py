@@ -122,15 +122,16 @@ def test_a_dead_address_is_not_waited_for_and_its_cancelled_dial_gets_no_handsha
             await asyncio.gather(*(client.call(Vouch(), 600, 600) for _ in range(2)))
         client.close()
         await asyncio.sleep(0.1)
-        with mock.patch.object(SSL.Connection, "do_handshake", autospec=True) as do_handshake:
-            do_handshake.side_effect = SSL.WantReadError
+        with (
+            mock.patch.object(SSL.Connection, "do_handshake", autospec=True) as do_handshake,
+            mock.patch.object(sockets.TlsStream, "abort", autospec=True) as abort,
+        ):
             await sockets.listen(backlog, server, busy.accept_connection)
             async with asyncio.timeout(30):
-                while not do_handshake.called:
+                while not abort.called:
                     await asyncio.sleep(0.01)
             await asyncio.sleep(0.1)
-        # The one call precedes any data. A second would have processed the ClientHello.
-        assert do_handshake.call_count == 1
+        assert not do_handshake.called
 
     uvloop.run(check())
 

@@ -2,12 +2,13 @@
 
 A fixed limit cannot promise that, since hospitals differ in speed and statistics in cost. So an
 owner with a long queue is timed, on this replica's own clock. Owners seem far too slow in the first
-second of a burst, so a run waits for that second. After it, every refusal is immediate.
+seconds of a burst, so a few runs may wait. After them, every refusal is immediate.
 """
 
 import collections
+import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
@@ -29,6 +30,9 @@ _PERIOD_SECONDS = 2.0
 _SAMPLE_INTERVAL_SECONDS = 0.05
 # An owner without an answer for this long is down. Runs then exclude it, which beats a refusal.
 _SILENCE_SECONDS = 3.0
+# Up to this many runs wait for one owner at one machine, for this long, before any is refused.
+MAX_DELAYED_RUN_COUNT = 300
+_MAX_DELAY_SECONDS = 5.0
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
@@ -43,6 +47,8 @@ class _Measurement:
     answers_per_second: float = 0.0
     # When the owner will have room for the runs that were refused so far, if they return.
     retry_time: float = 0.0
+    delayed_run_ids: set[str] = field(default_factory=set)
+    first_delay_time: float = math.inf
 
 
 class Undecided:
@@ -125,7 +131,7 @@ class AdmissionControl:
             return None
         self._sample_owners()
         obstacles = [
-            self._assess_owner(owner, open_count, run.deadline_milliseconds / 1000)
+            self._assess_owner(owner, open_count, run)
             for owner in run.owners
             if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
         ]
@@ -133,7 +139,7 @@ class AdmissionControl:
         return overload or next(filter(None, obstacles), None)
 
     def _assess_owner(
-        self, owner: str, open_count: int, deadline_seconds: float
+        self, owner: str, open_count: int, run: Admission
     ) -> Overload | Undecided | None:
         measurement, limit = self._measurements.get(owner), self._config.max_open_runs_per_owner
         if open_count >= limit:
@@ -144,11 +150,16 @@ class AdmissionControl:
         rate = measurement.answers_per_second
         if rate == 0:
             return Undecided() if measurement.duration_seconds < _SILENCE_SECONDS else None
-        excess_count = open_count + 1 - rate * deadline_seconds * _DEADLINE_SHARE
+        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * _DEADLINE_SHARE
         if excess_count <= 0:
             return None
         min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
-        if measurement.duration_seconds < min_seconds:
+        now, delayed_ids = self._get_time(), measurement.delayed_run_ids
+        measurement.first_delay_time = min(measurement.first_delay_time, now)
+        if may_wait := len(delayed_ids) < MAX_DELAYED_RUN_COUNT:
+            delayed_ids.add(run.run_id)
+        may_wait &= now - measurement.first_delay_time < _MAX_DELAY_SECONDS
+        if may_wait or measurement.duration_seconds < min_seconds:
             return Undecided()
         cause = (
             f"{owner} needs about {open_count / rate:.0f} s for its {open_count} open runs, more "

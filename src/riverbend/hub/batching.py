@@ -27,7 +27,7 @@ class Batcher(Generic[Input, Output]):
         max_concurrent_count: float = math.inf,
     ) -> None:
         self._process_batch = process_batch
-        self._period_seconds = period_seconds
+        self.period_seconds = period_seconds
         self._max_concurrent_count = max_concurrent_count
         self._loop = asyncio.get_running_loop()
         self._inputs: list[Input] = []
@@ -55,7 +55,7 @@ class Batcher(Generic[Input, Output]):
 
     def _start_batch(self) -> None:
         self._is_scheduled = False
-        self._next_start_time = self._loop.time() + self._period_seconds
+        self._next_start_time = self._loop.time() + self.period_seconds
         task = self._loop.create_task(self._process_batch(self._inputs))
         task.add_done_callback(self._finish_batch)
         self._batches[task] = self._futures

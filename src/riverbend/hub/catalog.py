@@ -127,13 +127,10 @@ class Catalog:
 
     def list_datasets(self, names: list[str] | None) -> list[msgspec.Raw]:
         """Return the encoded DatasetStatus of the named datasets, or of all."""
-        selected_names = None if names is None else set(names)
+        condition = "1" if names is None else "name IN (SELECT value FROM json_each(:names))"
         rows = self._state.store.execute(
-            "SELECT name, schema, budget FROM datasets JOIN budgets ON dataset = name "
-            "WHERE owner NOT IN removed_owners ORDER BY name"
+            "SELECT schema, budget FROM datasets JOIN budgets ON dataset = name "
+            f"WHERE owner NOT IN removed_owners AND {condition} ORDER BY name",
+            {"names": msgspec.json.encode(names).decode()},
         )
-        return [
-            msgspec.Raw(encode((msgspec.Raw(schema), msgspec.Raw(budget))))
-            for name, schema, budget in rows
-            if selected_names is None or name in selected_names
-        ]
+        return [msgspec.Raw(encode(list(map(msgspec.Raw, row)))) for row in rows]

@@ -6,14 +6,16 @@ import math
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
+from riverbend.hub.proposals import compute_batch_period
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import PENDING, Run
 from riverbend.protocol.encoding import encode
 from riverbend.transport.rpc import Connection
 
 _PROGRESS_INTERVAL_SECONDS = 0.2
-# Up to this many owners all use the leader, which saves two hops per commit. More stay spread.
-_MAX_OWNERS_AT_LEADER = 16
+# Up to this many owners all use the leader, which saves two hops per commit and lets their reports
+# share blobs. More owners stay spread over the machines.
+_MAX_OWNERS_AT_LEADER = 50
 # With no more open runs than this, researchers are sent to the leader too.
 _MAX_RUNS_AT_LEADER = 4
 
@@ -108,6 +110,7 @@ class FeedPublisher:
             sent_at=self._loop.time(),
             owner_address=self.leader_address if is_small_network else "",
             researcher_address=self.leader_address if is_quiet else "",
+            batch_period_seconds=compute_batch_period(self._state),
             opened_runs=encode(opened_runs),
             changed_owners=list(self._changed_owners),
             final_runs=[],

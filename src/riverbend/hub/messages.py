@@ -65,6 +65,8 @@ class Feed(_NodeMessage):
     # The address that owners, and the one that researchers, should move to, if any.
     owner_address: str
     researcher_address: str
+    # The time between this machine's batches, which grows with the load.
+    batch_period_seconds: float
     # The encoded list of OpenedRun.
     opened_runs: bytes
     # The owners whose session has changed, or that have a new notice.

@@ -154,7 +154,7 @@ class HubNode(Node):
         members, incarnation = self.replica.members, self._proposer.get_incarnation()
         addresses = {member.name: str(member.address) for member in members}
         voter_count = sum(not member.is_learner for member in members)
-        self._feed.publish_setting(messages.SetRevocations(self.credentials.revocations))
+        self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
         self._feed.publish_setting(messages.StoreMap(addresses, voter_count, incarnation))
         is_opening = self._opening and not self._opening.done()
         if not incarnation and not is_opening and self.replica.is_active:

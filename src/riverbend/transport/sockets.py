@@ -1,9 +1,11 @@
 """Listening and dialing with mutual TLS, directly or through an HTTP CONNECT proxy."""
 
 import asyncio
+import collections
 import contextlib
 import select
 import socket
+import time
 from collections.abc import Callable
 
 from riverbend.protocol.encoding import decode
@@ -15,6 +17,7 @@ from riverbend.transport.tls import TlsStream
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 _ACCEPT_TIMEOUT_SECONDS = 30.0
+_HANDSHAKE_SECONDS_PER_ITERATION = 0.002
 _BACKLOG = 4096
 
 
@@ -29,19 +32,61 @@ def bind_socket(address: str, listen_host: str = "") -> socket.socket:
         raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
 
 
-class _AcceptedStream(TlsStream):
-    """Skips the handshake of a peer that has left while its connection was in the backlog.
+class _HandshakeQueue:
+    """Starts handshakes for a bounded time per loop iteration, in order of arrival.
 
-    Under load most do, because they have dialed every replica and another has answered first.
+    Without it, a flood of new clients delays the pings and calls of the established ones, which
+    then dial other replicas too.
     """
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        if hasattr(select, "POLLRDHUP") and not transport.is_closing():
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._streams: collections.deque[_AcceptedStream] = collections.deque()
+
+    def add_stream(self, stream: "_AcceptedStream") -> None:
+        if not self._streams:
+            self._loop.call_soon(self._start_handshakes)
+        self._streams.append(stream)
+
+    def _start_handshakes(self) -> None:
+        end_time = time.thread_time() + _HANDSHAKE_SECONDS_PER_ITERATION
+        while self._streams and time.thread_time() < end_time:
+            self._streams.popleft().start_handshake()
+        if self._streams:
+            self._loop.call_soon(self._start_handshakes)
+
+
+class _AcceptedStream(TlsStream):
+    """Waits in a _HandshakeQueue with the peer's first bytes."""
+
+    def __init__(
+        self, credentials: Credentials, connection: Connection, queue: _HandshakeQueue
+    ) -> None:
+        super().__init__(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
+        self._queue: _HandshakeQueue | None = queue
+        self._first_bytes = b""
+
+    def data_received(self, data: bytes) -> None:
+        if self._queue is None:
+            super().data_received(data)
+        elif data:
+            self._first_bytes = data
+            self.pause_reading()
+            self._queue.add_stream(self)
+
+    def start_handshake(self) -> None:
+        """Answer the peer, unless it has left because another replica has answered first."""
+        self._queue = None
+        if self.is_closing():
+            return
+        if hasattr(select, "POLLRDHUP"):
             poller = select.poll()
-            poller.register(transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
+            poller.register(self.get_extra_info("socket").fileno(), select.POLLRDHUP)
             if poller.poll(0):
                 self.abort()
+                return
+        self.resume_reading()
+        self.data_received(self._first_bytes)
 
 
 async def listen(
@@ -59,10 +104,9 @@ async def listen(
         on_open(connection)
 
     def create_stream() -> TlsStream:
-        connection = Connection(check_peer)
-        return _AcceptedStream(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
+        return _AcceptedStream(credentials, Connection(check_peer), queue)
 
-    loop = asyncio.get_running_loop()
+    loop, queue = asyncio.get_running_loop(), _HandshakeQueue()
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 

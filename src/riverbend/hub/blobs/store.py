@@ -30,7 +30,6 @@ _CALL_TIMEOUT_SECONDS = 15.0
 _SUSPICION_SECONDS = 0.3
 _PROBE_INTERVAL_SECONDS = 0.1
 _READ_HEDGE_SECONDS = 0.1
-_READ_PERIOD_SECONDS = 0.003
 # The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
 _ORIGIN_MASK = 0xFF
 
@@ -88,6 +87,8 @@ class BlobStore:
         on_disk_failure: Callable[[OSError], None],
     ) -> None:
         self.files = files
+        # Reads from one peer are combined over this long.
+        self.read_period_seconds = 0.0
         self.peers: dict[str, PeerStore] = {}
         self._on_disk_failure = on_disk_failure
         self._config = config
@@ -229,7 +230,8 @@ class BlobStore:
     def _get_reader(self, origin: int) -> Batcher[list[Extent], list[bytes]]:
         if origin not in self._readers:
             read_batch = functools.partial(self._read_batch, origin)
-            self._readers[origin] = Batcher(read_batch, _READ_PERIOD_SECONDS)
+            self._readers[origin] = Batcher(read_batch, 0)
+        self._readers[origin].period_seconds = self.read_period_seconds
         return self._readers[origin]
 
     async def _read_batch(

@@ -17,7 +17,6 @@ from riverbend.protocol.hub_calls import Outcome, Report
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Identity
 
-_BLOB_PERIOD_SECONDS = 0.01
 _MAX_CONCURRENT_BLOB_COUNT = 3
 _MAX_RECEIPTS_PER_PAGE = 1000
 _RECEIPT_PAGE_BYTES = 4 * 2**20
@@ -43,10 +42,16 @@ class ReportApi:
         self._link = link
         self._store = store
         self._reports: Batcher[tuple[str, Report], list[Outcome]] = Batcher(
-            self._commit_reports, _BLOB_PERIOD_SECONDS, _MAX_CONCURRENT_BLOB_COUNT
+            self._commit_reports, 0, _MAX_CONCURRENT_BLOB_COUNT
         )
         # Blobs are written concurrently, but their reports reach the replica in order.
         self._order_lock = asyncio.Lock()
+        link.handlers[messages.Feed].append(self._handle_feed)
+
+    def _handle_feed(self, feed: messages.Feed) -> None:
+        # A blob costs three machines a file and two syncs each.
+        self._reports.period_seconds = 1.5 * feed.batch_period_seconds
+        self._store.read_period_seconds = feed.batch_period_seconds / 2
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""

@@ -25,7 +25,6 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.transport.identity import Identity
 
-_BATCH_PERIOD_SECONDS = 0.005
 _REASSESSMENT_SECONDS = 0.1
 # The time before admission counts toward a deadline, up to this share. Owners get the rest.
 _MAX_WAITED_SHARE = 0.1
@@ -47,10 +46,8 @@ class RunApi:
         self._requests = requests
         self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
-        self._admissions: Batcher[Admission, FoundRun | None] = Batcher(
-            self._admit_runs, _BATCH_PERIOD_SECONDS
-        )
-        self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, _BATCH_PERIOD_SECONDS)
+        self._admissions: Batcher[Admission, FoundRun | None] = Batcher(self._admit_runs, 0)
+        self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, 0)
         # The researcher of each run whose end the feed will bring.
         self._watched_runs: dict[str, str] = {}
         self._final_runs: collections.OrderedDict[str, Run] = collections.OrderedDict()
@@ -60,6 +57,7 @@ class RunApi:
 
     def _handle_feed(self, feed: messages.Feed) -> None:
         self._preferred_address = feed.researcher_address
+        self._admissions.period_seconds = self._reads.period_seconds = feed.batch_period_seconds / 2
         if feed.is_reset:
             for run_id in self._watched_runs:
                 self._waiters.notify_key(run_id)

@@ -17,7 +17,7 @@ from riverbend.hub.state import (
     upgrade,
     verdicts,
 )
-from riverbend.hub.state.run import Run, build_loss_error
+from riverbend.hub.state.run import DELIVERED, Run, build_loss_error
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.documents import get_owner
@@ -32,6 +32,7 @@ from riverbend.system.errors import (
 
 _MODULES = (blobs, owners, receipts, notices, requests, runs, verdicts)
 _ANY_COMMAND = commands.HubCommand | upgrade.OldCommand
+_CACHE_KIBIBYTES = 16 * 1024
 Result = TypeVar("Result")
 
 
@@ -67,6 +68,8 @@ class HubState:
 
     def open(self, database: sqlite3.Connection) -> None:
         """Attach to the database."""
+        # A burst inserts into the indexes of runs and receipts at random.
+        database.execute(f"PRAGMA cache_size = -{_CACHE_KIBIBYTES}")
         tables = "".join(module.TABLES for module in _MODULES)
         self.store = store = Store(database, upgrade.OLD_TABLES, upgrade.RENAMES + tables)
         upgrade.convert_old_tables(store)
@@ -236,6 +239,13 @@ class HubState:
         open_run_count = len(inbox)
         outcomes = []
         for answer, partial in zip(report.answers, logged.partials, strict=False):
+            run = inbox.get(answer.run_id)
+            # Nearly every answer is a timely delivery, which no rule but this one concerns.
+            if run and partial and is_synced and not run.stage:
+                self.runs.record_answer(run, owner, DELIVERED, partial)
+                outcomes.append(Outcome.ACCEPTED)
+                adopted_items.append(partial)
+                continue
             outcome, is_adopted = self.verdicts.apply_answer(owner, is_synced, answer, partial)
             outcomes.append(outcome)
             if is_adopted:
