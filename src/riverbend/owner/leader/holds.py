@@ -1,18 +1,18 @@
 """The leader's queue of candidates.
 
-One batch of holds is being committed at a time, and the candidates that finish meanwhile form the
-next. So a lone run never waits, and batches grow with the load.
+The candidates that finish while a batch is being committed, or while no report can be sent, form
+the next batch. So a lone run never waits, and batches grow with the load.
 """
 
 import asyncio
 import collections
 import functools
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import cast
 
 from msgspec.structs import replace
 
-from riverbend.owner.leader.envelopes import OpenRuns
 from riverbend.owner.leader.settlements import Propose, Settlements
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import Hold
@@ -36,14 +36,18 @@ class _QueuedHold:
 
 
 class HoldQueue:
-    """Proposes holds only while the hub is answering, and as the escrow allowance has room."""
+    """Proposes holds only when a report can follow, and as the escrow allowance has room."""
 
     def __init__(
-        self, state: OwnerState, propose: Propose, open_runs: OpenRuns, settlements: Settlements
+        self,
+        state: OwnerState,
+        propose: Propose,
+        can_report: Callable[[], bool],
+        settlements: Settlements,
     ) -> None:
         self._state = state
         self._propose = propose
-        self._open_runs = open_runs
+        self._can_report = can_report
         self._settlements = settlements
         self._loop = asyncio.get_running_loop()
         self._queue: list[_QueuedHold] = []
@@ -65,7 +69,7 @@ class HoldQueue:
             self._timer.schedule_soon()
 
     def _propose_holds(self) -> None:
-        if self._proposal_count or not self._open_runs.is_hub_fresh():
+        if self._proposal_count or not self._can_report():
             return
         now = self._loop.time()
         queue, self._queue = self._queue, []

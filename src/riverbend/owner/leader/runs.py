@@ -63,7 +63,8 @@ class RunServer:
         self._on_result = on_result
         self._task_group = task_group
         self._loop = asyncio.get_running_loop()
-        self._run_ids: set[str] = set()
+        # When each run without a result was pulled, oldest first.
+        self._pull_times: dict[str, float] = {}
 
     def add_run(self, signed: Signed, deadline: float) -> str | None:
         """Start serving a run, and return its id. deadline is on the event loop's clock."""
@@ -75,13 +76,18 @@ class RunServer:
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == self._hospital]
         run_id = run.compute_id()
         deadline -= min(_DEADLINE_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
-        if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._loop.time():
-            self._run_ids.add(run_id)
+        if len(datasets) == 1 and run_id not in self._pull_times and deadline > self._loop.time():
+            self._pull_times[run_id] = self._loop.time()
             terms = commands.RunTerms(
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
             )
             self._task_group.create_task(self._serve_run(signed, run, terms, deadline))
         return run_id
+
+    def get_backlog_seconds(self) -> float:
+        """Return how long the oldest run without a result has been here."""
+        now = self._loop.time()
+        return now - next(iter(self._pull_times.values()), now)
 
     async def recompute_partial(self, signed: Signed, dataset: str) -> commands.Candidate | None:
         """Compute a run that already has its debit. Return None if that is not possible soon."""
@@ -114,7 +120,7 @@ class RunServer:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
         finally:
-            self._run_ids.remove(terms.run_id)
+            del self._pull_times[terms.run_id]
         self._on_result(terms.run_id, result)
 
     async def _try_run(

@@ -40,6 +40,7 @@ _SESSION_RETRY_SECONDS = 0.2
 _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
 _ENVELOPE_MARGIN_SECONDS = 0.05
+_MAX_PULL_DELAY_SECONDS = 0.1
 
 
 async def serve_as_leader(
@@ -90,7 +91,7 @@ class HubSession:
         self._tasks = asyncio.TaskGroup()
         self._has_news = asyncio.Event()
         self._open_runs = OpenRuns(self._loop.time)
-        self._holds = HoldQueue(state, replica.propose, self._open_runs, link.settlements)
+        self._holds = HoldQueue(state, replica.propose, self._can_report, link.settlements)
         self._integrator = Integrator(state, compute, link.call_hub, commit_command, self._tasks)
         hospital = credentials.identity.group
         self._runs = RunServer(
@@ -173,6 +174,12 @@ class HubSession:
             self._reports.decline_run(run_id, result)
             self._has_news.set()
 
+    def _has_report_capacity(self) -> bool:
+        return self._outstanding_report_count < self._pulls.get_window_size()
+
+    def _can_report(self) -> bool:
+        return self._open_runs.is_hub_fresh() and self._has_report_capacity()
+
     def _resume_work(self) -> None:
         self._holds.resume_holds()
         self._has_news.set()
@@ -196,11 +203,15 @@ class HubSession:
         if work.revocation_list:
             await self._commit_revocations(work.revocation_list)
         self._check_year(work.clock)
+        backlog_seconds = self._runs.get_backlog_seconds()
         for open_run in work.runs:
             self._add_run(open_run, answered_at)
         if work.outcomes:
             self._tasks.create_task(self._record_outcomes(work.outcomes))
         self._resume_work()
+        # Runs that would only queue here collect at the hub instead, and then share batches.
+        if work.runs and backlog_seconds:
+            await asyncio.sleep(min(backlog_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
     async def _record_outcomes(self, entries: list[OutcomeEntry]) -> None:
         request_ids = [entry.subject_id for entry in entries if entry.outcome == "integrated"]
@@ -229,9 +240,7 @@ class HubSession:
     async def _send_reports(self) -> None:
         while True:
             self._has_news.clear()
-            while self._outstanding_report_count < self._pulls.get_window_size() and (
-                pending := self._reports.build_report()
-            ):
+            while self._has_report_capacity() and (pending := self._reports.build_report()):
                 self._outstanding_report_count += 1
                 self._tasks.create_task(self._deliver_report(pending))
             await self._has_news.wait()
