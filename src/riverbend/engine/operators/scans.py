@@ -144,7 +144,7 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     if source is None or index is None or predicate.truth_table is None:
         return None
     code_partitions, empty = index.partition_of_code[predicate.truth_table], len(index.partitions)
-    partitions = sorted(set(code_partitions.tolist())) or [empty]
+    partitions = np.flatnonzero(np.bincount(code_partitions)).tolist() or [empty]
     if source.encoding.is_private:
         facts, declaration = predicate.text_facts, index.declaration
         keys = _list_keys(facts, declaration)
