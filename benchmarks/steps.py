@@ -6,16 +6,20 @@
 4. load, on the researchers' machine. It first integrates the requests, as setup does.
    For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
 5. check, on one machine of each hospital. usage may be called there at any time.
+6. merge, if load was sharded, on a directory that holds a copy of each shard's bursts/.
 
 setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
 """
 
 import argparse
 import asyncio
+import math
 import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
+
+import msgspec
 
 from benchmarks import options
 from benchmarks.barrier import ShardBarrier
@@ -29,6 +33,8 @@ from benchmarks.deployment import (
     install_snapshots,
 )
 from benchmarks.faults import FAULT_KINDS, Fault, plan_fault
+from benchmarks.latency import describe_durations
+from benchmarks.load import Outcome
 from benchmarks.machine import (
     describe_cpu,
     describe_hardware,
@@ -171,6 +177,20 @@ def check_ledgers(arguments: argparse.Namespace) -> int:
     return print_result(f"debits={sum(map(len, debits.values()))}", problems)
 
 
+def merge_shards(arguments: argparse.Namespace) -> int:
+    """Print each burst's waits over all the bursts/ directories below DIRECTORY."""
+    latencies: dict[int, list[float]] = {}
+    for path in arguments.directory.glob("**/bursts/*.json"):
+        latencies.setdefault(int(path.stem), []).extend(
+            outcome.latency_seconds if outcome.state == "complete" else math.inf
+            for outcome in msgspec.json.decode(path.read_bytes(), type=list[Outcome])
+            if outcome.run.is_ordinary
+        )
+    for number, values in sorted(latencies.items()):
+        print(f"burst {number}: {len(values)} runs, {describe_durations(values)}")
+    return 0
+
+
 def print_usage(arguments: argparse.Namespace) -> int:
     """Print the CPU time since their start, and the memory, of this machine's nodes."""
     cluster = LocalCluster(arguments.directory)
@@ -197,6 +217,7 @@ def _build_parser() -> argparse.ArgumentParser:
         "load": submit_load,
         "faults": inject_faults,
         "check": check_ledgers,
+        "merge": merge_shards,
         "usage": print_usage,
     }.items():
         commands[name] = subparsers.add_parser(name, help=function.__doc__)

@@ -136,6 +136,24 @@ def test_a_dead_address_is_not_waited_for_and_its_cancelled_dial_gets_no_handsha
     uvloop.run(check())
 
 
+def test_two_slow_handshakes_of_three_replicas_cause_no_third(identities, monkeypatch):
+    monkeypatch.setattr(group, "_MAJORITY_DIAL_SECONDS", 600)
+    monkeypatch.setattr(group, "DEFAULT_HEDGE_SECONDS", 0.01)
+
+    async def count_dials():
+        addresses = choose_addresses(3)
+        with contextlib.ExitStack() as stack:
+            for address in addresses:
+                stack.enter_context(sockets.bind_socket(address))
+            client = GroupClient(addresses, identities[1], "hub")
+            stack.callback(client.close)
+            stack.callback(asyncio.create_task(client.call(Vouch(), 1200, 0.01)).cancel)
+            await asyncio.sleep(0.3)
+            return sum(item.is_dialing for item in client.endpoints)
+
+    assert asyncio.run(count_dials()) == 2
+
+
 def test_an_unanswered_ping_moves_a_long_call_to_the_standby(start_group, monkeypatch):
     async def check():
         async with start_group() as (client, current, other):

@@ -26,6 +26,7 @@ from riverbend.transport.endpoint import (
     discard_outcome,
 )
 from riverbend.transport.identity import Credentials
+from riverbend.transport.rpc import Connection
 
 DEFAULT_HEDGE_SECONDS = 1.0
 # The first replies of a new or idle client wait for the standby's revocation list, until this long
@@ -34,6 +35,8 @@ STANDBY_TIMEOUT_SECONDS = 0.1
 _IDLE_SECONDS = 10.0
 _STANDBY_REFRESH_SECONDS = 5.0
 _KEEPALIVE_SECONDS = 4.0
+# Two silent replicas of three are overloaded rather than dead, and a third handshake adds load.
+_MAJORITY_DIAL_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
 # For this long after a connected address has been silent, prefer_address ignores it.
@@ -96,7 +99,9 @@ class GroupClient:
         expires_at = loop.time() + timeout_seconds
         body = encode(call)
         if not self._current.is_responsive:
-            await self._connect(min(hedge_seconds, DEFAULT_HEDGE_SECONDS, timeout_seconds / 2))
+            dials_majority = len(self.endpoints) <= 3
+            dial_seconds = _MAJORITY_DIAL_SECONDS if dials_majority else DEFAULT_HEDGE_SECONDS
+            await self._connect(min(dial_seconds, timeout_seconds / 2))
         self._refresh_standby()
         attempts: dict[asyncio.Future[bytes], Endpoint] = {}
         tried_endpoints: list[Endpoint] = []
@@ -185,13 +190,14 @@ class GroupClient:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
         candidates = [item for item in self._rank_endpoints() if item in self.endpoints]
-        dials = []
-        for endpoint in candidates[:2] if len(candidates) > 1 else ():
-            if endpoint.is_connected:
+        undialed = [item for item in candidates if not item.is_connected and len(candidates) > 1]
+        dials: list[asyncio.Task[Connection]] = []
+        while loop.time() < deadline and not any(item.is_responsive for item in candidates):
+            while undialed and len(dials) < 2:
+                self._dial_times[undialed[0]] = loop.time()
+                dials.append(undialed.pop(0).start_dial())
+            if not dials:
                 break
-            self._dial_times[endpoint] = loop.time()
-            dials.append(endpoint.start_dial())
-        while dials and loop.time() < deadline and not any(e.is_responsive for e in candidates):
             await asyncio.wait(
                 dials, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
             )
@@ -215,7 +221,7 @@ class GroupClient:
         self._standby_refresh_time = now
         others = [item for item in self._rank_endpoints() if item is not self._current]
         # A dial that _connect has just started needs no third handshake beside it.
-        recent_time = now - _BACKGROUND_DIAL_INTERVAL_SECONDS
+        recent_time = now - _STANDBY_REFRESH_SECONDS
         dialed = (e for e in others if e.is_dialing and self._dial_times[e] > recent_time)
         standby = others[0] if others[0].is_responsive else next(dialed, others[0])
         standby.refresh_connection()

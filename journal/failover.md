@@ -1,0 +1,49 @@
+# Failover from a silent machine
+
+## Problem
+
+In 0.1 a paused leader added 1.2 to 1.4 s to Burst's p99, and a silent hub machine 0.8 s for as long as it was gone. Both were
+timeouts of about a second. They were long because a busy event loop is as silent as a stopped process.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Divide the timers by four | A prototype stalled commits for 0.23 s instead of 0.9 s. But any event loop iteration of 0.25 s then deposes the leader. |
+| **Probes that a thread of the leader answers** | The same speed, and a busy leader keeps its 0.8 s |
+| Shorter hedge delays in clients | A wait for a result is silent by design, so every wait would be repeated |
+| **Pings while calls are outstanding** | Independent of the call. A gateway answers only while its replica commits. |
+| Dial a second address after 0.1 s | A third of the clients lose 0.1 s |
+| **Dial two at once** | Nobody waits, and [the revocation list](revocation-list.md) needs the second connection anyway |
+
+Followers also stay connected to the hub, and a snapshot is hashed once per boot instead of at each start.
+
+## Measured
+
+Burst with the example statistics and traffic seed 11 at commit 62726ea, on 125 virtual machines with 400 AMD EPYC cores and 30 ms
+between sites. Traffic passes through tunnels, and processors differ by up to a factor of two. Each figure is one burst of one start.
+Every run was complete and reconciled, and the last 300 debits of each hospital were checked against exact values.
+
+| Fault, 0.5 s into the burst | New leader after, s | p99, s |
+|---|--:|---|
+| None | | 1.06, 0.90, 0.97, 0.92 |
+| The hub's leader killed; paused | 0.05; 0.28 | 0.73; 1.10 |
+| A hub follower paused before the burst; a hub machine partitioned before it | | 1.09; 1.29, 0.95 |
+| The busiest hospital's leader killed; paused | 0.05; 0.31 | 2.17; 2.05 |
+| One of its workers paused; one replica ten times slower | | 0.93; 1.63 |
+| All its replicas killed, and restarted after 1 s | 2.1 | 4.14 |
+
+We expected detection to dominate for hospitals too. It does not: a killed leader costs as much as a paused one. The busiest
+hospital's 24 workers are saturated by padded scans, and losing a third of them moves its last answer to 2.4 s. Some early runs
+are among the last.
+
+No other group had an election. Nor had any of 13 groups on 3 saturated cores, during three bursts of 10 to 15 s each.
+
+## Costs and mistakes
+
+With 12 hospitals and 400 runs on 5 saturated cores, gateways and clients used 10.4 CPU s per burst, 8.7 without pings, and 6.0
+without the second connection as well. Pings were then made to back off faster, and a third handshake now waits 4 s, because two
+slow replicas of three mean overload. Fetching the list over plain TCP would save the second handshake. It was not built, since
+it would be the only unauthenticated service.
+
+At first each new call postponed the deadline of the outstanding ping, so a busy owner never noticed a paused replica.
