@@ -162,6 +162,9 @@ def run_soaks(
     restores: Annotated[
         bool, typer.Option(help="With --bursts, also restore whole hospitals from backups.")
     ] = False,
+    default_policies: Annotated[
+        bool, typer.Option(help="Without --bursts, keep the default budgets and allowances.")
+    ] = False,
     data_directory: Annotated[
         Path | None, typer.Option(help="The benchmark's snapshots, on the file system of TMPDIR.")
     ] = None,
@@ -177,7 +180,7 @@ def run_soaks(
         fields |= {"options": options, "data_directory": data_directory, "has_restores": restores}
         fields["researcher_count"] = researchers - 1
     else:
-        fields["hospital_count"] = hospitals or 3
+        fields |= {"hospital_count": hospitals or 3, "has_default_policies": default_policies}
     soak, totals = run_burst_soak if bursts else run_soak, collections.Counter()
     for current_seed in range(seed, seed + seed_count):
         directory = tempfile.mkdtemp(prefix=f"riverbend-soak-{current_seed}-")

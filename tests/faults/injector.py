@@ -42,6 +42,12 @@ async def wait_until(condition, description, timeout_seconds=RECOVERY_TIMEOUT_SE
         await asyncio.sleep(_POLL_SECONDS)
 
 
+def _signal_processes(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
 class FaultyCluster(LocalCluster):
     """A cluster whose nodes each have a FaultyDisk."""
 
@@ -150,16 +156,34 @@ class FaultInjector:
         for pid in filter(None, map(self.cluster.get_pid, names)):
             os.killpg(pid, signal_number)
 
-    def kill_workers(self, name):
-        """Kill every process in a node's process group but the node. Return their number."""
-        self.record_fault("kill_workers", [name])
-        node_pid, killed_count = self.cluster.get_pid(name), 0
+    def _list_child_pids(self, name):
+        """Return every process in a node's process group but the node."""
+        node_pid, pids = self.cluster.get_pid(name), []
         for pid in (int(path.name) for path in Path("/proc").glob("[0-9]*")):
             with contextlib.suppress(ProcessLookupError):
                 if pid != node_pid and os.getpgid(pid) == node_pid:
-                    os.kill(pid, signal.SIGKILL)
-                    killed_count += 1
-        return killed_count
+                    pids.append(pid)
+        return pids
+
+    def kill_workers(self, name):
+        """Kill a node's child processes. Return their number."""
+        self.record_fault("kill_workers", [name])
+        pids = self._list_child_pids(name)
+        _signal_processes(pids, signal.SIGKILL)
+        return len(pids)
+
+    @contextlib.contextmanager
+    def pause_workers(self, name):
+        """Pause a random subset of a node's child processes for a block, while the node runs."""
+        self.record_fault("pause_workers", [name])
+        pids = self._list_child_pids(name)
+        pids = self.random.sample(pids, self.random.randint(min(1, len(pids)), len(pids)))
+        _signal_processes(pids, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.record_fault("resume_workers", [name])
+            _signal_processes(set(pids).intersection(self._list_child_pids(name)), signal.SIGCONT)
 
     def cut_links(self, senders, receivers, is_one_way=False):
         """Hold back what senders send to receivers. Return the links, for heal_links."""

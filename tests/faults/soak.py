@@ -8,6 +8,7 @@ import asyncio
 import random
 import time
 
+from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
@@ -16,6 +17,8 @@ _DEADLINE_SECONDS = 3
 _FAULT_SECONDS = (0.05, 4.0)
 _GAP_SECONDS = (0.0, 3.0)
 _ROUND_SECONDS = 45
+# A run reads over half of the datasets on average, so this exhausts every default budget.
+_BUDGETS_PER_SOAK = 3
 
 
 class GroupFaults:
@@ -131,6 +134,10 @@ class GroupFaults:
     async def _inject_worker_crash(self, target):
         self._faults.kill_workers(target)
 
+    async def _inject_worker_pause(self, target):
+        with self._faults.pause_workers(target):
+            await self._hold_fault()
+
     async def _inject_slow_disks(self, target):
         names = self._choose_nodes(target)
         for name in names:
@@ -161,9 +168,13 @@ class GroupFaults:
             lambda: faults.restore_backup(target, backup_path),
             lambda: faults.erase_disk(target, "" if self._can_lose_dataset else "consensus"),
             lambda: faults.damage_files(target, "consensus"),
-            lambda: faults.damage_files(target, "snapshots"),
         ]
-        await asyncio.to_thread(self._random.choice(losses[: 3 + self._can_lose_dataset]))
+        if self._group == HUB_GROUP:
+            losses.append(lambda: faults.erase_disk(target, "blobs"))
+            losses.append(lambda: faults.damage_files(target, "blobs"))
+        elif self._can_lose_dataset:
+            losses.append(lambda: faults.damage_files(target, "snapshots"))
+        await asyncio.to_thread(self._random.choice(losses))
         if self._random.random() < 0.5:
             faults.delete_witnesses(target)
         backup_path.unlink()
@@ -171,20 +182,35 @@ class GroupFaults:
         await faults.wait_until_ready(target)
 
 
-async def run_soak(directory, seed, duration_seconds, runs_per_second=RUNS_PER_SECOND, **fields):
+async def run_soak(
+    directory,
+    seed,
+    duration_seconds,
+    runs_per_second=RUNS_PER_SECOND,
+    has_default_policies=False,
+    **fields,
+):
     """Return the report of a soak. The whole network loses power between rounds of faults.
 
-    The first hospital releases strictly, and the last one is always short of budget.
+    The first hospital releases strictly, and the last one is always short of budget. With
+    has_default_policies no policy changes, and the load asks for more than each year's budget.
     """
     options = {"seed": seed, "deadline_seconds": _DEADLINE_SECONDS, "hospital_count": 3} | fields
+    if has_default_policies:
+        options["budget"] = budget = ClusterSettings().budget
+        epsilon = _BUDGETS_PER_SOAK * float(budget) / (duration_seconds * runs_per_second)
+        options["epsilon"] = f"{epsilon:.6f}"
     async with run_scenario(directory, **options) as scenario:
         faults, workload = scenario.faults, scenario.workload
         groups = [GroupFaults(faults, g, seed) for g in (HUB_GROUP, *scenario.cluster.hospitals)]
-        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        if not has_default_policies:
+            await scenario.set_escrow_allowance(scenario.datasets[0], 0)
         end_time = time.monotonic() + duration_seconds
         async with workload.generate_load(runs_per_second, has_races=True):
             budget_task = workload.start_task(
-                workload.keep_budget_scarce(scenario.datasets[-1], runs_per_second // 2)
+                asyncio.sleep(0)
+                if has_default_policies
+                else workload.keep_budget_scarce(scenario.datasets[-1], runs_per_second // 2)
             )
             while time.monotonic() < end_time:
                 round_end_time = min(end_time, time.monotonic() + _ROUND_SECONDS)
