@@ -160,10 +160,10 @@ def run_soaks(
     ] = _BURST_ROW_COUNT,
     researchers: Annotated[int, typer.Option(help="With --bursts.")] = 2000,
     restores: Annotated[
-        bool, typer.Option(help="With --bursts, also restore whole hospitals from backups.")
+        bool, typer.Option(help="Also restore the whole hub or, with --bursts, whole hospitals.")
     ] = False,
     default_policies: Annotated[
-        bool, typer.Option(help="Without --bursts, keep the default budgets and allowances.")
+        bool, typer.Option(help="Without the other flags: keep default budgets and allowances.")
     ] = False,
     data_directory: Annotated[
         Path | None, typer.Option(help="The benchmark's snapshots, on the file system of TMPDIR.")
@@ -171,6 +171,7 @@ def run_soaks(
 ):
     """Inject seeded random faults into a local cluster under load, and check the history."""
     from tests.faults.burst_soak import run_burst_soak
+    from tests.faults.hub_restore_soak import run_hub_restore_soak
     from tests.faults.soak import run_soak
 
     rate = runs_per_second or _DEFAULT_RUNS_PER_SECOND[bursts]
@@ -179,9 +180,13 @@ def run_soaks(
         options = _build_burst_options(rows, hospitals or 40, burst_runs, burst_interval)
         fields |= {"options": options, "data_directory": data_directory, "has_restores": restores}
         fields["researcher_count"] = researchers - 1
+        soak = run_burst_soak
+    elif restores:
+        soak, fields["hospital_count"] = run_hub_restore_soak, hospitals or 3
     else:
+        soak = run_soak
         fields |= {"hospital_count": hospitals or 3, "has_default_policies": default_policies}
-    soak, totals = run_burst_soak if bursts else run_soak, collections.Counter()
+    totals = collections.Counter()
     for current_seed in range(seed, seed + seed_count):
         directory = tempfile.mkdtemp(prefix=f"riverbend-soak-{current_seed}-")
         print(f"seed {current_seed}; a failure leaves its logs in {directory}", flush=True)

@@ -13,7 +13,7 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 # Shorter than some faults, so that owners are excluded and their holds voided.
-_DEADLINE_SECONDS = 3
+DEADLINE_SECONDS = 3
 _FAULT_SECONDS = (0.05, 4.0)
 _GAP_SECONDS = (0.0, 3.0)
 _ROUND_SECONDS = 45
@@ -195,7 +195,7 @@ async def run_soak(
     The first hospital releases strictly, and the last one is always short of budget. With
     has_default_policies no policy changes, and the load asks for more than each year's budget.
     """
-    options = {"seed": seed, "deadline_seconds": _DEADLINE_SECONDS, "hospital_count": 3} | fields
+    options = {"seed": seed, "deadline_seconds": DEADLINE_SECONDS, "hospital_count": 3} | fields
     if has_default_policies:
         options["budget"] = budget = ClusterSettings().budget
         epsilon = _BUDGETS_PER_SOAK * float(budget) / (duration_seconds * runs_per_second)
