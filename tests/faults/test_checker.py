@@ -223,6 +223,11 @@ def add_late_read(history, paused_name="first-1"):
     history.additions.append(model.Fault(injected_at=7, action="pause", targets=[paused_name]))
 
 
+def add_restore(group):
+    fault = model.Fault(injected_at=18.5, action="restore_group", targets=[group])
+    return lambda history: history.additions.append(fault)
+
+
 def combine_mutations(*mutations):
     def mutate(history):
         for mutation in mutations:
@@ -393,6 +398,17 @@ BAD_HISTORIES = [
     ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),
     ("budget_reads_are_linearizable", add_copy("final_budget", **build_interval(4))),
     ("budget_reads_are_linearizable", reorder_budget_reads),
+    (
+        "budget_reads_cover_releases",
+        combine_mutations(add_restore("first"), add_copy("early_budget", **build_interval(21))),
+    ),
+    (
+        "budget_reads_stay_within_budget",
+        combine_mutations(
+            add_restore("first"), set_field("final_budget", build_budget_read(21, 3 * EPSILON, 0))
+        ),
+    ),
+    ("refunds_follow_one_verdict", set_field("late_ledger.entries.4.unsent", ["run", "run"])),
 ]
 
 
@@ -457,6 +473,26 @@ def test_a_bad_history_is_reported(rule, mutate):
     mutate(history)
     report = Report(list_events(history), deadline_slack_seconds=1)
     assert rule in {violation.rule for violation in report.violations}
+
+
+_RULES_ACROSS_HUB_RESTORES = (
+    "request_outcome_is_unique",
+    "holds_follow_integration",
+    "debits_stay_within_budget",
+    "released_partials_are_charged",
+    "one_envelope_per_run",
+    "results_never_change",
+    "excluded_owners_are_not_charged",
+)
+
+
+@pytest.mark.parametrize(
+    ("rule", "mutate"), [item for item in BAD_HISTORIES if item[0] in _RULES_ACROSS_HUB_RESTORES]
+)
+def test_a_restore_of_the_hub_excuses_no_reversal_or_wrong_charge(rule, mutate):
+    history = build_history()
+    combine_mutations(mutate, add_restore("hub"))(history)
+    assert rule in {violation.rule for violation in Report(list_events(history)).violations}
 
 
 def test_every_rule_has_a_bad_history():

@@ -160,3 +160,57 @@ def test_a_backup_has_the_results_that_precede_it(network):
     result = rika.wait_for_result(rika.submit_run(network.integrate_request()).id)
     network.restore_hub(network.back_up_hub())
     assert rika.wait_for_result(result.run.id).partials == result.partials
+
+
+def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
+    request_id, backup_paths = network.integrate_request(), network.back_up_hub()
+    options = {"idempotency_key": "key", "deadline_seconds": 3600}
+    network.owners[A].set_policy(f"{A}/visits", request_cap=0.5)
+    run = network.rika.submit_run(request_id, **options)
+    assert network.rika.wait_for_result(run.id).excluded == {A: "request_cap"}
+    spent = network.get_spent()
+    with network.pause_hospital(B):
+        network.restore_hub(backup_paths)
+        network.wait_until_synced(A)
+        with (
+            connect(network.cluster.get_profile_path("rika"), timeout_seconds=3) as rika,
+            pytest.raises(UnavailableError, match=f"{B} has not connected since"),
+        ):
+            rika.submit_run(request_id, **options)
+    with pytest.raises(ConflictError, match="lost the result"):
+        network.rika.submit_run(request_id, **options)
+    assert network.get_spent() == spent
+
+
+def test_a_generated_key_waits_for_no_absent_hospital(network):
+    request_id, backup_paths = network.integrate_request(), network.back_up_hub()
+    with network.pause_hospital(B):
+        network.restore_hub(backup_paths)
+        network.wait_until_synced(A)
+        run = network.rika.submit_run(request_id, epsilon=0.1, deadline_seconds=1)
+        assert network.rika.wait_for_result(run.id).excluded[B] == "deadline"
+
+
+def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_nothing(network):
+    cluster, names = network.cluster, network.cluster.get_node_names(B)
+    request = network.rika.submit_request(build_source())
+    network.owners[A].approve_request(request.id)
+    backup_paths = network.back_up_hub()
+    cluster.stop(*names)
+    assert network.owners[A].reject_request(request.id).state == "rejected"
+    with network.pause_hospital(A), cluster.connect("admin") as admin:
+        network.restore_hub(backup_paths)
+        for name in names:
+            cluster.start(name)
+        network.wait_until_synced(B)
+        for _ in range(2):
+            admin.set_hospital_removed(A)
+        try:
+            with (
+                connect(cluster.get_profile_path(f"{B}-owner-1"), timeout_seconds=5) as owner,
+                pytest.raises(UnavailableError),
+            ):
+                owner.approve_request(request.id)
+        finally:
+            admin.set_hospital_removed(A, is_removed=False)
+    assert network.rika.get_request(request.id).state == "rejected"

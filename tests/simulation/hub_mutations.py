@@ -84,7 +84,7 @@ HUB_LOSS_BUGS = {
     ),
     "deciding before the hospitals are synced": (
         _REVERSAL,
-        (RequestTable, "find_doubt", "not self._owners.is_synced(owner)", "False"),
+        (RequestTable, "find_doubt", "self._owners.may_know_outcomes(owner)", "False"),
     ),
     "forgetting the outcome of a lost request": (
         _REVERSAL,

@@ -205,12 +205,14 @@ class ResearcherClient(BaseClient):
         return run
 
     async def _send_run(
-        self, run: RunDocument, started_at: float, non_text_names: Sequence[str] = ()
+        self, run: RunDocument, started_at: float, is_key_new: bool, non_text_names: Sequence[str]
     ) -> hub_calls.RunStatus:
         signed = self.credentials.sign("run", run.encode_for_signature())
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
         attempt_id = b"" if run.request_id in self._integrated_request_ids else os.urandom(16)
-        call = hub_calls.SubmitRun(signed, waited_milliseconds, attempt_id, list(non_text_names))
+        call = hub_calls.SubmitRun(
+            signed, waited_milliseconds, attempt_id, list(non_text_names), is_key_new
+        )
         status = await self.call_hub(call)
         self._integrated_request_ids.add(run.request_id)
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
@@ -219,7 +221,11 @@ class ResearcherClient(BaseClient):
         return status
 
     async def _submit_run(
-        self, run: RunDocument, parameters: Mapping[str, object], started_at: float
+        self,
+        run: RunDocument,
+        parameters: Mapping[str, object],
+        started_at: float,
+        is_key_new: bool,
     ) -> hub_calls.RunStatus:
         """Fetch an unknown request beside the submission, which saves a round trip."""
         if run.request_id not in self._requests:
@@ -229,8 +235,9 @@ class ResearcherClient(BaseClient):
             with contextlib.suppress(InvalidRequestError):
                 encoded, non_text_names = guess_encoding(parameters)
                 guess = msgspec.structs.replace(run, parameters=encoded)
-                return await self._send_run(guess, started_at, non_text_names)
-        return await self._send_run(await self._complete_run(run, parameters), started_at)
+                return await self._send_run(guess, started_at, is_key_new, non_text_names)
+        run = await self._complete_run(run, parameters)
+        return await self._send_run(run, started_at, is_key_new, ())
 
     async def submit_run(
         self,
@@ -248,11 +255,11 @@ class ResearcherClient(BaseClient):
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
-        run_id = document.compute_id()
+        run_id, is_key_new = document.compute_id(), idempotency_key is None
         try:
-            status = await self._submit_run(document, parameters or {}, started_at)
+            status = await self._submit_run(document, parameters or {}, started_at, is_key_new)
         except UnavailableError as error:
-            if idempotency_key is not None or type(error) is not UnavailableError:
+            if not is_key_new or type(error) is not UnavailableError:
                 raise
             raise UnavailableError(
                 f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"

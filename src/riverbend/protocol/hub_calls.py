@@ -173,6 +173,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     attempt_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
     # The parameters that were given as numbers, dates or Booleans. None may be of type text.
     non_text_parameters: list[Name] = []
+    # Whether this submission generated the idempotency key, so that nobody has seen a result.
+    is_key_new: bool = False
 
 
 class GetRunStatus(Call[RunStatus], frozen=True):

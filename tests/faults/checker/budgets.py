@@ -31,6 +31,11 @@ def check_ledger_integrity(index):
         for run_id, count in resolved.items():
             if count > 1:
                 yield Violation("settlements_are_final", log.dataset, run_id)
+        refunded = collections.Counter(
+            run_id for entry in ledger.entries for run_id in getattr(entry, "unsent", ())
+        )
+        for run_id in refunded - resolved:
+            yield Violation("refunds_follow_one_verdict", log.dataset, run_id)
         for run_id in (log.holds.keys() | log.debits.keys()) & index.runs.keys():
             debit, hold = log.debits.get(run_id), log.holds.get(run_id)
             if (
@@ -81,6 +86,43 @@ def check_audit_views(index):
     for event in index.list_events(history.ExportCheck):
         if event.error:
             yield Violation("audit_exports_verify", event.dataset, event.error)
+
+
+def _list_releases(index, log, year):
+    """Return (time, epsilon) for each partial of year, at the time that a client first had it."""
+    return sorted(
+        (run.results[0].completed_at, hold.epsilon)
+        for run_id, hold in log.holds.items()
+        if (run := index.runs.get(run_id))
+        and run.result
+        and log.owner in run.result.partials
+        and hold.year == year
+    )
+
+
+def check_budget_bounds(index):
+    """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
+    for dataset in index.budget_operations.keys() & index.ledgers.keys():
+        log, operations = index.ledgers[dataset], index.budget_operations[dataset]
+        restored_at = index.restored_at.get(log.owner, math.inf)
+        recovered_at = _get_recovery_time(index, log.owner)
+        # A budget that is set between a restore and its recovery stands below the recovered debits.
+        unverified_limits = {
+            item.limit
+            for item in operations
+            if isinstance(item, history.BudgetChange)
+            and item.completed_at > restored_at
+            and item.invoked_at < recovered_at
+        }
+        for year in {item.view.year for item in operations if item.view}:
+            releases = _list_releases(index, log, year)
+            totals = list(itertools.accumulate((epsilon for _, epsilon in releases), initial=0))
+            for read in (item for item in operations if item.view and item.view.year == year):
+                released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
+                if read.view.spent < released:
+                    yield Violation("budget_reads_cover_releases", dataset, (read, released))
+                if read.view.spent > read.view.limit and read.view.limit not in unverified_limits:
+                    yield Violation("budget_reads_stay_within_budget", dataset, read)
 
 
 def _list_known_positions(index, log):

@@ -3,7 +3,7 @@
 import collections
 
 from tests.faults import history
-from tests.faults.checker import budgets, bursts, governance, releases, runs
+from tests.faults.checker import budgets, bursts, governance, hub_restores, releases, runs
 from tests.faults.checker.index import HistoryIndex
 
 _CHECKS = (
@@ -31,6 +31,7 @@ _CHECKS = (
     budgets.check_limits,
     budgets.check_policies,
     budgets.check_audit_views,
+    budgets.check_budget_bounds,
     budgets.check_budget_reads,
 )
 _EXAMPLES_PER_RULE = 3
@@ -50,8 +51,13 @@ class Report:
 
     @history.suspend_garbage_collection()
     def __init__(self, events, deadline_slack_seconds=None):
-        self.index = HistoryIndex(events)
-        self.violations = [violation for check in _CHECKS for violation in check(self.index)]
+        self.index = HistoryIndex(hub_restores.drop_repeatable_results(events))
+        self.violations = [
+            violation
+            for check in _CHECKS
+            for violation in check(self.index)
+            if not hub_restores.is_excused(self.index, violation)
+        ]
         if deadline_slack_seconds is not None:
             self.violations += runs.check_deadlines(self.index, deadline_slack_seconds)
         self.counts = self._count_events() + bursts.count_bursts(self.index)

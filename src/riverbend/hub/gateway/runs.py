@@ -99,7 +99,7 @@ class RunApi:
             admission = Admission.from_document(
                 signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
             )
-            admission = replace(admission, attempt_id=call.attempt_id)
+            admission = replace(admission, attempt_id=call.attempt_id, is_key_new=call.is_key_new)
             if found := await self._admissions.submit_input(admission):
                 run = await self._load_run(caller, admission.run_id, found)
                 return self._prepare_status(run, self._preferred_address)

@@ -45,6 +45,7 @@ class Admission(_Record, frozen=True):
     # The part of the deadline that had passed before the admission was proposed.
     waited_milliseconds: Count
     attempt_id: bytes = b""
+    is_key_new: bool = False
 
     @classmethod
     def from_document(

@@ -162,11 +162,7 @@ class HubState:
         quota = quotas[admission.request_id]
         if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
             raise doubt
-        if all(map(self._may_know_lost_runs, admission.owners)):
-            raise UnavailableError(
-                "none of the run's hospitals has connected since the whole hub restarted, and "
-                "their ledgers may show that the run has had a result"
-            )
+        self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()
@@ -174,8 +170,18 @@ class HubState:
         self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
-    def _may_know_lost_runs(self, owner: str) -> bool:
-        return not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
+    def _check_owners_synced(self, admission: commands.Admission) -> None:
+        """Raise UnavailableError if an unsynced owner may know of an earlier result of the run."""
+        names = [
+            owner
+            for owner in admission.owners
+            if not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
+        ]
+        if names and (names == admission.owners or not admission.is_key_new):
+            raise UnavailableError(
+                f"{names[0]} has not connected since the whole hub restarted, and its ledger may "
+                "show that the run's idempotency_key has had a result"
+            )
 
     def _end_session(self, owner: str) -> None:
         self.owners.end_session(owner)

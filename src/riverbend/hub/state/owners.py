@@ -30,6 +30,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     is_synced: bool = False
     # False while all of the owner's sessions were opened by release 0.1.
     is_upgraded: bool = False
+    # Whether the owner was removed before it had synced, so that its ledger may hold outcomes.
+    is_removed_unsynced: bool = False
 
 
 class OwnerTable:
@@ -53,6 +55,12 @@ class OwnerTable:
         """Return whether is_synced holds for every owner."""
         self._are_all_synced = self._are_all_synced or all(map(self.is_synced, self.records))
         return self._are_all_synced
+
+    def may_know_outcomes(self, owner: str) -> bool:
+        """Return whether the ledger of owner may hold a request's outcome that the hub has lost."""
+        return not self.is_synced(owner) or (
+            owner in self.records and self.records[owner].is_removed_unsynced
+        )
 
     def list_successors(self, owners: list[str], count: int) -> list[str]:
         """Return up to count members outside owners, which follow the first of them by name."""
@@ -87,6 +95,10 @@ class OwnerTable:
 
     def set_removed(self, owner: str, is_removed: bool) -> None:
         """Remove a hospital from the network, or admit it again."""
+        record = self.records.get(owner)
+        if record and is_removed != (owner in self.removed_names):
+            record.is_removed_unsynced = is_removed and record.is_upgraded and not record.is_synced
+            self.unsaved_names.add(owner)
         if is_removed:
             self.removed_names.add(owner)
             self._store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))

@@ -140,8 +140,10 @@ class RequestTable:
                 f"request {request_id[:12]} is decided, and none of its hospitals has recorded "
                 "the outcome yet"
             )
-        for owner in () if self._owners.are_all_synced() else self._get_decisions(request_id):
-            if not self._owners.is_synced(owner):
+        if self._owners.are_all_synced() and not self._owners.removed_names:
+            return None
+        for owner in self._get_decisions(request_id):
+            if self._owners.may_know_outcomes(owner):
                 return UnavailableError(
                     f"{owner} has not connected since the whole hub restarted, and its ledger may "
                     f"hold an outcome of request {request_id[:12]}"
@@ -244,7 +246,7 @@ class RequestTable:
             self._announce_outcome(entry)
 
     def decide_requests(self, owner: str) -> None:
-        """Decide the requests that have waited for owner to be synced or removed."""
+        """Decide the requests that have waited for owner to sync, or to record an outcome."""
         for (request_id,) in self._execute(
             "SELECT id FROM requests INDEXED BY pending_requests"
             " CROSS JOIN decisions ON request = sequence"

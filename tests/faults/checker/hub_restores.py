@@ -1,0 +1,53 @@
+"""What docs/guarantees.md allows in a history in which every disk of the hub was restored."""
+
+import math
+
+from riverbend.system.configuration import HUB_GROUP
+from tests.faults import history
+from tests.faults.checker.index import get_owner
+
+# These need the hub's log, or a decision that the hub lacks until its hospital has synced.
+_SUSPENDED_RULES = {
+    "acknowledged_writes_are_found",
+    "admitted_runs_end",
+    "hub_verdicts_are_final",
+    "listings_are_current",
+    "max_runs_is_enforced",
+    "reads_reflect_decisions",
+    "request_reads_are_monotonic",
+    "request_state_follows_from_decisions",
+    "results_match_hub_verdicts",
+    "run_count_is_current",
+    "run_reads_are_monotonic",
+    "run_refusals_have_a_cause",
+}
+
+
+def drop_repeatable_results(events):
+    """A run that failed before a restore, with no contributor, may be computed after it."""
+    restore_times = (
+        event.injected_at
+        for event in events
+        if isinstance(event, history.Fault)
+        and (event.action, event.targets) == ("restore_group", [HUB_GROUP])
+    )
+    restored_at = max(restore_times, default=-math.inf)
+
+    def is_repeatable(event):
+        is_failed = (
+            isinstance(event, history.RunRead) and event.view and event.view.state == "failed"
+        )
+        return is_failed and event.invoked_at < restored_at
+
+    return [event for event in events if not is_repeatable(event)]
+
+
+def is_excused(index, violation):
+    """Tell whether a restore of the hub in index explains violation."""
+    if HUB_GROUP not in index.restored_at:
+        return False
+    if violation.rule == "excluded_owners_are_not_charged":
+        # The envelope may have left, and no hospital had committed the exclusion.
+        verdicts = index.verdicts.get((get_owner(violation.evidence[0]), violation.subject), [])
+        return any(verdict.outcome == "unknown_run" for verdict in verdicts)
+    return violation.rule in _SUSPENDED_RULES
