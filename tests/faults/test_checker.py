@@ -251,6 +251,7 @@ BAD_HISTORIES = [
     ("reads_reflect_decisions", add_copy("first_approval", kind="reject")),
     ("reads_reflect_decisions", add_copy("first_approval", kind="revoke")),
     ("max_runs_is_enforced", add_copy("run", run_id="another run")),
+    ("debits_stay_within_max_runs", set_field("request.max_runs", 0)),
     ("run_count_is_current", set_field("final_read.view.run_count", 0)),
     ("run_count_is_current", set_field("final_read.view.run_count", 2)),
     ("runs_follow_integration", add_copy("run", **build_interval(3))),

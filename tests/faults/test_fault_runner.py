@@ -6,6 +6,7 @@ import sys
 from riverbend.deploy.provisioning import ClusterSettings
 from tests.faults.burst_soak import run_burst_soak
 from tests.faults.bursts import BurstOptions
+from tests.faults.hub_restore_soak import run_hub_restore_soak
 from tests.faults.injector import FaultyCluster
 from tests.faults.scenario import RUNS_PER_SECOND
 from tests.faults.soak import run_soak
@@ -14,6 +15,11 @@ from tests.faults.soak import run_soak
 async def test_a_short_soak_breaks_no_promise(tmp_path):
     report = await run_soak(tmp_path, seed=0, duration_seconds=30)
     assert report.counts["Debit settled"] and report.counts["Fault cut_power"]
+
+
+async def test_restores_of_the_hub_under_load_reverse_nothing(tmp_path):
+    report = await run_hub_restore_soak(tmp_path, 0, 12, RUNS_PER_SECOND)
+    assert report.counts["Debit settled"] and report.counts["Fault restore_group"]
 
 
 async def test_bursts_with_faults_break_no_promise(tmp_path):

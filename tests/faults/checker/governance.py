@@ -92,6 +92,9 @@ def check_run_admission(index):
         max_runs = request.submission.max_runs
         if (admitted_count := bisect.bisect_left(admitted_times, math.inf)) > max_runs:
             yield Violation("max_runs_is_enforced", request_id, (admitted_count, max_runs))
+        for log in filter(None, map(index.ledgers.get, request.submission.datasets)):
+            if sum(run.id in log.holds for run in request.runs) > max_runs:
+                yield Violation("debits_stay_within_max_runs", request_id, log.dataset)
         for operation in request.observations:
             minimum = bisect.bisect_left(admitted_times, operation.invoked_at)
             maximum = bisect.bisect_left(unrefused_times, operation.completed_at)
