@@ -21,6 +21,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.kernel_memory import KernelMemory
 from riverbend.query.analysis.noise_flow import NoiseFlow
+from riverbend.query.analysis.patient_time import PatientTime
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
@@ -73,11 +74,20 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
     duckdb_reason = memory.find_duckdb_reason()
     costs = CostAnalysis(compilation.cardinalities, compilation.inference)
+    cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
+    arguments = (
+        cost_class,
+        duckdb_reason is not None,
+        compilation.cardinalities,
+        compilation.inference,
+    )
+    patient_seconds = sum(PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
     return Plan(
         tuple(aggregations),
         _build_release(query, aggregations, compilation),
         columns_read,
-        costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None),
+        cost_class,
+        patient_seconds,
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
     )

@@ -30,9 +30,14 @@ SIGNATURES: dict[str, Signature] = {
     "reverse": Signature((TEXT,), TEXT, "reverse({0})"),
     "length": Signature((TEXT,), INTEGER, "length({0})"),
     "ascii": Signature((TEXT,), INTEGER, "ascii({0})"),
-    "left": Signature((TEXT, INTEGER), TEXT, "left({0}, {1})"),
-    "right": Signature((TEXT, INTEGER), TEXT, "right({0}, {1})"),
-    "substring": Signature((TEXT, INTEGER, INTEGER), TEXT, "substring({0}, {1}, {2})"),
+    # After one exception, TRY evaluates 2,048 rows singly. The casts keep a row from causing that.
+    "left": Signature((TEXT, INTEGER), TEXT, "left({0}, TRY_CAST({1} AS INTEGER))"),
+    "right": Signature((TEXT, INTEGER), TEXT, "right({0}, TRY_CAST({1} AS INTEGER))"),
+    "substring": Signature(
+        (TEXT, INTEGER, INTEGER),
+        TEXT,
+        "substring({0}, TRY_CAST({1} AS INTEGER), TRY_CAST({2} AS INTEGER))",
+    ),
     "slice": Signature((TEXT, INTEGER, INTEGER), TEXT, "array_slice({0}, {1}, {2})"),
     "trim": Signature((TEXT, TEXT), TEXT, "trim({0}, {1})"),
     "ltrim": Signature((TEXT, TEXT), TEXT, "ltrim({0}, {1})"),

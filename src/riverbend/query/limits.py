@@ -15,6 +15,8 @@ MAX_EXPRESSION_NODES = 50_000
 MAX_INFERENCE_STEPS = 300_000
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
+# A join's condition is bound once for each row of a constant table that has at most this many.
+MAX_BOUND_CONSTANT_ROWS = 400
 MAX_TEXT_LENGTH = 4_096
 MAX_LIKE_WILDCARDS = 4
 # The most row pairs that one operator may examine for a patient with n rows is

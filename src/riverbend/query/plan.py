@@ -125,6 +125,8 @@ class Plan(msgspec.Struct, frozen=True):
     release: ReleaseSpec
     columns_read: tuple[str, ...]
     cost_class: CostClass
+    # An estimate of the CPU time that one large patient can add to a scan.
+    patient_seconds: float
     # Why DuckDB executes the plan on any data, or None if the kernels do.
     duckdb_reason: str | None
     # A block of the kernels has at most about this many stored rows, or else one patient.

@@ -28,9 +28,7 @@ from riverbend.engine.scalars.tables import (
 from riverbend.engine.vectors import add_vectors, compute_offsets, create_sequence, from_numpy
 from riverbend.model import relations
 from riverbend.model.expressions import BOOLEAN, Constant, Expression
-
-# The condition is bound once for each row of a table that has at most this many.
-_MAX_BOUND_ROW_COUNT = 400
+from riverbend.query.limits import MAX_BOUND_CONSTANT_ROWS
 
 
 class ConstantRows(Rows):
@@ -104,7 +102,7 @@ def bind_constant_join(
 ) -> Operator:
     """Return the operator of a join whose right input is `table`, and define its columns."""
     arrays = [_bind_column(binder, table, index) for index in range(len(table.columns))]
-    if 0 < len(table.rows) <= _MAX_BOUND_ROW_COUNT and join.kind != "aggregate":
+    if 0 < len(table.rows) <= MAX_BOUND_CONSTANT_ROWS and join.kind != "aggregate":
         conditions = [_bind_condition(binder, join.condition, table, row) for row in table.rows]
         has_match = to_condition(binder.combine_logic("or", conditions))
         if join.kind == "anti":

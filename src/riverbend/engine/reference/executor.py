@@ -98,7 +98,9 @@ class ReferenceStatistic:
         for aggregation in self._plan.aggregations:
             table, tables = aggregation.table, self._render_tables(patients, [])
             left_out: list[str] = []
-            if aggregation.max_unchecked_rows < self._snapshot.manifest.max_patient_row_count:
+            # In a run, the largest patient must not decide whether all rows are read again.
+            max_row_count = self._snapshot.manifest.max_patient_row_count
+            if self._plan.duckdb_reason or aggregation.max_unchecked_rows < max_row_count:
                 for inputs, limit in aggregation.resolve_row_limits():
                     sql = render_row_limit(inputs, limit, tables, parameters)
                     left_out += (str(patient) for (patient,) in cursor.execute(sql).fetchall())

@@ -21,6 +21,7 @@ MIN_SLOT_SECONDS: dict[CostClass, float] = {
     "enumerated_pairs": 1.0,
     "sorted_pairs": 12.0,
 }
+_SLOT_FACTOR = 64
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
@@ -32,6 +33,11 @@ class PlannedStatistic(NamedTuple):
     code: tasks.Code
     prepared: PreparedStatistic
     limits: tasks.PlanLimits
+
+
+def compute_min_slot_seconds(plan: Plan) -> float:
+    """Return the first slot of plan: that of its cost class, or more if the plan is costlier."""
+    return max(MIN_SLOT_SECONDS[plan.cost_class], _SLOT_FACTOR * plan.patient_seconds)
 
 
 @functools.lru_cache(_MAX_PLAN_COUNT)
@@ -70,5 +76,5 @@ class PlanCache:
         run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
-        limits = tasks.PlanLimits(MIN_SLOT_SECONDS[plan.cost_class], run_count)
+        limits = tasks.PlanLimits(compute_min_slot_seconds(plan), run_count)
         return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits)

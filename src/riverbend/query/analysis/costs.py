@@ -1,16 +1,10 @@
 """The cost class of a plan: how the engine's work for one patient grows with her row count."""
 
-import functools
-import math
 from collections.abc import Iterator, Sequence
 
 from riverbend.model.expressions import (
-    DOUBLE,
     TEXT,
     Call,
-    Column,
-    Expression,
-    Operation,
     walk_expression,
 )
 from riverbend.model.relations import (
@@ -20,17 +14,15 @@ from riverbend.model.relations import (
     Project,
     Relation,
     Scan,
-    Values,
     Window,
     WindowFunction,
-    get_columns,
     get_inputs,
     walk_relation,
 )
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
-from riverbend.query.functions import MAX_JOINT_TABLE_SIZE, MAX_TABLE_SIZE, NOMINAL_DICTIONARY_SIZE
+from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.plan import COST_CLASSES, Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
@@ -56,39 +48,14 @@ class CostAnalysis:
 
     def _computes_text_by_row(self, aggregation: Aggregation) -> bool:
         """Return whether a function of texts has too many possible inputs for a lookup table."""
-        relations = list(walk_relation(aggregation.input))
-        # Parents come first, so each column ends up with the relation that defines it.
-        origins = {column: node for node in relations for column in get_columns(node)}
-
-        @functools.cache
-        def find_sources(expression: Expression) -> frozenset[Column]:
-            if not isinstance(expression, Column):
-                arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
-                return frozenset().union(*map(find_sources, arguments))
-            if not isinstance(origin := origins[expression], Project):
-                return frozenset([expression])
-            return find_sources(
-                {item.output: item.expression for item in origin.definitions}[expression]
-            )
-
-        roots = (root for part in (aggregation, *relations) for root in list_expressions(part))
-        for node in dict.fromkeys(node for root in roots for node in walk_expression(root)):
-            if isinstance(node, Call) and TEXT in (node.type, node.arguments[-1].type):
-                counts = [self._count_values(item, origins[item]) for item in find_sources(node)]
-                if math.prod(counts) > (MAX_JOINT_TABLE_SIZE if counts[1:] else MAX_TABLE_SIZE):
-                    return True
-        return False
-
-    def _count_values(self, column: Column, relation: Relation) -> float:
-        if isinstance(relation, Values):
-            # A condition is bound once for each row of a constant table.
-            return 1
-        domain = self._inference.infer_domain(column, relation)
-        if domain.values is not None:
-            return len(domain.values)
-        if column.type == TEXT:
-            return NOMINAL_DICTIONARY_SIZE
-        return math.inf if column.type == DOUBLE else domain.high - domain.low + 1
+        tables = LookupTables(aggregation.input, self._inference)
+        parts = (aggregation, *walk_relation(aggregation.input))
+        roots = (root for part in parts for root in list_expressions(part))
+        return any(
+            not tables.has_table(node)
+            for node in dict.fromkeys(node for root in roots for node in walk_expression(root))
+            if isinstance(node, Call) and TEXT in (node.type, node.arguments[-1].type)
+        )
 
     def _list_classes(self, relation: Relation) -> Iterator[CostClass]:
         inputs = get_inputs(relation)
@@ -96,14 +63,14 @@ class CostAnalysis:
             yield from self._list_classes(item)
         if isinstance(relation, Scan | Filter | Project):
             return
-        if any(self._count_rows(item) >= ROW_COUNT**2 for item in inputs) and _sorts(relation):
+        if any(self._count_rows(item) >= ROW_COUNT**2 for item in inputs) and sorts_rows(relation):
             yield "sorted_pairs"
         elif (
             isinstance(relation, Join)
             and self._joins_many_rows(relation)
             and not is_searched(relation)
         ):
-            yield "sorted_pairs" if _sorts(relation) else "enumerated_pairs"
+            yield "sorted_pairs" if sorts_rows(relation) else "enumerated_pairs"
         elif isinstance(relation, Window) and self._count_rows(relation) >= ROW_COUNT:
             yield from map(_classify_window_function, relation.functions)
         else:
@@ -119,7 +86,8 @@ class CostAnalysis:
         )
 
 
-def _sorts(relation: Relation) -> bool:
+def sorts_rows(relation: Relation) -> bool:
+    """Return whether `relation` may sort its input rows or its pairs."""
     if isinstance(relation, Group) and relation.keys:
         return True
     if isinstance(relation, Group | Join):

@@ -1,0 +1,109 @@
+"""SQL that makes one patient costly gets a first slot that covers her."""
+
+import pytest
+
+from riverbend.engine import executor
+from riverbend.engine.reference import executor as reference
+from riverbend.engine.scalars import calls
+from riverbend.model.request_file import load_request_draft
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.plan_cache import MIN_SLOT_SECONDS, PlanCache, compute_min_slot_seconds
+from riverbend.protocol.encoding import encode
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.functions import SIGNATURES
+from riverbend.query.render.evaluation import execute_query
+from tests.examples import EXAMPLE_PATHS
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql, make_statistic
+
+PAIRS = "visits a JOIN visits b USING (patient_id)"
+ANY_DATE = "(admit_date + total_cost::INT)"
+# The CPU time that a patient with at most 1,500 rows was measured to add.
+MEASURED_SECONDS = {
+    "(SELECT median(age * n % 977) AS m FROM visits, range(2000) t(n) GROUP BY patient_id) "
+    "WHERE m > 1": 0.18,
+    "visits, range(2000) t(n) WHERE sqrt(total_cost * n) > age": 0.125,
+    "visits WHERE EXISTS (FROM range(2000) t(n) WHERE sqrt(total_cost * n) = age)": 0.04,
+    f"{PAIRS} WHERE week(a.admit_date + b.total_cost::INT) = 1": 0.24,
+    f"{PAIRS} WHERE pow(a.total_cost, b.age / 100) + ln(a.age + b.total_cost) "
+    "+ exp(a.age / (b.total_cost + 1)) > 9": 0.19,
+    "visits WHERE 1 < " + "+".join(f"pow(total_cost + {i}, age / 100)" for i in range(100)): 0.002,
+    "visits WHERE 1 < " + "+".join(f"week({ANY_DATE} + {i})" for i in range(50)): 0.17,
+}
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    return write_rows(generate_rows(0), tmp_path_factory.mktemp("snapshot"))
+
+
+def compile_count(source):
+    return compile_sql(f"SELECT count(*) FROM {source}")
+
+
+@pytest.mark.parametrize("source", MEASURED_SECONDS, ids=lambda source: source[:70])
+def test_a_costly_plan_gets_a_longer_slot(source, snapshot):
+    statistic, plan = make_statistic(f"SELECT count(*) FROM {source}"), compile_count(source)
+    code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
+    seconds = PlanCache(snapshot.directory).get_statistic(code).limits.min_slot_seconds
+    assert 32 <= seconds / MEASURED_SECONDS[source] <= 256
+
+
+def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
+    for path in EXAMPLE_PATHS:
+        plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
+        assert compute_min_slot_seconds(plan) == MIN_SLOT_SECONDS[plan.cost_class], path
+
+
+@pytest.mark.parametrize("operator", ["=", "LIKE"])
+def test_a_code_list_is_costly_only_if_its_entries_overlap(operator):
+    def compute_slot(codes):
+        rows = ", ".join(f"('{code}', {index})" for index, code in enumerate(codes))
+        source = f"""(SELECT median(n * age) AS m FROM visits JOIN (VALUES {rows}) t(code, n)
+            ON diagnosis_code {operator} code GROUP BY patient_id) WHERE m > 1"""
+        return compute_min_slot_seconds(compile_count(source))
+
+    assert compute_slot(f"E{index}%" for index in range(100, 300)) == MIN_SLOT_SECONDS["linear"]
+    assert compute_slot(["E11%"] * 200) > 1
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *(f"date_part('{unit}', {{}}) = 1" for unit in ("week", "quarter", "dow", "isodow", "doy")),
+        *(f"date_trunc('{unit}', {{}}) = admit_date" for unit in ("week", "year", "decade")),
+        *(f"date_sub('{unit}', admit_date, {{}}) = 1" for unit in ("month", "year", "decade")),
+        "last_day({}) = admit_date",
+    ],
+)
+def test_the_estimate_includes_each_call_of_duckdb(template, snapshot, monkeypatch):
+    plan, expressions = compile_count(f"visits WHERE {template.format(ANY_DATE)}"), []
+
+    def record_call(expression, columns, evaluate=calls.evaluate_with_duckdb):
+        expressions.append(expression)
+        return evaluate(expression, columns)
+
+    monkeypatch.setattr(calls, "evaluate_with_duckdb", record_call)
+    executor.prepare_statistic(plan, snapshot).execute({})
+    assert (plan.patient_seconds > 0.002) == bool(expressions)
+
+
+@pytest.mark.parametrize("function", ["left", "right", "substring", "slice", "split_part"])
+@pytest.mark.parametrize("position", [10**10, -(10**10)])
+def test_no_position_in_a_text_raises_an_exception(function, position):
+    signature = SIGNATURES[function]
+    arguments = ("'a'" if item.kind == "text" else position for item in signature.argument_types)
+    assert not execute_query(f"SELECT {signature.template.format(*arguments)}")[0][0]
+
+
+def test_duckdb_tests_row_limits_without_a_large_patient(snapshot, monkeypatch):
+    plan = compile_count(f"{PAIRS} WHERE (a.total_cost - b.total_cost)::VARCHAR LIKE '%7'")
+    statements = []
+
+    def record_statement(*arguments, render=reference.render_row_limit):
+        statements.append(render(*arguments))
+        return statements[-1]
+
+    monkeypatch.setattr(reference, "render_row_limit", record_statement)
+    executor.prepare_statistic(plan, snapshot).execute({})
+    assert plan.duckdb_reason and statements
