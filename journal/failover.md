@@ -46,4 +46,4 @@ without the second connection as well. Pings were then made to back off faster, 
 slow replicas of three mean overload. Fetching the list over plain TCP would save the second handshake. It was not built, since
 it would be the only unauthenticated service.
 
-At first each new call postponed the deadline of the outstanding ping, so a busy owner never noticed a paused replica.
+At first each new call postponed the deadline of the outstanding ping, which would hide a paused replica from a busy owner.
