@@ -80,3 +80,12 @@ def test_one_patients_doubles_keep_their_significant_digits(snapshot, aggregate,
         FROM (SELECT {aggregate} AS y FROM visits WHERE age < 99 GROUP BY patient_id)"""
     table, _ = run_statistic(snapshot, sql, 1, bounds={"x": [-500, 500]})
     assert table.rows[0]["x"] == pytest.approx(compute_plain_value(snapshot, sql), 0.001)
+
+
+def test_equal_doubles_have_no_variance_and_no_slope(snapshot):
+    sql = """SELECT count(slope) AS slopes, count(r) AS correlations, count_if(s = 0) AS constants
+        FROM (SELECT regr_slope(total_cost, years) slope, corr(years, age) r, stddev(years) s
+              FROM (SELECT *, (admit_date - DATE '2001-02-03') / 365.25 AS years FROM visits)
+              GROUP BY patient_id)"""
+    table, _ = run_statistic(snapshot, sql, 1)
+    assert table.rows == [{"slopes": 0, "correlations": 0, "constants": 2001}]

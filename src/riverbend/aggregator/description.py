@@ -7,11 +7,12 @@ from collections.abc import Sequence
 import msgspec
 
 from riverbend.aggregator.margins import compute_margin
-from riverbend.model.release import CellTable, Component, Measure, ReleaseSpec
+from riverbend.model.release import CellTable, Component, Key, Measure, ReleaseSpec
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.system.text import format_count
 
 REFERENCE_ROW_COUNT = 10_000
+_MAX_LISTED_KEY_VALUES = 12
 
 
 class ErrorEstimate(msgspec.Struct, frozen=True):
@@ -115,14 +116,20 @@ def describe_release(release: ReleaseSpec, cohorts: Sequence[list[str]] = ()) ->
 def _describe_table(table: CellTable) -> list[str]:
     sentences = []
     if table.keys:
-        keys = " and ".join(
-            f"{key.name} ({format_count(len(key.values), 'value')})" for key in table.keys
-        )
+        keys = " and ".join(map(_describe_key, table.keys))
         sentences.append(
             f"Results are broken down by {keys}. "
             f"All {table.cell_count:,} groups are released, even empty ones."
         )
     return sentences + [_describe_component(component) for component in table.components]
+
+
+def _describe_key(key: Key) -> str:
+    """List few texts, since declared keys such as one diagnosis select the cohort too."""
+    text = format_count(len(key.values), "value")
+    if key.type.kind == "text" and len(key.values) <= _MAX_LISTED_KEY_VALUES:
+        text += ": " + ", ".join("NULL" if item is None else repr(item) for item in key.values)
+    return f"{key.name} ({text})"
 
 
 def _describe_component(component: Component) -> str:

@@ -111,8 +111,7 @@ def submit_run(
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             earlier_run = run
-            if print_sql_warnings(client, client.get_request(request_id)) and is_interactive():
-                require_confirmation("Spend the budget on this run?", is_confirmed)
+            _confirm_warnings(client, request_id, is_confirmed)
             with show_progress("Submitting the run"):
                 run = client.submit_run(
                     request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
@@ -133,6 +132,15 @@ def _connect_for_result(profile: Path) -> Iterator["Client"]:
         with connect(profile) as client:
             client.asynchronous.combiner = combiner
             yield client
+
+
+def _confirm_warnings(client: "Client", request_id: str, is_confirmed: bool) -> None:
+    """Importing the compiler doubles the command's time, so a script checks only a first run."""
+    request = client.get_request(request_id)
+    if request.run_count and not is_interactive():
+        return
+    if print_sql_warnings(client, request) and is_interactive():
+        require_confirmation("Spend the budget on this run?", is_confirmed)
 
 
 def _note_earlier_run(run: "Run") -> None:

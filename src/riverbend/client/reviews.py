@@ -1,6 +1,7 @@
 """What a request would release, derived from its plan and not from its author's words."""
 
 import functools
+import itertools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain, Statistic
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
-from riverbend.query.render.description import describe_aggregation
+from riverbend.query.render.description import describe_aggregation, list_cutoff_suffixes
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -58,5 +59,11 @@ def review_plan(
 
     descriptions = [describe_aggregation(item, schema) for item in plan.aggregations]
     cohorts, tables = zip(*descriptions, strict=True)
-    release = replace(plan.release, tables=(*tables, *plan.release.tables[len(tables) :]))
+    suffixes = itertools.chain(*map(list_cutoff_suffixes, plan.aggregations, tables))
+    if counts := tuple(
+        replace(count, label=count.label + suffix)
+        for count, suffix in zip(plan.release.cutoff_components, suffixes, strict=True)
+    ):
+        tables += (replace(plan.release.tables[-1], components=counts),)
+    release = replace(plan.release, tables=tables)
     return Review(describe_release(release, cohorts), list_warnings(plan, schema, parameters))

@@ -223,11 +223,23 @@ class AggregateLowering:
             numerator = build.make_operation(
                 "abs", DOUBLE, numerator
             )  # Rounding can make it negative.
+        if product.type == DOUBLE and self._block.level == "patient":
+            for value in dict.fromkeys((first, second)):
+                numerator = self._clear_if_constant(numerator, value, condition)
         degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
         divisor = build.make_multiply(count, degrees)
         if product.type.scale:
             divisor = build.make_multiply(divisor, build.make_constant(10.0**product.type.scale))
         return build.make_divide(numerator, divisor)
+
+    def _clear_if_constant(
+        self, result: Expression, value: Expression, condition: Expression | None
+    ) -> Expression:
+        """Return 0 if `value` is constant, or else `result`. A slope would divide its rounding."""
+        if self._block.compilation.declarations.is_version_1:
+            return result
+        low, high = (self.add_aggregate(end, value, condition=condition) for end in ("min", "max"))
+        return build.make_case(build.make_comparison("equal", low, high), build.ZERO, result)
 
     def _lower_regression(self, call: AggregateCall) -> Expression:
         y, x = map(build.require_number, call.arguments)

@@ -4,6 +4,7 @@ No name that the author chose for a column or a table appears, since it can say 
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -75,6 +76,14 @@ def describe_aggregation(aggregation: Aggregation, schema: Schema) -> tuple[list
     return sentences, replace(table, keys=keys, components=tuple(components))
 
 
+def list_cutoff_suffixes(aggregation: Aggregation, table: CellTable) -> list[str]:
+    """Return for each cut-off count what it tests, or "" if that is all counted rows."""
+    tests = (test for sample in aggregation.samples for test in sample.cutoff_tests)
+    labels = [table.components[test.component_indexes[0]].label for test in tests]
+    suffixes = ["" if label == "the rows" else f", in {label}" for label in labels]
+    return suffixes + [""] * (aggregation.counts_without_cell + aggregation.counts_left_out)
+
+
 class _Description:
     """sentences holds the steps and definitions that the returned phrases refer to."""
 
@@ -82,10 +91,10 @@ class _Description:
         self.sentences: list[str] = []
         self._tables = schema.list_tables()
         scans = [node for node in relations.walk_relation(root) if isinstance(node, relations.Scan)]
-        self._has_several_scans = len(scans) > 1
+        self._scan_counts = Counter(scan.table_index for scan in scans)
         # The text and precedence of each column's definition, by the column's name.
         self._definitions: dict[str, tuple[str, int]] = {}
-        self._scan_numbers = itertools.count(1)
+        self._scan_numbers: Counter[int] = Counter()
         self._step_numbers = itertools.count(1)
         self._value_numbers = itertools.count(1)
 
@@ -124,10 +133,11 @@ class _Description:
         return self._describe_union(relation)
 
     def _describe_scan(self, scan: relations.Scan) -> str:
-        name, prefix = self._tables[scan.table_index].table, ""
-        if self._has_several_scans:
-            name += f"_{next(self._scan_numbers)}"
-            prefix = f"{name}."
+        name = self._tables[scan.table_index].table
+        if self._scan_counts[scan.table_index] > 1:
+            self._scan_numbers[scan.table_index] += 1
+            name += f"_{self._scan_numbers[scan.table_index]}"
+        prefix = f"{name}." if self._scan_counts.total() > 1 else ""
         for column, source in zip(scan.columns, scan.sources, strict=True):
             self._definitions[column.name] = (prefix + source, _ATOM_PRECEDENCE)
         return f"the rows of {name}"
@@ -243,6 +253,9 @@ class _Description:
             operands = (self.format_expression(item, precedence) for item in node.arguments)
             return f" {symbol} ".join(operands), precedence
         match node.operator:
+            case "not" if isinstance(first, Operation) and first.operator == "is_null":
+                operand = self.format_expression(first.arguments[0], _COMPARISON_PRECEDENCE)
+                return f"{operand} IS NOT NULL", _COMPARISON_PRECEDENCE
             case "not":
                 operand = self.format_expression(first, _COMPARISON_PRECEDENCE)
                 return f"NOT {operand}", _NEGATION_PRECEDENCE

@@ -1,0 +1,49 @@
+# Review of answers, from the imported file to the export
+
+An independent check of results, import, several tables, the upgrade and the console. The oracle was plain DuckDB on
+the imported files. Runs went through local clusters at an epsilon of 1e6 or more.
+
+| Input | Outcome |
+|---|---|
+| 180,000 visits with Pareto costs and patients of up to 9,000 rows; about 40 statistics | Every effect of the row bound, clamping and the join limit had its notice. Rounding had none (below) |
+| `person` and `drug`, with patients missing from either; 19 statistics with every kind of join | All equal DuckDB |
+| `omop` from CSV, each table without a random fifth of the persons; 19 statistics | Three refusals with a remedy, the constant doubles below, and the first open item. The rest agree |
+| 18 exports that 0.1 misread, 74 variants of one file, about 90 written for this review | The 18 are right or refused with a remedy, and no variant is misread. Faults among the rest are below |
+| A network that 0.1 built: its 41 examples run once, a revocation, a rejection, a pending request, zCDP | Rows, intervals, partials, budgets, keys and ids are unchanged. Old exports verify, and every integrated request runs again |
+
+## Rounding was the error that no result stated
+
+| Statistic | Got | Expected | Now |
+|---|---|---|---|
+| `sum(hba1c / 50000000) * 50000000` | 150 (150 to 150) | 238,026 | The scale follows a range below 1 |
+| Patients with `avg(1 / (1e5 + total_cost * 1e5)) > 0` | 5,321 | 14,068 | One patient's sum has 11 digits of its range |
+| Patients whose sum of doubles passes 1e13 | 0 | 444 | A wide range sums integer parts and fractions separately |
+| Series with `stddev(value_as_number / 7) = 0` | 6 | 70 | The covariance is 0 if the minimum equals the maximum, so a slope over one date is NULL |
+| `avg` and `sum` of `value_as_number` without bounds | Values in multiples of 10,000, unstated | | The mean's interval includes the rounding. The sum has a cut-off count |
+| `median(total_cost)` with 10,000 rows per patient | Refused | 137 | A histogram's unit does not depend on the row bound |
+
+Three ways to treat a sum that drops decimal places were considered. A refusal would stop `sum(total_cost)` with over
+68 rows per patient, which 0.1 accepted. A wider interval needs a row count, which a sum does not release. A cut-off
+count costs a share of epsilon, and only where places are dropped, so that was chosen.
+
+## Other faults that were fixed
+
+- One `9999-12-31T00:00Z`, or one real time of day, hid a column of local midnights, and every date was a day early.
+- A repeated header in another letter case became a row of a table of texts.
+- A file that 0.1 had accepted and 0.2 refuses could not be submitted again to get its request. It now can, and has a warning.
+- `run submit` printed no warnings. Importing the compiler takes 0.26 s of CPU, about as much as the rest of the command,
+  so a script gets them before a request's first run, and a terminal before every run.
+- Warnings missed parameter values, and `diagnosis_code = 'E119'`, which finds nothing now that import adds the dot.
+- The approval summary called tables `person_1` and `death_4`, described different cut-off counts in the same words, and
+  did not say that a key declared as `["B20"]` selects one diagnosis.
+
+## Open
+
+- A count of the cells that pass a noised `HAVING` has no interval: 64 for 59 at epsilon 0.1. With `count_if` it has one,
+  but noise biases it: 21 (17 to 23) for 15.
+- A sum of doubles whose range is 1 to 1,073 rounds each value to 6 places without a count. That matters only if most
+  values are below 0.00003.
+- Integers and decimals that overflow 64 bits are NULL, where DuckDB raises an error.
+- Local midnights that were converted to UTC and written without a zone keep their written date. A total row named in
+  another language than English is a patient, if its other fields are valid. Binary UUIDs are refused as bad UTF-8.
+- `ROLLUP` repeats one notice for each grouping set. A ledger entry's tables use the author's aliases.
