@@ -29,6 +29,8 @@ count costs a share of epsilon, and only where places are dropped, so that was c
 ## Other faults that were fixed
 
 - One `9999-12-31T00:00Z`, or one real time of day, hid a column of local midnights, and every date was a day early.
+  So did a missing zone, as in `2023-12-31 23:00:00`.
+- Two comparisons with DuckDB took their tolerance from the result's own widest interval, even without a quantile.
 - A repeated header in another letter case became a row of a table of texts.
 - A file that 0.1 had accepted and 0.2 refuses could not be submitted again to get its request. It now can, and has a warning.
 - `run submit` printed no warnings. Importing the compiler takes 0.26 s of CPU, about as much as the rest of the command,
@@ -44,6 +46,7 @@ count costs a share of epsilon, and only where places are dropped, so that was c
 - A sum of doubles whose range is 1 to 1,073 rounds each value to 6 places without a count. That matters only if most
   values are below 0.00003.
 - Integers and decimals that overflow 64 bits are NULL, where DuckDB raises an error.
-- Local midnights that were converted to UTC and written without a zone keep their written date. A total row named in
-  another language than English is a patient, if its other fields are valid. Binary UUIDs are refused as bad UTF-8.
+- Local midnights from east of UTC+4 that were converted to UTC and written without a zone keep their written date.
+  A total row named in another language than English is a patient, if its other fields are valid.
+  Binary UUIDs are refused as bad UTF-8.
 - `ROLLUP` repeats one notice for each grouping set. A ledger entry's tables use the author's aliases.

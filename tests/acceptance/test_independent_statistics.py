@@ -89,7 +89,7 @@ def test_statistic_equals_duckdb_on_the_pooled_rows(path, is_last, snapshots, po
     column_names, expected_rows = run_plain(pooled_database, sql, parameters)
     assert partials.any() and expected_rows
     assert table.columns == column_names
-    bin_width = get_bin_width(table)
+    bin_width = get_bin_width(plan, table)
     assert_same_rows(plan, table, expected_rows, bin_width or 1e-5, path.stem in FILLED_CELL_NAMES)
     if bin_width:
         actual_rows = [row.values() for row in table.rows]

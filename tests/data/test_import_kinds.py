@@ -105,6 +105,11 @@ READABLE_EXPORTS = {
         create_table(BERLIN_MIDNIGHTS, pa.timestamp("us", "Europe/Berlin")),
         "2024-01-01 2024-07-01",
     ),
+    "late local time": (
+        DAY,
+        create_csv("2024-01-31 23:00:00", "2024-02-02 08:41:00"),
+        "2024-01-31 2024-02-02",
+    ),
     "two date styles": (
         DAY,
         create_csv("31.01.2024", "3/10/2024", "4/30/2024"),
@@ -199,6 +204,8 @@ AMBIGUOUS_EXPORTS = {
             "offset": create_csv("2023-12-31 11:00 PM +00:00", "2024-06-30 22:00:00+00"),
             "parquet": create_table(BERLIN_MIDNIGHTS, pa.timestamp("us", "UTC")),
             "int96": create_table(BERLIN_MIDNIGHTS),
+            "no zone": create_csv("2023-12-31 23:00:00.000", "2024-06-30 22:00:00.000"),
+            "no zone in Parquet": create_table(BERLIN_MIDNIGHTS),
         }.items()
     },
 }

@@ -75,14 +75,18 @@ def run_noiseless(plan, snapshot, parameters):
     return combine_partials(plan.release, [values.tolist()], NOISELESS_EPSILON, parameters)
 
 
-def get_bin_width(table):
-    """Return the widest interval of a noiseless table: a quantile's bin, or 0 if all are exact."""
-    return max(
-        round(interval[1] - interval[0], 3)
+def get_bin_width(plan, table):
+    """Return the widest interval of a noiseless table: a quantile's bin, or 0 without one."""
+    if all(item.kind != "histogram" for part in plan.release.tables for item in part.components):
+        return 0
+    widths = [
+        (round(interval[1] - interval[0], 3), abs(row[name]))
         for row, intervals in zip(table.rows, table.intervals, strict=True)
         for name, interval in intervals.items()
         if interval and row[name] is not None
-    )
+    ]
+    # A result may not widen its own tolerance past the documented bin: three times 5.3%.
+    return max(min(width, 0.16 * value + 0.01) for width, value in widths)
 
 
 def normalize_value(value):

@@ -33,7 +33,7 @@ def choose_parameters(domains):
 def widen_bounds(statistic):
     """Return `statistic` with bounds that clamp no value of the test data."""
     wide_bounds = {
-        name: Bounds(min(10 * bounds.low, Decimal(0)), 40 * bounds.high)
+        name: Bounds(min(10 * bounds.low, Decimal(0)), min(40 * bounds.high, Decimal(10**7)))
         for name, bounds in statistic.bounds.items()
     }
     return msgspec.structs.replace(statistic, bounds=wide_bounds)
@@ -55,6 +55,8 @@ def test_example_compiles_to_the_same_encodable_release(path):
 @each_example
 def test_example_equals_plain_duckdb(path, snapshot, plain_database):
     statistic = widen_bounds(load_request_draft(path).statistic)
+    # A large bound on rows would drop decimal places of the widened ranges.
+    statistic = msgspec.structs.replace(statistic, max_rows_per_patient=1)
     plan = compile_statistic(statistic, load_default_schema())
     parameters = choose_parameters(statistic.parameters)
     table = run_noiseless(remove_bound(plan), snapshot, parameters)
@@ -66,5 +68,5 @@ def test_example_equals_plain_duckdb(path, snapshot, plain_database):
     units = [10**-item.scale for item in components if item.kind == "histogram"]
     has_window = "OVER (ORDER BY" in statistic.sql
     assert_same_rows(
-        plan, table, expected_rows, max(get_bin_width(table), 1e-5, *units), has_window
+        plan, table, expected_rows, max(get_bin_width(plan, table), 1e-5, *units), has_window
     )

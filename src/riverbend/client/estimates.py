@@ -26,6 +26,7 @@ from riverbend.model.statistic import (
     encode_parameters,
 )
 from riverbend.query.plan import CostClass
+from riverbend.system.text import format_count
 from riverbend.views.blocks import Block, Fields, Section
 from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
@@ -121,7 +122,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
         """Return what the numbers were computed from."""
         parameters = f", with {format_value(self.parameters)}" if self.parameters else ""
         return (
-            f"These numbers are synthetic: {self.dataset_count} datasets of "
+            f"These numbers are synthetic: {format_count(self.dataset_count, 'dataset')} of "
             f"{self.row_count:,} rows{parameters}. Nothing was spent."
         )
 

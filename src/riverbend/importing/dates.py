@@ -31,6 +31,7 @@ _TIME_PATTERN = (
 _UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
 # Every time zone's offset is a multiple of 15 minutes.
 _QUARTER_HOUR_PATTERN = r"[^:]*:(00|15|30|45)(:00([.,]0+)?)?([^:.,\d].*)?"
+_LATE_HOUR_PATTERN = r"[^:]*[T ]2[0-3]:00(:00([.,]0+)?)?"
 _MINUTES_PER_DAY = 1440
 _HAS_TIMES = "times of day"
 _MIN_MIDNIGHT_SHARE = 0.75
@@ -48,7 +49,7 @@ class DateParser:
         """Return the dates of a timestamp array, or else source if it may hold local midnights."""
         if source.type.tz and self._time_zone:
             source = source.cast(pa.timestamp(source.type.unit, self._time_zone))
-        elif source.type.tz:
+        else:
             times = source.cast(pa.time64("ns")).view(pa.int64()).drop_null().to_numpy()
             if times.any() and (times % (15 * 60 * 10**9) == 0).mean() >= _MIN_MIDNIGHT_SHARE:
                 return source
@@ -64,6 +65,7 @@ class DateParser:
         date_format = self._date_format if source_type == pa.string() else ""
         if not pc.match_substring(texts, ":").true_count:
             return self._parse_dates(texts, date_format, problems)
+        texts = self._mark_utc_midnights(texts, date_format)
         if not self._time_zone:
             texts = self._reject_local_midnights(texts, problems)
         has_time_format = "%H" in date_format or "%I" in date_format
@@ -74,6 +76,14 @@ class DateParser:
         minutes = pc.add(pc.multiply(days, _MINUTES_PER_DAY), _parse_utc_minutes(texts))
         instants = pc.multiply(minutes, 60).view(pa.timestamp("s", self._time_zone))
         return pc.coalesce(instants.cast(pa.date32()).view(pa.int32()).cast(pa.int64()), days)
+
+    def _mark_utc_midnights(self, texts: pa.Array, date_format: str) -> pa.Array:
+        """Add the zone UTC where most times are whole late hours, as local midnights are in it."""
+        if date_format or not (is_late := match_texts(texts, _LATE_HOUR_PATTERN)).true_count:
+            return texts
+        if self._evidence.find_reading("local times", _list_local_time_kinds, texts):
+            return texts
+        return pc.if_else(is_late, pc.binary_join_element_wise(texts, "Z", ""), texts)
 
     def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
         """Refuse UTC timestamps that mostly have one time of day, or two an hour apart."""
@@ -151,6 +161,12 @@ def _list_time_kinds(texts: pa.Array) -> set[str]:
     total_count = len(timestamps) - counts.pop(0, 0)
     midnight_count = max((counts[minute] + counts[minute + 60] for minute in counts), default=0)
     return {_HAS_TIMES} if midnight_count < _MIN_MIDNIGHT_SHARE * total_count else set()
+
+
+def _list_local_time_kinds(texts: pa.Array) -> set[str]:
+    time_count = match_texts(texts, r"[^:]*([T ]00:00.*)?").false_count
+    late_count = match_texts(texts, _LATE_HOUR_PATTERN).true_count
+    return {_HAS_TIMES} if late_count < _MIN_MIDNIGHT_SHARE * time_count else set()
 
 
 def _list_day_month_formats(separator: str, texts: pa.Array) -> set[str]:
