@@ -55,7 +55,7 @@ def _build_parser() -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
+def run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
     if arguments.directory:
         yield LocalCluster(arguments.directory)
         return
@@ -71,7 +71,7 @@ def _run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
         yield cluster
 
 
-async def _integrate_examples(
+async def integrate_examples(
     cluster: LocalCluster, hospitals: Sequence[str], patterns: Sequence[str]
 ) -> tuple[list[ApprovedStatistic], dict[str, int]]:
     """Return the statistics, and the number of values in a partial by request id."""
@@ -105,7 +105,7 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
     shard_index, shard_count = arguments.shard
     hospitals = cluster.hospitals[shard_index::shard_count]
     statistics, value_counts = asyncio.run(
-        _integrate_examples(cluster, hospitals, arguments.statistics)
+        integrate_examples(cluster, hospitals, arguments.statistics)
     )
     traffic = Traffic(
         run_count=arguments.runs // shard_count,
@@ -180,7 +180,7 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
 def main(argument_list: Sequence[str] | None = None) -> int:
     """Run the benchmark. It raises if a run is not complete, or a partial differs from the sent."""
     arguments = options.parse_arguments(_build_parser(), argument_list)
-    with _run_hub(arguments) as cluster:
+    with run_hub(arguments) as cluster:
         _measure_bursts(cluster, arguments)
     return 0
 

@@ -166,7 +166,7 @@ async def answer_runs(
     return sum(owner.report_count for owner in owners)
 
 
-def _sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:
+def sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:
     document = RunDocument(
         researcher=run.researcher,
         request_id=run.request_id,
@@ -180,13 +180,12 @@ def _sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, S
     return document, credentials.sign("run", encode(document))
 
 
-async def _execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -> None:
+async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -> None:
     run_id = document.compute_id()
-    await asyncio.gather(
-        hub.call(hub_calls.GetRequestState(document.request_id), _TIMEOUT_SECONDS),
+    _, status = await asyncio.gather(
         hub.call(hub_calls.GetRequestDocument(document.request_id), _TIMEOUT_SECONDS),
+        hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS),
     )
-    status = await hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS)
     while status.state not in hub_calls.FINAL_RUN_STATES:
         call = hub_calls.GetRunStatus(run_id, wait=True)
         status = await hub.call(call, _TIMEOUT_SECONDS, call.wait_seconds + WAIT_MARGIN_SECONDS)
@@ -210,10 +209,10 @@ async def submit_runs(
 
     async def measure_run(run: PlannedRun) -> float:
         hub = shared_clients.get(run.researcher) or create_client(run.researcher)
-        document, signed = _sign_run(credentials[run.researcher], run)
+        document, signed = sign_run(credentials[run.researcher], run)
         await asyncio.sleep(start_time + run.offset_seconds - time.time())
         try:
-            await _execute_run(hub, document, signed)
+            await execute_run(hub, document, signed)
         except OverloadedError:
             return math.inf
         finally:

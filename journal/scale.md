@@ -79,7 +79,7 @@ Rows 1 and 2 were measured together, and so were rows 5 and 6. The others are mi
 - **No gateways** (`experiments/hub_without_gateways.patch`) saves a hop and up to a fifth of the CPU, but puts 4 s of
   handshakes on the thread that also runs consensus. With one gateway per replica and no spare core the waits are
   equal. Gateways can be added, and that thread cannot.
-- **Split** (`--group INDEX COUNT`). Groups are independent, so each was run alone on all 6 cores with its requests'
+- **Split** (`--group INDEX COUNT` of `benchmarks.hub` in commit 867ad61). Groups are independent, so each was run alone on all 6 cores with its requests'
   runs and all 200 owners. Popular requests give the busiest of four groups 36% of the runs, and batches shrink. The
   owners' side was not built: each would hold one session, one pull and one receipt chain per group, and recovery
   after a restore would have to hear from all of them. One group is within Growth's target, so it stays. At 1,000

@@ -143,6 +143,9 @@ class Deployment:
         self.compute_seconds = choose([0.003, 0.03, 0.2])
         self.max_open_run_count = choose([4, 1000, 1000])
         self.archive_run_count = choose([1, 5, 1000])
+        # Until then, no disk of the hub can read an item.
+        self.blob_outage_end_time = 0.0
+        self._learner_count = choose([0, 0, 0, 2])
         self.clock_offsets = collections.defaultdict(float)
         self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])
         self.checker = create_checker(self)
@@ -155,7 +158,12 @@ class Deployment:
     def _create_group(self, name, member_count, snapshot_interval):
         create_process = partial(self._create_process, name)
         group = SimulatedGroup(
-            self.simulation, name, member_count, create_process, snapshot_interval
+            self.simulation,
+            name,
+            member_count,
+            create_process,
+            snapshot_interval,
+            self._learner_count if name == HUB_GROUP else 0,
         )
         self.groups[name] = group
         return group
@@ -206,7 +214,8 @@ class Deployment:
             self.checker.observe_hub_loss()
         else:
             self.checker.observe_restore(owner)
-        group = self._create_group(owner, len(old_group.replicas), old_group.snapshot_interval)
+        voter_count = sum(not member.is_learner for member in old_group.checker.members)
+        group = self._create_group(owner, voter_count, old_group.snapshot_interval)
         group.checker.committed = list(backup.committed)
         for name, replica in group.replicas.items():
             replica.disk = backup.disks[name].copy()

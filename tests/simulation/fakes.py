@@ -61,7 +61,9 @@ class ReplicaAdapter:
 
     def __init__(self, config, credentials, state_machine):
         self.on_applied = self.on_role_change = self.on_restored = None
-        self.members = [Member(item.name, Address(item.name), "") for item in config.members]
+        self.members = [
+            Member(item.name, Address(item.name), "", item.is_learner) for item in config.members
+        ]
         self._process = get_process()
         self._replica = self._process.replica
         self.subscribe_to_commits = self._replica.subscribe_to_commits
@@ -160,6 +162,7 @@ def install_fakes(simulation):
         "hub.child.BlobFiles": hub_children.FakeBlobFiles,
         "hub.child.listen": hub_children.listen_as_gateway,
         "hub.blobs.store.asyncio.to_thread": hub_children.run_in_thread,
+        "hub.blobs.maintenance.ORPHAN_PASS_COUNT": simulation.random.choice([1, 3]),
         "hub.blobs.store.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.proposals.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.server.check_signature": lambda *_: None,

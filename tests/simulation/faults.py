@@ -30,7 +30,7 @@ class FaultInjector:
         self._is_running = False
         self._backups = {}
         self._blocked_links = set()
-        member_count = len(group.get_members())
+        member_count = sum(not member.is_learner for member in group.checker.members)
         self._min_member_count = min(member_count, 3) if changes_membership else member_count
         # By is_learner, so a voter and a learner may be joining at once.
         self._joining_members = {}

@@ -15,7 +15,15 @@ class SimulatedGroup:
     snapshot_interval is the number of applied entries between checkpoints.
     """
 
-    def __init__(self, simulation, name, member_count, create_state_machine, snapshot_interval=20):
+    def __init__(
+        self,
+        simulation,
+        name,
+        member_count,
+        create_state_machine,
+        snapshot_interval=20,
+        learner_count=0,
+    ):
         self.simulation = simulation
         self.name = name
         self.create_state_machine = create_state_machine
@@ -23,7 +31,10 @@ class SimulatedGroup:
         # The names of the replicas that have a subscriber whenever they run.
         self.subscribed_names = set()
         self.checker = SafetyChecker(self)
-        members = tuple(self._create_member(number + 1) for number in range(member_count))
+        members = tuple(
+            self._create_member(number + 1, number >= member_count)
+            for number in range(member_count + learner_count)
+        )
         self.checker.members = members
         self.replicas = {item.name: SimulatedReplica(self, item.name, members) for item in members}
 

@@ -34,10 +34,9 @@ class FakeBlobFiles:
         return self._blobs.get(blob_id)
 
     def read_item(self, extent):
-        simulation = get_process().simulation
-        # While messages are lost, reads fail on every disk for a tenth of each second.
-        if simulation.network.loss_probability and simulation.now % 1 < 0.1:
-            simulation.path_counts["item unreachable"] += 1
+        process = get_process()
+        if process.simulation.now < process.deployment.blob_outage_end_time:
+            process.simulation.path_counts["item unreachable"] += 1
             return None
         end = extent.offset + ITEM_HEADER.size + extent.length
         return unpack_item(extent, self._blobs.get(extent.blob_id, b"")[extent.offset : end])
@@ -80,7 +79,19 @@ class _PipeTransport:
             if simulation.draw_chance(simulation.network.delay_probability / 8):
                 simulation.path_counts["gateway paused"] += 1
                 delay_seconds = simulation.random.expovariate(1.5)
-            self._process.call_later(delay_seconds, self._deliver_chunks)
+            self._process.call_later(delay_seconds + self._aim_fault(data), self._deliver_chunks)
+
+    def _aim_fault(self, data):
+        """Open the windows that random delays rarely do. Return the further delay of data."""
+        simulation = self._process.simulation
+        if not simulation.network.delay_probability:
+            return 0
+        if b"CommitSession" in data and simulation.draw_chance(0.3):
+            self._process.deployment.blob_outage_end_time = simulation.now + 0.5
+        if b"CommitReports" in data and simulation.draw_chance(0.1):
+            # Long enough for a store to collect the blob, and too short for the owner to hedge.
+            return 0.5
+        return 0.6 * (b"SetRevocations" in data and simulation.draw_chance(0.05))
 
     def _deliver_chunks(self):
         data = b"".join(self._chunks)

@@ -2,7 +2,9 @@
 
 from riverbend.hub.blobs.maintenance import StoreMaintenance
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway_api import GatewayApi
+from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.requests import RequestTable
@@ -47,6 +49,17 @@ HUB_BUGS = {
         "receipts have a gap",
         (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
     ),
+    "reading an unreachable receipt as none": (
+        _LOST_DEBIT,
+        (
+            ReportApi,
+            "open_session",
+            "for sequence, receipt in await self._read_receipts(caller.group, 2**62, 1):",
+            "read = self._read_receipts(caller.group, 2**62, 1)\n"
+            "        [page] = await asyncio.gather(read, return_exceptions=True)\n"
+            "        for sequence, receipt in page if isinstance(page, list) else ():",
+        ),
+    ),
     "forgetting the verdicts of an archived run": (
         "settled without the hub's acceptance",
         (
@@ -68,6 +81,10 @@ HUB_BUGS = {
     "reading a run without a barrier": (
         "stale or invented|no run has the id",
         (GatewayApi, "_find_runs", "await self._pass_barrier()", "pass"),
+    ),
+    "answering from a stale feed": (
+        "answered a revoked caller",
+        (ReplicaLink, "check_caller", "await self._feed_checks.submit_input(None)", "pass"),
     ),
 }
 

@@ -56,6 +56,7 @@ RARE_PATHS = (
     "gateway paused",
     "incomplete result",
     "item erased",
+    "item unreachable",
     "old disk",
     "one-way partition",
     "owner restored",

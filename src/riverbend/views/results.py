@@ -27,6 +27,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "revoked": "Its data owner has revoked the approval.",
     "removed": "It has left the network.",
+    "not_upgraded": "It has not upgraded from release 0.1 yet.",
     "not_integrated": "It could not verify the request and its approvals.",
     "invalid_run": "Its own check of the run failed.",
     "unknown_dataset": "It no longer has the dataset.",
