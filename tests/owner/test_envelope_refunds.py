@@ -2,16 +2,20 @@
 
 import pytest
 
+from riverbend import UnavailableError
 from riverbend.owner.state import commands
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import EarlierRunsEntry
 from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
+from tests.owner.test_restored_changes import list_records, recover_ledger
 
 
 @pytest.fixture
 def owner():
     harness = OwnerHarness()
     harness.integrate()
+    harness.state.apply(1, encode(commands.CreateNoiseSecret(bytes(32))))
     return harness
 
 
@@ -79,6 +83,18 @@ def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
     restored.apply(commands.RecoverRecords, records)
     assert not restored.state.restoration.are_budgets_current(epoch=0)
     assert restored.hold("new") == "not_ready"
+    nonce = restored.start_change()
+    assert isinstance(restored.set_policy(nonce, request_cap=None), UnavailableError)
     restored.answer_claims(Outcome.REFUSED)
     assert restored.state.restoration.are_budgets_current(epoch=0)
     assert (restored.get_budget().spent, restored.hold("new")) == (0, "held")
+    assert restored.set_policy(nonce, request_cap=None) is None
+
+
+def test_a_recovery_counts_a_voided_envelope_once(owner):
+    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry([], []), 0)
+    restored, position = owner.copy(), owner.state.ledger.position
+    owner.hold("run", UNIT // 2)
+    recover_ledger(restored, list_records(owner, position), position)
+    restored.answer_claims(Outcome.REFUSED)
+    assert restored.get_budget().escrow_voided == UNIT

@@ -346,9 +346,14 @@ class PromiseChecker:
         )
         if lost_cost:
             self._path_counts["escrow hold after a lost envelope"] += 1
-            cost = model.sum_costs(year, lambda d: d.hold.is_escrow and d.state != "settled")
+            cost = model.sum_costs(year, self._uses_allowance)
             limit = compute_limit(policy, policy.get_escrow_allowance())
             assert lost_cost + cost <= limit, "a lost envelope is outside the allowance"
+
+    def _uses_allowance(self, debit):
+        has_left = debit.hold.commitment in self._sent_commitments
+        is_exposed = debit.state == "held" or (debit.state == "voided" and has_left)
+        return debit.hold.is_escrow and is_exposed
 
     def _check_settlement(self, owner, settlement):
         model = self.ledgers[owner]

@@ -33,6 +33,12 @@ MAX_NAMED_CAP_COUNT = 200
 _MAX_FORFEITED_COST = 2**61
 
 
+def _get_forfeiture_key(budget: BudgetStatus) -> str:
+    """Name the setting with the part of escrow_voided that no debit explains, in its units."""
+    units = f"{budget.policy.accountant}/{bool(budget.policy.zcdp_move)}"
+    return f"forfeited/{budget.dataset}/{budget.year}/{units}"
+
+
 class Budgets:
     """year is the open budget year, or 0 before the first has opened."""
 
@@ -142,7 +148,20 @@ class Budgets:
         # Debits in flight cannot have exceeded the budget, whatever the allowance.
         cost = compute_share(policy, min(policy.get_escrow_allowance(), policy.budget))
         cost = max(budget.escrow_voided, min(cost, _MAX_FORFEITED_COST))
-        self.save_budget(msgspec.structs.replace(budget, escrow_voided=cost))
+        self._add_forfeited_cost(budget, cost - budget.escrow_voided)
+
+    def reduce_forfeiture(self, hold: HoldEntry) -> None:
+        """Stop counting a recovered debit as forfeited, now that it counts as voided."""
+        budget = self.get_budget(hold.dataset, hold.year)
+        forfeited_cost = self._store.get_setting(_get_forfeiture_key(budget))
+        self._add_forfeited_cost(budget, -min(hold.cost, forfeited_cost, budget.escrow_voided))
+
+    def _add_forfeited_cost(self, budget: BudgetStatus, cost: int) -> None:
+        self.save_budget(msgspec.structs.replace(budget, escrow_voided=budget.escrow_voided + cost))
+        # Commands of release 0.1, which confirmed no epoch, must replay as they first applied.
+        if self._store.get_setting("confirmed_epoch"):
+            key = _get_forfeiture_key(budget)
+            self._store.set_setting(key, self._store.get_setting(key) + cost)
 
     def list_datasets(self) -> list[str]:
         """Return the datasets that have a budget, whether or not they have a snapshot."""

@@ -90,6 +90,8 @@ class Debits:
         self._execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
         self._budgets.add_spending(debit.entry, debit.held_at, -debit.entry.cost)
         self._adjust_budget(debit.entry, spent=-1, held=0 if debit.is_settled else -1, voided=1)
+        if debit.is_recovered and debit.entry.is_escrow:
+            self._budgets.reduce_forfeiture(debit.entry)
 
     def refund_allowance(self, debit: OpenDebit) -> None:
         """Stop counting a voided debit against the escrow allowance."""

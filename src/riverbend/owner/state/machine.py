@@ -18,7 +18,7 @@ from riverbend.owner.state.outcomes import Outcomes
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import RiverbendError, UnavailableError
 
 
 class OwnerState:
@@ -94,6 +94,11 @@ class OwnerState:
                 self.restoration.confirm_ledger(command)
             case commands.StartChange():
                 return self.changes.start_change(command)
+            # Release 0.1, which had no secret, checked a policy against these debits too.
+            case commands.SetPolicy() if (
+                self.noise_secret and self.debits.outbox.valueless_positions
+            ):
+                raise UnavailableError("a recovery awaits the hub's verdicts on its debits")
             case _:
                 self.changes.apply_change(command)
         return None
