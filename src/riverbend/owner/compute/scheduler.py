@@ -174,6 +174,9 @@ class Scheduler:
         if len(job.attempts) >= _MAX_ATTEMPT_COUNT:
             return math.inf
         seconds = job.get_duration()
+        if self._contention.is_contended and self._queue and seconds <= MAX_CONTENDED_JOB_SECONDS:
+            # Every job is late, and a hedge would take a core from the queue.
+            seconds = _HEDGE_FACTOR * (seconds + _HEDGE_SECONDS)
         if job.batch.slot and not job.batch.slot.is_measured:
             seconds += 2 * _CPU_LIMIT_SECONDS
         return job.attempts[-1].start_time + seconds + len(job.attempts) * self._hedge_seconds
@@ -277,9 +280,10 @@ class Scheduler:
         return [worker for worker in idle_workers if worker in workers]
 
     def _get_priority(self, batch: Batch) -> tuple[float, float]:
-        """Return the virtual start time. A batch whose parts are finished does not wait again."""
+        """Return the virtual start time. Only the parts of a lone run queue again behind others."""
         work = batch.works[0]
-        clock = 0.0 if batch.exact_parts else self._virtual_clocks.get(work.researcher, 0.0)
+        is_started = batch.exact_parts or (batch.started_part_count and len(batch.works) > 1)
+        clock = 0.0 if is_started else self._virtual_clocks.get(work.researcher, 0.0)
         return max(work.arrival_time, clock), work.arrival_time
 
     def _charge_researchers(self, job: Job, seconds: float) -> None:

@@ -4,10 +4,8 @@ It verifies a run's signature, computes the exact values, and noises, seals and 
 result is only a candidate, which the hospital's log may drop.
 """
 
-import contextlib
 import gc
 import logging
-import os
 import signal
 import socket
 import sys
@@ -34,7 +32,7 @@ from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.cores import read_core_wait_seconds
+from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
 from riverbend.system.timers import Timer
 from riverbend.transport.approvals import verify_integration
@@ -42,8 +40,6 @@ from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
-# Workers yield the CPU to replicas.
-_NICENESS = 15
 # After this long without a task, a worker frees the engine's buffers.
 _IDLE_SECONDS = 10.0
 # setitimer takes 0 to mean no timer.
@@ -212,11 +208,7 @@ class _Worker:
 
 
 if __name__ == "__main__":
-    with contextlib.suppress(OSError):
-        os.nice(_NICENESS)
-        if sys.platform == "linux":
-            # A worker that wakes then preempts no other process.
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    lower_priority()
     # Executing a plan recurses as deeply as compiling it.
     sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
     gc.set_threshold(20_000)
