@@ -123,3 +123,28 @@ async def test_a_restored_hospital_delivers_the_claim_that_was_accepted_before(t
         await restore_hospital(scenario, backup_paths, request_id, is_rebooted=True)
     scenario.assert_runs_are_complete()
     assert scenario.report.counts["Debit recovered"] == 2
+
+
+async def test_a_revocation_before_the_recovery_keeps_the_approval_on_record(tmp_path):
+    async with run_scenario(tmp_path, hospital_count=1) as scenario:
+        workload, faults, dataset = scenario.workload, scenario.faults, scenario.datasets[0]
+        backup_paths = await create_backups(faults)
+        request_id = await workload.integrate_request()
+        await scenario.complete_runs(request_id, 2)
+        await faults.kill(*faults.configs)
+        faults.record_fault("restore_group", ["hospital-01"])
+        for name, path in backup_paths.items():
+            faults.restore_backup(name, path)
+        faults.delete_witnesses(*backup_paths)
+        faults.start(*backup_paths)
+        await faults.find_leader("hospital-01")
+        data_owner = scenario.recorder.get_data_owner(dataset)
+        revocation = await scenario.recorder.decide_request(
+            data_owner, request_id, "revoke", dataset
+        )
+        assert revocation.error == "UnavailableError"
+        await faults.repair_all()
+        result = (await workload.execute_run(workload.plan_run(request_id))).view.result
+        assert result.excluded == {"hospital-01": "revoked"}
+    entries = scenario.report.index.ledgers[dataset].ledger.entries
+    assert [entry.kind for entry in entries if hasattr(entry, "kind")] == ["revoke", "approve"]

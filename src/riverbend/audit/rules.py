@@ -243,7 +243,7 @@ class LedgerRules:
         state = self._request_states[entry.request_id, entry.dataset]
         state.debit_count += 1
         if record.is_recovered:
-            # A revocation made after the restore precedes the debit, and hides the approval.
+            # In release 0.1, a revocation made after the restore hid the approval.
             is_decided = state.is_approved or state.block_position
             require_condition(is_decided, f"no earlier entry approves request {entry.request_id}")
             require_condition(plaintext is None, "a recovered debit has no values")

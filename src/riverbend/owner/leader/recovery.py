@@ -68,13 +68,17 @@ class Recovery:
             batch.append(record)
             byte_count += len(record)
             if byte_count > _BATCH_BYTES:
-                await self._commit_command(commands.RecoverRecords(get_unix_milliseconds(), batch))
+                await self._commit_records(batch)
                 batch, byte_count = [], 0
+        await self._commit_records(batch)
         now = get_unix_milliseconds()
-        await self._commit_command(commands.RecoverRecords(now, batch))
         await self._commit_command(commands.FinishRecovery(now, session.receipt, position))
         _logger.warning("recovered the ledger", extra={"receipt_count": len(receipts)})
         return position
+
+    async def _commit_records(self, records: list[bytes]) -> None:
+        command = commands.RecoverRecords(get_unix_milliseconds(), records, keeps_approvals=True)
+        await self._commit_command(command)
 
     async def _fetch_missing_receipts(self, sequence: int) -> tuple[list[ReceiptDocument], int]:
         """Return the receipts that the ledger lacks, newest first, and the position before them."""

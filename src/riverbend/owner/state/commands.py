@@ -183,6 +183,8 @@ class RecoverRecords(RecordedCommand, frozen=True):
     """Restore the encoded ledger records of receipts that this ledger lacks."""
 
     records: list[bytes]
+    # False in the log entries of release 0.1, in which a newer block discarded an approval.
+    keeps_approvals: bool = False
 
 
 class FinishRecovery(RecordedCommand, frozen=True):

@@ -145,7 +145,17 @@ class Governance:
         is_repeated = is_approval and record.approval_position and not self._ledger.is_recovering
         if record.block_position or is_repeated:
             return record.block_position or record.approval_position
-        column = "approval_position" if is_approval else "block_position"
+        return self._append_decision(entry, decision)
+
+    def record_overridden_approval(self, entry: DecisionEntry) -> None:
+        """Record a recovered approval that preceded a block made since the restore."""
+        decision = decode(entry.decision.payload, DecisionDocument)
+        record = self.get_request_record(decision.request_id, decision.dataset)
+        if decision.kind == "approve" and not record.approval_position:
+            self._append_decision(entry, decision)
+
+    def _append_decision(self, entry: DecisionEntry, decision: DecisionDocument) -> int:
+        column = "approval_position" if decision.kind == "approve" else "block_position"
         position = self._ledger.append_entry(entry)
         self._store.execute(
             f"INSERT INTO requests (id, dataset, {column}) VALUES (?1, ?2, ?3)"

@@ -85,7 +85,7 @@ class OwnerState:
             case commands.OpenYear():
                 self.budgets.open_year(command.year)
             case commands.RecoverRecords():
-                self.restoration.recover_records(command.records)
+                self.restoration.recover_records(command)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
             case commands.RestorePartial():

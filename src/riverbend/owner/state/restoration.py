@@ -17,6 +17,7 @@ from riverbend.owner.state.changes import Changes
 from riverbend.owner.state.commands import (
     ConfirmLedger,
     FinishRecovery,
+    RecoverRecords,
     RestorePartial,
     get_data_owner_subject,
     get_policy_subject,
@@ -114,10 +115,10 @@ class Restoration:
         row = self._execute(query, (receipt_id,)).fetchone()
         return int(row[0]) if row else None
 
-    def recover_records(self, encoded_records: list[bytes]) -> None:
+    def recover_records(self, command: RecoverRecords) -> None:
         """Apply RecoverRecords."""
-        records = [decode(record, entries.LedgerRecord) for record in encoded_records]
-        for encoded, record in zip(encoded_records, records, strict=True):
+        records = [decode(record, entries.LedgerRecord) for record in command.records]
+        for encoded, record in zip(command.records, records, strict=True):
             record_hash = entries.compute_record_hash(encoded)
             if self._mark_seen(record_hash) and not self._ledger.has_record(
                 record.position, record_hash
@@ -126,6 +127,8 @@ class Restoration:
                     self._debits.supersede_debit(record.entry)
                 with self._append_as_recovered(record):
                     self._recover_entry(record.entry)
+                    if command.keeps_approvals and isinstance(record.entry, entries.DecisionEntry):
+                        self._governance.record_overridden_approval(record.entry)
 
     def finish_recovery(self, command: FinishRecovery) -> None:
         """Apply FinishRecovery."""
