@@ -12,6 +12,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import functools
+import math
 import multiprocessing
 import shutil
 import sys
@@ -45,6 +46,7 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--bursts", type=options.parse_count, default=3)
     parser.add_argument("--runs", type=options.parse_count, help="runs per burst")
     parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, for owners")
+    parser.add_argument("--owner-rate", type=float, default=math.inf, help="runs per second")
     parser.add_argument("--new-connections", action="store_true", help="one for each run")
     parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
     parser.add_argument("--directory", type=Path, help="of a hub that is running")
@@ -144,6 +146,7 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                     is_finished,
                     value_counts,
                     arguments.round_trip,
+                    arguments.owner_rate,
                 )
                 for index in range(count)
             ]
@@ -165,7 +168,8 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                 # Other shards may still await these owners.
                 time.sleep(max(0, start_time + arguments.interval * 0.7 - time.time()))
             is_finished.set()
-            latencies = [latency for future in submissions for latency in future.result()]
+            results = [result for future in submissions for result in future.result()]
+            latencies = [math.inf if retry else seconds for seconds, retry in results]
             report_count = sum(future.result() for future in answers)
             print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
             print(
@@ -173,6 +177,9 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                 f"{report_count} reports, "
                 f"{sum(len(run.datasets) * value_counts[run.request_id] for run in runs):,} values"
             )
+            if refusals := [(seconds, retry) for seconds, retry in results if retry]:
+                durations, retries = map(describe_durations, zip(*refusals, strict=True))
+                print(f"  {len(refusals)} refusals: {durations}; retry after: {retries}")
             print(f"  {describe_cpu(cpu_seconds)}")
     print(describe_memory(cluster))
 

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import uvloop
 
@@ -42,6 +42,13 @@ _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
 
 
+class Submission(NamedTuple):
+    """The time until a run's result or, if retry_after_seconds is set, its refusal."""
+
+    duration_seconds: float
+    retry_after_seconds: float | None
+
+
 def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
     """Run a script in this process."""
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -54,9 +61,10 @@ def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: o
 
 
 class ScriptedOwner:
-    """A hospital's leader that answers every run as soon as it has pulled it."""
+    """A hospital's leader that answers the runs that it has pulled, up to runs_per_second."""
 
-    def __init__(self, directory: Path, name: str) -> None:
+    def __init__(self, directory: Path, name: str, runs_per_second: float = math.inf) -> None:
+        self._runs_per_second = runs_per_second
         config = load_config(directory / "nodes" / f"{name}-1" / "node.toml", NodeConfig)
         self._name = name
         self._credentials = Credentials(config)
@@ -132,11 +140,14 @@ class ScriptedOwner:
             while True:
                 await self._has_answers.wait()
                 await asyncio.sleep(round_trip_seconds)
-                self._has_answers.clear()
-                answers, self._answers = self._answers, []
+                answer_count = math.ceil(min(len(self._answers), self._runs_per_second / 5))
+                answers, self._answers = self._answers[:answer_count], self._answers[answer_count:]
+                if not self._answers:
+                    self._has_answers.clear()
                 self.report_count += 1
                 receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
-                await self._send_report(receipt=receipt, answers=answers)
+                report = self._send_report(receipt=receipt, answers=answers)
+                await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
 
     def close(self) -> None:
         """Close the connections."""
@@ -153,9 +164,10 @@ async def answer_runs(
     is_finished: threading.Event,
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
+    runs_per_second: float,
 ) -> int:
     """Play hospitals until is_finished is set. Return the number of reports."""
-    owners = [ScriptedOwner(directory, name) for name in hospitals]
+    owners = [ScriptedOwner(directory, name, runs_per_second) for name in hospitals]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
         await asyncio.to_thread(is_finished.wait)
@@ -196,8 +208,8 @@ async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -
 
 async def submit_runs(
     directory: Path, runs: Sequence[PlannedRun], start_time: float, has_new_connections: bool
-) -> list[float]:
-    """Submit runs on schedule, counted from the Unix time start_time. Return their latencies."""
+) -> list[Submission]:
+    """Submit runs on schedule, counted from the Unix time start_time."""
     profiles = {
         name: load_config(get_profile_path(directory, name), Profile)
         for name in {run.researcher for run in runs}
@@ -207,23 +219,24 @@ async def submit_runs(
     def create_client(name: str) -> GroupClient:
         return GroupClient(profiles[name].hub_addresses, credentials[name], HUB_GROUP)
 
-    async def measure_run(run: PlannedRun) -> float:
+    async def measure_run(run: PlannedRun) -> Submission:
         hub = shared_clients.get(run.researcher) or create_client(run.researcher)
         document, signed = sign_run(credentials[run.researcher], run)
         await asyncio.sleep(start_time + run.offset_seconds - time.time())
+        retry_after_seconds = None
         try:
             await execute_run(hub, document, signed)
-        except OverloadedError:
-            return math.inf
+        except OverloadedError as error:
+            retry_after_seconds = error.retry_after_seconds
         finally:
             if has_new_connections:
                 hub.close()
-        return time.time() - start_time - run.offset_seconds
+        return Submission(time.time() - start_time - run.offset_seconds, retry_after_seconds)
 
     shared_clients = {} if has_new_connections else {name: create_client(name) for name in profiles}
     call = hub_calls.ListDatasets([])
     await asyncio.gather(*(hub.call(call, _TIMEOUT_SECONDS) for hub in shared_clients.values()))
-    latencies = await asyncio.gather(*map(measure_run, runs))
+    submissions = await asyncio.gather(*map(measure_run, runs))
     for hub in shared_clients.values():
         hub.close()
-    return latencies
+    return submissions

@@ -29,7 +29,7 @@ _CALL_TIMEOUT_SECONDS = 15.0
 # A machine that has left its calls unanswered for this long is used only if no other will do.
 _SUSPICION_SECONDS = 0.3
 _PROBE_INTERVAL_SECONDS = 0.1
-_READ_HEDGE_SECONDS = 0.1
+_MIN_HEDGE_SECONDS = 0.1
 # The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
 _ORIGIN_MASK = 0xFF
 
@@ -46,18 +46,20 @@ class PeerStore:
         self._loop = asyncio.get_running_loop()
         # The start of the first call since the last reply.
         self._unanswered_time: float | None = None
+        self.last_call_seconds = 0.0
         self._probe: asyncio.Task[None] | None = None
 
     async def call(self, call: Call[Reply]) -> Reply:
         """Make one attempt at call. Every failure raises UnavailableError."""
+        started_at = self._loop.time()
         if self._unanswered_time is None:
-            self._unanswered_time = self._loop.time()
+            self._unanswered_time = started_at
         try:
             reply = await self.endpoint.call(call, _CALL_TIMEOUT_SECONDS)
         except RiverbendError as error:
             self._unanswered_time = self._loop.time() - _SUSPICION_SECONDS
             raise UnavailableError(str(error)) from None
-        self._unanswered_time = None
+        self._unanswered_time, self.last_call_seconds = None, self._loop.time() - started_at
         return reply
 
     def check_suspicion(self) -> bool:
@@ -138,6 +140,11 @@ class BlobStore:
         ring = [name for name in names[start:] + names[:start] if name in self.peers]
         return sorted(ring, key=lambda name: self.peers[name].check_suspicion())
 
+    def _compute_hedge_seconds(self) -> float:
+        """When every peer is slow, the hub is overloaded, and a hedge would only add to that."""
+        durations = [peer.last_call_seconds for peer in self.peers.values()]
+        return _MIN_HEDGE_SECONDS + 3 * min(filter(None, durations), default=0.0)
+
     def create_builder(self) -> BlobBuilder:
         """Return the builder of a blob with a new id."""
         random_bits = int.from_bytes(os.urandom(8)) >> 2
@@ -168,7 +175,7 @@ class BlobStore:
                 if not candidates:
                     raise UnavailableError(f"no {quorum_count} blob stores accept a write: {cause}")
                 start_write(candidates[0])
-            timeout_seconds = _SUSPICION_SECONDS if candidates else None
+            timeout_seconds = 2 * self._compute_hedge_seconds() if candidates else None
             done, _ = await asyncio.wait(
                 writes, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
             )
@@ -256,9 +263,10 @@ class BlobStore:
                     attempts[asyncio.create_task(peer.call(calls.ReadItems(missing)))] = missing
                 if not attempts:
                     continue
+                hedge_seconds = self._compute_hedge_seconds() * 4 ** (len(attempts) - 1)
                 done, _ = await asyncio.wait(
                     attempts,
-                    timeout=_READ_HEDGE_SECONDS * 4 ** (len(attempts) - 1) if names else None,
+                    timeout=hedge_seconds if names else None,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for attempt in done:
