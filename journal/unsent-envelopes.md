@@ -42,3 +42,8 @@ A removed hospital could open no session, so it never got a verdict and its held
 queries. Its accepted, undelivered strict claims are refused, and the rule above refunds them even if they were settled.
 Refunding all of them was rejected: a dishonest hub could accept, take the envelope and refuse, without limit. Waiting for
 the delivery was rejected too, since a removal is how such a run is ended.
+
+An independent check then found two more cases. A healthy hospital that was removed in a burst sent 37 settled envelopes just
+too late, and stayed charged. A removal now refuses new claims at once, and waits up to 5 s for deliveries. And killing the
+whole hub cost two hospitals 0.40 and 0.63 of their allowance, for envelopes that found no connection during the second
+of freshness. Freshness now also needs a connection that answers pings.

@@ -23,7 +23,8 @@ async def read_settled_budget(scenario):
     return await wait_until(read_budget, "budget without held debits")
 
 
-async def test_a_pause_during_the_commit_of_holds_costs_no_allowance(tmp_path):
+@pytest.mark.parametrize("fault", ["pause", "kill", "kill_hub"])
+async def test_a_fault_during_the_commit_of_holds_costs_no_allowance(tmp_path, fault):
     async with run_scenario(tmp_path, hospital_count=1) as scenario:
         workload, faults = scenario.workload, scenario.faults
         names = faults.list_nodes(HOSPITAL)
@@ -31,14 +32,21 @@ async def test_a_pause_during_the_commit_of_holds_costs_no_allowance(tmp_path):
         request_id = await workload.integrate_request()
 
         async def void_holds():
-            """Return the voided debits, of which there are none if the pause missed the commit."""
+            """Return the voided debits, of which there are none if the fault missed the commit."""
             await scenario.complete_runs(request_id)
             for name in names:
                 faults.set_disk_faults(name, sync_delay_seconds=1.0)
             runs = [workload.plan_run(request_id, deadline_seconds=4) for _ in range(10)]
             await asyncio.gather(*map(workload.submit_run, runs))
             await asyncio.sleep(0.4)
-            faults.pause(*names)
+            if fault == "pause":
+                faults.pause(*names)
+            elif fault == "kill":
+                await faults.kill(*names)
+            else:
+                await faults.kill(*faults.list_nodes("hub"))
+                await asyncio.sleep(5)
+                faults.start(*faults.list_nodes("hub"))
             await asyncio.gather(*map(workload.read_result, runs))
             await faults.repair_all()
             await read_settled_budget(scenario)
@@ -107,3 +115,20 @@ async def test_a_hospital_that_is_removed_before_it_delivers_is_not_charged(tmp_
         await wait_until(is_refunded, "refund of the debit", 60)
         await admin.set_hospital_removed(HOSPITAL, is_removed=False)
     assert scenario.report.index.ledgers[DATASET].get_state(run.id) == "voided"
+
+
+async def test_a_healthy_hospital_delivers_its_accepted_claims_during_its_removal(tmp_path):
+    async with run_scenario(tmp_path) as scenario:
+        workload, admin = scenario.workload, scenario.recorder.get_client("admin")
+        await scenario.set_escrow_allowance(DATASET, 0)
+        request_id = await workload.integrate_request()
+        for name in scenario.faults.list_nodes(HOSPITAL):
+            scenario.faults.set_disk_faults(name, sync_delay_seconds=0.2)
+        runs = [workload.plan_run(request_id) for _ in range(50)]
+        results = asyncio.gather(*map(workload.execute_run, runs))
+        await scenario.wait_for_claims(HOSPITAL)
+        scenario.faults.record_fault("remove_hospital", [HOSPITAL])
+        await admin.set_hospital_removed(HOSPITAL)
+        count = sum(HOSPITAL in item.view.result.contributors for item in await results)
+        assert (await read_settled_budget(scenario)).spent == count * workload.epsilon
+        await admin.set_hospital_removed(HOSPITAL, is_removed=False)

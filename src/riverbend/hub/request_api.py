@@ -30,6 +30,7 @@ from riverbend.transport.identity import Identity, Role
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
 # A read waits this long for a hospital to report the outcome that a request may have.
 _OUTCOME_WAIT_SECONDS = 2.0
+_DELIVERY_WAIT_SECONDS = 5.0
 _OUTCOME_POLL_SECONDS = 0.1
 
 
@@ -175,5 +176,14 @@ class RequestApi:
         owners = self._state.owners
         if call.owner not in owners.records and call.owner not in owners.removed_names:
             raise NotFoundError(f"no hospital {quote_value(call.owner)} has joined the network")
-        command = commands.SetOwnerMembership(call.owner, call.is_removed)
+        command = commands.SetOwnerMembership(call.owner, call.is_removed, awaits_deliveries=True)
         await self._commit_command(command)
+        if call.is_removed:
+            # A healthy hospital sends these envelopes anyway, and would stay charged for them.
+            loop = asyncio.get_running_loop()
+            expiry_time = loop.time() + _DELIVERY_WAIT_SECONDS
+            verdicts = self._state.verdicts
+            while loop.time() < expiry_time and verdicts.list_undelivered_run_ids(call.owner):
+                await asyncio.sleep(_OUTCOME_POLL_SECONDS)
+                await self._read_barrier()
+            await self._commit_command(commands.FinishRemoval(call.owner))

@@ -156,6 +156,14 @@ class SetOwnerMembership(Command, frozen=True):
 
     owner: Name
     is_removed: bool
+    # True lets a removed hospital deliver its accepted claims until FinishRemoval.
+    awaits_deliveries: bool = False
+
+
+class FinishRemoval(Command, frozen=True):
+    """End the session of a hospital that is still removed, and refuse its undelivered claims."""
+
+    owner: Name
 
 
 HubCommand = (
@@ -167,5 +175,6 @@ HubCommand = (
     | StartWithdrawal
     | StartSession
     | SetOwnerMembership
+    | FinishRemoval
     | StoreRevocations
 )

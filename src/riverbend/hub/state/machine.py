@@ -124,7 +124,10 @@ class HubState:
             case commands.DropBlob():
                 return self._drop_blob(command.blob_id)
             case commands.SetOwnerMembership():
-                self._set_owner_removed(command.owner, command.is_removed)
+                self.owners.set_removed(command.owner, command.is_removed)
+                self._exclude_removed_owner(command.owner, command.awaits_deliveries)
+            case commands.FinishRemoval():
+                self._exclude_removed_owner(command.owner, awaits_deliveries=False)
             case StoreRevocations():
                 self.store.store_revocations(command)
             case _:
@@ -204,12 +207,15 @@ class HubState:
             undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner) if needs_sync else [],
         )
 
-    def _set_owner_removed(self, owner: str, is_removed: bool) -> None:
-        self.owners.set_removed(owner, is_removed)
-        if is_removed:
+    def _exclude_removed_owner(self, owner: str, awaits_deliveries: bool) -> None:
+        if owner not in self.owners.removed_names:
+            return
+        if awaits_deliveries:
+            self.verdicts.exclude_owner(owner, undelivered_answer="")
+        else:
             self._end_session(owner)
             self.verdicts.exclude_owner(owner)
-            self.requests.decide_requests(owner)
+        self.requests.decide_requests(owner)
 
     def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
         group = decode(encoded_group, commands.ReportGroup)

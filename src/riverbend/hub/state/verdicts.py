@@ -133,11 +133,12 @@ class VerdictRule:
         return Outcome.ACCEPTED, partial is not None
 
     def exclude_owner(self, owner: str, undelivered_answer: str = "removed") -> None:
-        """Stop waiting for an owner that has left the network."""
+        """Stop waiting for a removed owner. An empty undelivered_answer keeps accepted claims."""
         for run in list(self._runs.unfinished.values()):
             if owner in run.owners and (answer := run.get_answer(owner)) in (PENDING, ACCEPTED):
                 reason = "removed" if answer == PENDING else undelivered_answer
-                self._runs.record_answer(run, owner, reason)
+                if reason:
+                    self._runs.record_answer(run, owner, reason)
 
     def list_undelivered_run_ids(self, owner: str) -> list[str]:
         """Return the runs that have accepted a claim of owner and lack its partial."""

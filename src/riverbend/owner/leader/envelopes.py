@@ -19,8 +19,9 @@ _SENDER_RECORD_COUNT = 8
 class OpenRuns:
     """One session's evidence that runs are open. All times are those of clock."""
 
-    def __init__(self, clock: Callable[[], float]) -> None:
+    def __init__(self, clock: Callable[[], float], is_connected: Callable[[], bool]) -> None:
         self._clock = clock
+        self._is_connected = is_connected
         self._answered_at = -math.inf
         self._expiry_times: dict[str, float] = {}
         self._purged_at = clock()
@@ -44,8 +45,8 @@ class OpenRuns:
             self._expiry_times[run_id] = self._clock() + _FRESHNESS_SECONDS
 
     def is_hub_fresh(self) -> bool:
-        """Tell whether the hub has just answered."""
-        return self._clock() - self._answered_at <= _FRESHNESS_SECONDS
+        """Tell whether the hub has just answered, and has not gone since."""
+        return self._clock() - self._answered_at <= _FRESHNESS_SECONDS and self._is_connected()
 
     def is_run_open(self, run_id: str) -> bool:
         """Tell whether an envelope that is sent now can be expected to be accepted."""

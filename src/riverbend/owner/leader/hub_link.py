@@ -25,6 +25,10 @@ class HubLink:
     answered_at: float = -math.inf
     on_ledger_change: Callable[[], None] = lambda: None
 
+    def is_connected(self) -> bool:
+        """Tell whether some hub replica is connected and answers pings."""
+        return any(endpoint.is_responsive for endpoint in self.client.endpoints)
+
     async def call_hub(self, call: Call[Reply]) -> Reply:
         """Call the hub until it answers."""
         attempt = functools.partial(self.client.call, call, CALL_TIMEOUT_SECONDS)

@@ -90,7 +90,7 @@ class HubSession:
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._has_news = asyncio.Event()
-        self._open_runs = OpenRuns(self._loop.time)
+        self._open_runs = OpenRuns(self._loop.time, link.is_connected)
         self._holds = HoldQueue(state, replica.propose, self._can_report, link.settlements)
         self._integrator = Integrator(state, compute, link.call_hub, commit_command, self._tasks)
         hospital = credentials.identity.group
