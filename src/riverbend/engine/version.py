@@ -2,7 +2,9 @@
 
 import hashlib
 import importlib.metadata
+import math
 import platform
+from array import array
 from pathlib import Path
 
 _PACKAGES = ("model", "privacy", "query", "storage", "engine")
@@ -17,6 +19,9 @@ def _compute_engine_version() -> bytes:
     # The C library rounds exp, ln and pow, and the interpreter defines letter case.
     system = (platform.machine(), platform.libc_ver(), platform.python_version_tuple()[:2])
     digest = hashlib.sha256(repr((versions, system)).encode())
+    # One C library rounds differently on processors with and without fused multiply-add.
+    for function in (math.exp, math.log, lambda value: math.pow(value, 1.3)):
+        digest.update(array("d", [function(index / 997) for index in range(1, 4000)]))
     for package in _PACKAGES:
         for path in sorted((root / package).rglob("*")):
             if path.suffix in _SUFFIXES:
