@@ -9,7 +9,7 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.operators import ranges
+from riverbend.engine.operators import ordering, ranges
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.encodings import ANY_TEXT
 from riverbend.system.errors import InvalidRequestError
@@ -157,3 +157,25 @@ def test_computed_texts_are_renumbered_when_their_codes_run_out(snapshots, monke
     plan = compile_sql("""SELECT count(*) FROM (SELECT patient_id, total_cost::VARCHAR FROM visits
         UNION SELECT patient_id, '5' || (total_cost * age)::VARCHAR FROM visits)""")
     assert execute_checked(plan, snapshots[0]) > 0
+
+
+@pytest.mark.parametrize("bit_count", [8, 16, 32])
+@pytest.mark.parametrize("code", ["diagnosis_code", "if(total_cost > 9, diagnosis_code, sex)"])
+def test_no_parameter_lets_a_rare_code_widen_a_sort_key(code, bit_count, snapshots, monkeypatch):
+    plan = compile_sql(
+        f"""SELECT count(*) FROM (FROM visits QUALIFY rank() OVER (PARTITION BY patient_id
+          ORDER BY {code}, least(total_cost::BIGINT * {10**8}, $limit)) % 3 = 2)""",
+        parameters={"limit": {"type": "int", "min": 0, "max": 10**15 - 1}},
+    )
+    widths = []
+
+    def record_width(operands, combine=ordering.combine_codes):
+        widths[-1].append((key := combine(operands)).encoding.bit_width)
+        return key
+
+    monkeypatch.setattr(ordering, "combine_codes", record_width)
+    code_count = len({row["diagnosis_code"] for row in ROWS})
+    for count, snapshot in itertools.product(range(code_count, code_count + 6), snapshots):
+        widths.append([])
+        execute_checked(plan, snapshot, {"limit": (2**bit_count - 1) // count - 1})
+    assert widths[::2] == widths[1::2]

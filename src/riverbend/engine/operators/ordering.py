@@ -77,7 +77,7 @@ def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
     """Return as few operands as possible whose codes have the lexicographic order of keys."""
     words: list[list[Operand]] = []
     for key in keys:
-        if words and math.prod(item.encoding.size for item in [*words[-1], key]) <= MAX_CODE_COUNT:
+        if words and math.prod(item.encoding.radix for item in [*words[-1], key]) <= MAX_CODE_COUNT:
             words[-1].append(key)
         else:
             words.append([key])

@@ -276,7 +276,7 @@ class Binder:
         """Tabulate a function of text over all combinations of its sources' codes."""
         tables = [table for table in map(to_table, arguments) if table]
         sources = list(dict.fromkeys(item.source for item in tables if item.source))
-        sizes = [source.encoding.size for source in sources]
+        sizes = [source.encoding.radix for source in sources]
         public_size = math.prod(source.encoding.public_size for source in sources)
         if len(tables) < len(arguments) or public_size > MAX_JOINT_TABLE_SIZE:
             return None

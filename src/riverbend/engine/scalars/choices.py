@@ -68,7 +68,13 @@ def unify_terms(terms: Sequence[Term]) -> list[Operand]:
 
 
 def _unite_dictionaries(encodings: Sequence[Encoding]) -> Encoding:
-    values = np.concatenate([item.dictionary for item in encodings if item.dictionary is not None])
+    values = np.concatenate(
+        [
+            np.resize(item.dictionary, item.radix if item.is_private else item.count)
+            for item in encodings
+            if item.dictionary is not None
+        ]
+    )
     size = sum(item.public_size for item in encodings)
     if size > MAX_JOINT_TABLE_SIZE:
         return ANY_TEXT if values.dtype == object else ANY_DOUBLE

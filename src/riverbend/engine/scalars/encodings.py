@@ -74,6 +74,19 @@ class Encoding:
         return self.nominal_size or self.size
 
     @property
+    def radix(self) -> int:
+        """The size within a combined code: rounded up to public_size times a power of two.
+
+        Otherwise SQL could choose the other factors so that one more text widens the combined code.
+        """
+        radix = self.public_size
+        while radix < self.size:
+            radix *= 2
+        while (radix + 1) // 2 >= max(self.size, 2):
+            radix = (radix + 1) // 2
+        return radix
+
+    @property
     def is_small(self) -> bool:
         """Whether expressions are evaluated over the whole domain."""
         return self.count <= MAX_DOMAIN_SIZE or self.dictionary is not None

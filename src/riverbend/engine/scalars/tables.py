@@ -400,13 +400,13 @@ def _match_planes(source: Operand, truth_table: Values) -> Predicate:
 
 def combine_codes(operands: Sequence[Operand]) -> Operand:
     """Return one code for all codes of operands, NULL included, in their lexicographic order."""
-    size = math.prod(operand.encoding.size for operand in operands)
+    size = math.prod(operand.encoding.radix for operand in operands)
     width = get_bit_width(size)
 
     def compute(rows: RowSource) -> Vector:
         result = rows.get_vector(operands[0])
         for operand in operands[1:]:
-            codes, radix = rows.get_vector(operand), operand.encoding.size
+            codes, radix = rows.get_vector(operand), operand.encoding.radix
             result = kernels.combine_values(width, result, radix, codes, 1, 0, 0)
         return result
 
