@@ -55,16 +55,37 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
         assert compute_min_slot_seconds(plan) == MIN_SLOT_SECONDS[plan.cost_class], path
 
 
-@pytest.mark.parametrize("operator", ["=", "LIKE"])
-def test_a_code_list_is_costly_only_if_its_entries_overlap(operator):
-    def compute_slot(codes):
-        rows = ", ".join(f"('{code}', {index})" for index, code in enumerate(codes))
-        source = f"""(SELECT median(n * age) AS m FROM visits JOIN (VALUES {rows}) t(code, n)
-            ON diagnosis_code {operator} code GROUP BY patient_id) WHERE m > 1"""
-        return compute_min_slot_seconds(compile_count(source))
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "diagnosis_code = code",
+        "diagnosis_code LIKE code",
+        "diagnosis_code LIKE code || '%'",
+        "diagnosis_code ILIKE code || '%'",
+        "starts_with(diagnosis_code, code)",
+        "left(diagnosis_code, length(code)) = code",
+        "age BETWEEN low AND high",
+    ],
+)
+def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
+    def compute_slot_ratio(entries):
+        source = f"""(SELECT median(high * age) AS m FROM visits
+            JOIN (VALUES {", ".join(map(str, entries))}) t(code, low, high) ON {condition}
+            GROUP BY patient_id) WHERE m > 1"""
+        plan = compile_count(source)
+        return compute_min_slot_seconds(plan) / MIN_SLOT_SECONDS[plan.cost_class]
 
-    assert compute_slot(f"E{index}%" for index in range(100, 300)) == MIN_SLOT_SECONDS["linear"]
-    assert compute_slot(["E11%"] * 200) > 1
+    assert compute_slot_ratio((f"E{100 + i}", i, i) for i in range(40)) == 1
+    assert compute_slot_ratio((f"E{i // 39}", 0, i) for i in range(40)) > 2
+
+
+@pytest.mark.parametrize(
+    "test", ["regexp_matches(text, '(.*a){1000}b')", "regexp_extract(text, '.{0,999}a$') > 'a'"]
+)
+def test_a_slow_pattern_on_a_padded_code_gets_a_longer_slot(test):
+    text = "CASE WHEN diagnosis_code = 'A81.0' THEN rpad(diagnosis_code, 1000, 'a') END"
+    plan = compile_count(f"(SELECT {text} AS text FROM visits) WHERE {test}")
+    assert compute_min_slot_seconds(plan) > 0.3
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,8 @@ A cost class ignores how many expressions a plan has, and how far constant table
 The factors were measured in journal/review-of-privacy.md.
 """
 
+import math
 import re
-from collections import Counter
 
 from riverbend.model.expressions import (
     DOUBLE,
@@ -14,6 +14,7 @@ from riverbend.model.expressions import (
     Constant,
     Expression,
     Operation,
+    Value,
     get_column_names,
     walk_expression,
 )
@@ -29,11 +30,11 @@ from riverbend.model.relations import (
 )
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis, evaluate_bound
+from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
-from riverbend.query.builders import split_connective
 from riverbend.query.plan import Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
@@ -55,6 +56,10 @@ _EXCEPTION_TIME = 16_000
 _MAX_CACHED_ROW_COUNT = 2**17
 # The kernels skip a block without selected rows, so one row can cause a whole call.
 _KERNEL_CALL_TIME, _DUCKDB_CALL_TIME = 500, 2_000_000
+# Per character of a text, and for a regular expression also per element of the pattern.
+_CHARACTER_TIME = 10
+# The characters of a stored code, and the most repetitions that DuckDB accepts in a pattern.
+_CODE_LENGTH, _MAX_REPETITION_COUNT = 8, 1000
 # The units for which engine/scalars/calls.py evaluates a date function without DuckDB.
 _NATIVE_UNITS = {
     "date_sub": ("month", "quarter", "year"),
@@ -80,13 +85,65 @@ class PatientTime:
         self._uses_duckdb = uses_duckdb
         self._cardinalities = cardinalities
         self._tables = LookupTables(aggregation.input, inference)
+        self._inference = inference
         self._row_counts: dict[int, int] = {}
+        # The lengths of the texts that the SQL builds from a code. Inputs precede their operators.
+        self._lengths: dict[Expression, int] = {}
+        self._max_length = _CODE_LENGTH
+        for part in reversed([aggregation, *walk_relation(aggregation.input)]):
+            lengths = list(map(self._measure_text, list_expressions(part)))
+            self._max_length = max([self._max_length, *lengths])
 
     def estimate_seconds(self) -> float:
         """Return the sum over all operators and expressions."""
         relation = self._aggregation.input
         time = self._time_expressions(self._aggregation, self._count_rows(relation))
+        # Each lookup table has an entry for a code that only she has.
+        time += sum(map(self._time_characters, self._lengths))
         return (time + sum(map(self._time_operator, walk_relation(relation)))) / 1e9
+
+    def _measure_text(self, node: Expression) -> int:
+        if node in self._lengths:
+            return self._lengths[node]
+        if isinstance(node, Operation | Call):
+            lengths = list(map(self._measure_text, node.arguments))
+            match node.function if isinstance(node, Call) else None:
+                case "concat":
+                    length = sum(lengths)
+                case "replace" | "regexp_replace":
+                    length = lengths[0] * max(lengths[2], 1)
+                case "lpad" | "rpad":
+                    length = max(int(item or 0) for item in self._list_values(node.arguments[1]))
+                case None:
+                    length = max(lengths)
+                case _:
+                    length = lengths[0] or max(*lengths, _CODE_LENGTH)
+        elif node.type == TEXT and not get_column_names(node):
+            length = max(len(str(item)) for item in self._list_values(node))
+        else:
+            length = self._max_length
+        self._lengths[node] = min(max(length, 0), limits.MAX_TEXT_LENGTH) * (node.type == TEXT)
+        return self._lengths[node]
+
+    def _list_values(self, argument: Expression) -> tuple[Value, ...]:
+        if isinstance(argument, Constant):
+            return (argument.value,)
+        return self._inference.infer_domain(argument, None).list_values(argument.type) or (None,)
+
+    def _time_characters(self, node: Expression) -> int:
+        """Return the time of one evaluation that grows with the lengths of its text and pattern."""
+        match node:
+            case Operation("like" as name, arguments) | Call(name, arguments):
+                length = max(self._lengths[node], self._lengths[arguments[0]])
+                if name.startswith("regexp"):
+                    length *= max(map(_measure_pattern, self._list_values(arguments[1])))
+                elif name.endswith("like_escape") or (name == "like" and self._uses_duckdb):
+                    # DuckDB tries every combination of the wildcards' positions.
+                    patterns = self._list_values(arguments[1])
+                    count = max(str(item).rstrip("%").count("%") for item in patterns)
+                    length = math.comb(length + count, count)
+                return length * _CHARACTER_TIME
+        return 0
 
     def _time_operator(self, relation: Relation) -> float:
         row_count = sum(map(self._count_rows, get_inputs(relation)))
@@ -120,7 +177,8 @@ class PatientTime:
     def _count_pairs(self, join: Join) -> int:
         left_count = self._count_rows(join.left)
         if isinstance(join.right, Values):
-            return left_count * _count_constant_matches(join, join.right)
+            is_bound = _binds_constant_rows(join)
+            return left_count * count_constant_matches(join.condition, join.right, is_bound)
         bound = self._cardinalities.count_pairs(join)
         # A join of three tables covers as many combinations of rows as one of two.
         while bound >= ROW_COUNT**3:
@@ -144,6 +202,7 @@ class PatientTime:
                 call_time = _KERNEL_CALL_TIME + exception_count * _DUCKDB_CALL_TIME
                 row_time = _SIMPLE_TIME
             else:
+                row_time = max(row_time, self._time_characters(node))
                 stack += node.arguments
             times[node] = call_time + _weigh_rows(row_count) * row_time
         return sum(times.values())
@@ -185,33 +244,9 @@ def _may_raise(node: Expression) -> bool:
     return not (isinstance(padding := node.arguments[2], Constant) and padding.value)
 
 
-def _count_constant_matches(join: Join, table: Values) -> int:
-    """Return a bound on the rows of `table` that the join pairs with one left row."""
-    counts = [len(table.rows)]
-    for part in split_connective("and", join.condition):
-        if not isinstance(part, Operation | Call) or len(part.arguments) != 2:
-            continue
-        name = part.operator if isinstance(part, Operation) else part.function
-        is_prefix_test = name in ("like", "starts_with") and _binds_constant_rows(join)
-        other, column = part.arguments
-        if name == "equal" and other in table.columns:
-            other, column = column, other
-        if (
-            (name == "equal" or is_prefix_test)
-            and column in table.columns
-            and get_column_names(other).isdisjoint(get_output_names(table))
-        ):
-            items = [row[table.columns.index(column)] for row in table.rows]
-            counts.append(_count_overlaps(items, is_prefix_test))
-    return max(min(counts), 1)
-
-
-def _count_overlaps(items: list[Expression], is_prefix_test: bool) -> int:
-    """Return a bound on how many of `items`, which are values or patterns, one value matches."""
-    texts = [str(item.value) for item in items if isinstance(item, Constant)]
-    counts = Counter(re.split("[%_]", text)[0] if is_prefix_test else text for text in texts)
-    totals = (
-        sum(counts[text[:end]] for end in range(len(text) + 1)) if is_prefix_test else count
-        for text, count in counts.items()
-    )
-    return max(totals, default=0) + len(items) - len(texts)
+def _measure_pattern(pattern: Value) -> int:
+    """Return about the size of a regular expression after its repetitions are expanded."""
+    counts = [int(count) for count in re.findall(r"(\d{1,4}),?\}", str(pattern))]
+    if "){" not in str(pattern):
+        return len(str(pattern)) + sum(counts)
+    return len(str(pattern)) * min(math.prod(filter(None, counts)), _MAX_REPETITION_COUNT)
