@@ -23,15 +23,18 @@ _SUSPENDED_RULES = {
 }
 
 
-def drop_repeatable_results(events):
-    """A run that failed before a restore, with no contributor, may be computed after it."""
-    restore_times = (
+def _list_restore_times(events):
+    return [
         event.injected_at
         for event in events
         if isinstance(event, history.Fault)
         and (event.action, event.targets) == ("restore_group", [HUB_GROUP])
-    )
-    restored_at = max(restore_times, default=-math.inf)
+    ]
+
+
+def drop_repeatable_results(events):
+    """A run that failed before a restore, with no contributor, may be computed after it."""
+    restored_at = max(_list_restore_times(events), default=-math.inf)
 
     def is_repeatable(event):
         is_failed = (
@@ -50,4 +53,12 @@ def is_excused(index, violation):
         # The envelope may have left, and no hospital had committed the exclusion.
         verdicts = index.verdicts.get((get_owner(violation.evidence[0]), violation.subject), [])
         return any(verdict.outcome == "unknown_run" for verdict in verdicts)
+    if violation.rule == "refused_runs_spend_nothing":
+        # The lost history admitted the run, and its reply never reached the client.
+        return any(
+            item.invoked_at < time
+            and (time < item.completed_at or item.error in history.INDEFINITE_ERRORS)
+            for time in _list_restore_times(index.events)
+            for item in violation.evidence[1]
+        )
     return violation.rule in _SUSPENDED_RULES
