@@ -25,6 +25,7 @@ from riverbend.protocol.encoding import decode, decode_union
 from riverbend.protocol.hub_calls import Outcome, Report, Session
 from riverbend.system.errors import (
     ConflictError,
+    OverloadedError,
     PermissionDeniedError,
     RiverbendError,
     UnavailableError,
@@ -274,7 +275,8 @@ class HubState:
         record = self.owners.get_session(owner, report.session)
         if report.number > record.report_number + 1:
             # Its receipt would hide from a recovery the debits of the report that it overtook.
-            raise UnavailableError(f"report {record.report_number + 1} of {owner} is not applied")
+            # This error makes the owner repeat it on the same connection, and so in order.
+            raise OverloadedError(f"report {record.report_number + 1} of {owner} is not applied")
         for endorsement in report.endorsements:
             requests.decode_endorsement(endorsement)
         if report.schemas and any(get_owner(name) != owner for name in report.schemas):

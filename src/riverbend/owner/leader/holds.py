@@ -73,7 +73,12 @@ class HoldQueue:
             return
         now = self._loop.time()
         queue, self._queue = self._queue, []
+        # Waiting verdicts share the commit, and make room in escrow for the holds behind them.
+        self._settlements.commit_verdicts()
         proposed_costs: collections.Counter[str] = collections.Counter()
+        for debit in map(self._state.debits.outbox.debits.get, self._settlements.positions):
+            if debit and debit.entry.is_escrow:
+                proposed_costs[debit.entry.dataset] -= debit.entry.cost
         full_datasets: set[str] = set()
         for queued in queue:
             if queued.result.done() or now >= queued.deadline:
@@ -90,8 +95,6 @@ class HoldQueue:
             full_datasets.add(terms.dataset)
             self._queue.append(queued)
             self._timer.schedule_at(queued.strict_time)
-        # Waiting verdicts share the commit, and make room in escrow.
-        self._settlements.commit_verdicts()
 
     def _propose_hold(self, queued: _QueuedHold, allows_strict: bool) -> None:
         hold = queued.hold

@@ -98,6 +98,7 @@ class HubSession:
             hospital, state, compute, self._integrator, self._holds, self._finish_run, self._tasks
         )
         self._outstanding_report_count = 0
+        self._failed_report_numbers: set[int] = set()
         self._is_opening_year = False
 
     async def run_until_error(self) -> None:
@@ -175,7 +176,9 @@ class HubSession:
             self._has_news.set()
 
     def _has_report_capacity(self) -> bool:
-        return self._outstanding_report_count < self._pulls.get_window_size()
+        # The hub would refuse a new report that overtakes a repeated one.
+        window_size = 0 if self._failed_report_numbers else self._pulls.get_window_size()
+        return self._outstanding_report_count < window_size
 
     def _can_report(self) -> bool:
         return self._open_runs.is_hub_fresh() and self._has_report_capacity()
@@ -209,8 +212,9 @@ class HubSession:
         if work.outcomes:
             self._tasks.create_task(self._record_outcomes(work.outcomes))
         self._resume_work()
-        # Runs that would only queue here collect at the hub instead, and then share batches.
-        if work.runs and backlog_seconds:
+        # Runs that would only queue here collect at the hub instead, and then share batches. With a
+        # distant hub, that costs more than it gains; see journal/round-trips.md.
+        if work.runs and backlog_seconds and self._pulls.get_window_size() == 1:
             await asyncio.sleep(min(backlog_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
     async def _record_outcomes(self, entries: list[OutcomeEntry]) -> None:
@@ -249,6 +253,7 @@ class HubSession:
         outcomes = await retry_while_unavailable(functools.partial(self._send_report, pending))
         self._reports.record_reply(pending, outcomes)
         self._outstanding_report_count -= 1
+        self._failed_report_numbers.discard(pending.report.number)
         self._resume_work()
 
     async def _send_report(self, pending: PendingReport) -> list[hub_calls.Outcome]:
@@ -256,6 +261,10 @@ class HubSession:
         has_envelope = any(answer.partial for answer in report.answers)
         timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if has_envelope else CALL_TIMEOUT_SECONDS
         sent_at = self._loop.time()
-        outcomes = await self._link.client.call(report, timeout_seconds)
+        try:
+            outcomes = await self._link.client.call(report, timeout_seconds)
+        except UnavailableError:
+            self._failed_report_numbers.add(report.number)
+            raise
         self._open_runs.record_answer(sent_at)
         return outcomes
