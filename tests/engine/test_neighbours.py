@@ -10,6 +10,7 @@ import pytest
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
 from riverbend.engine.operators import ordering, ranges
+from riverbend.engine.operators.storage import get_storage
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars.encodings import ANY_TEXT
 from riverbend.system.errors import InvalidRequestError
@@ -179,3 +180,9 @@ def test_no_parameter_lets_a_rare_code_widen_a_sort_key(code, bit_count, snapsho
         widths.append([])
         execute_checked(plan, snapshot, {"limit": (2**bit_count - 1) // count - 1})
     assert widths[::2] == widths[1::2]
+
+
+def test_the_range_of_row_numbers_hides_the_row_count(tmp_path_factory):
+    rows = [ROWS[0] | {"patient_id": index} for index in range(70_001)]
+    snapshots = [write_rows(rows[first:], tmp_path_factory.mktemp("rows")) for first in (0, 1)]
+    assert [get_storage(item).row_encoding.size for item in snapshots] == [2**17] * 2

@@ -192,7 +192,6 @@ class Storage:
             Storage(snapshot.get_table(table.table), dataset_row_count)
             for table in snapshot.schema.tables
         ]
-        self.max_patient_row_count = max(snapshot.manifest.max_patient_row_count, 1)
         self.order_column = snapshot.schema.order_column
         self.columns = snapshot.columns
         texts = {item.name: item for item in snapshot.schema.columns if item.type == "text"}
@@ -215,7 +214,8 @@ class Storage:
         for index, segment in enumerate(self.segments):
             segment.tables = [table.segments[index] for table in self.tables]
         longest = max((segment.row_count for segment in self.segments), default=0)
-        self.row_encoding = get_integer_encoding(0, max(longest, 2**16), False)
+        # A sort key's width must not follow from the exact row count; see Encoding.radix.
+        self.row_encoding = get_integer_encoding(0, 2 ** max(longest.bit_length(), 17) - 1, False)
 
     @cached_property
     def _month_codes(self) -> Values:
