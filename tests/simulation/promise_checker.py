@@ -82,7 +82,7 @@ class PromiseChecker:
         self._plaintexts = {}
         # Commitments by (run id, owner).
         self._receipted_values, self._released_values = {}, {}
-        self._follower_pull_counts = collections.Counter()
+        self._follower_pull_times = collections.defaultdict(set)
         self._max_clock_times = collections.defaultdict(float)
 
     # The hub's log
@@ -408,11 +408,11 @@ class PromiseChecker:
 
     def observe_owner_call(self, owner, replica, body):
         if replica.is_leader:
-            self._follower_pull_counts[replica.name] = 0
+            self._follower_pull_times[replica.name].clear()
         elif body.startswith(_PULL_TAG, 1):
-            # Pulls that were queued before the replica stepped down may still leave.
-            self._follower_pull_counts[replica.name] += 1
-            assert self._follower_pull_counts[replica.name] < 4, "a follower has a hub session"
+            # Pulls that were queued before the replica stepped down may still leave, all at once.
+            self._follower_pull_times[replica.name].add(self._simulation.now)
+            assert len(self._follower_pull_times[replica.name]) < 4, "a follower has a hub session"
         if not body.startswith(_REPORT_TAG, 1):
             return
         if replica is not self._deployment.groups[owner].find_leader():
