@@ -22,7 +22,7 @@ A submission that finds its request pending leaves its random id in the hub's st
 
 ## Batches on one machine
 
-Version 0.1 had four timers here. Each variant ran on 10 cores of a 32-core AMD EPYC machine, three at a time, with 12 hospitals:
+Version 0.1 (commit 867ad61) had four timers here, among them the wait of holds that loses below. Each variant ran on 10 cores of a 32-core AMD EPYC machine, three at a time, with 12 hospitals:
 Overhead, and 170 runs of Burst's seed 11 on 100 million rows. Each figure is the median of nine bursts from three starts.
 
 | Variant | Overhead p99, s | Burst p99, s (range) | Owner replicas in Burst, CPU s |
