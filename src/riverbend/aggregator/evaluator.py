@@ -7,6 +7,7 @@ that text is an index into the evaluator's string table. NaN is NULL.
 
 import functools
 import math
+import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -14,10 +15,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from riverbend.aggregator.margins import TAIL_PROBABILITY
 from riverbend.aggregator.measures import Floats
 from riverbend.engine.scalars.arrays import Array, evaluate_operation
 from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
 from riverbend.model.expressions import (
+    COMPARISON_OPERATORS,
     MAX_DATE,
     MIN_DATE,
     Call,
@@ -80,10 +83,35 @@ def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats
     return np.rint(values) if is_half_even else apply_double_function("round", values)
 
 
+def _vary_outcomes(comparison: Operation, left: Floats, right: Floats) -> Floats:
+    """Return outcomes in which half of the replicates give all uncertain rows the same outcome.
+
+    Noise biases a count of outcomes, and independent replicates would repeat that bias. These
+    span the counts from the certain rows alone to all possible rows. A quarter shift the threshold
+    by a share of the margin, which covers a minimum or mean of the rows in between.
+
+    The margin is a Laplace tail bound for all rows at once, plus a tenth for the estimated scale.
+    """
+    differences = left - right
+    row_count, width = differences.shape
+    errors = np.nan_to_num(differences[:, 1:] - differences[:, :1])
+    scales = np.sqrt(np.mean(errors**2, axis=1, keepdims=True) / 2)
+    margins = 1.1 * scales * math.log(max(row_count, 1) / TAIL_PROBABILITY)
+    generator = np.random.default_rng(zlib.crc32(msgspec.msgpack.encode(comparison)))
+    shifts = generator.uniform(-1, 1, width) * (np.arange(width) % 4 == 1)
+    outcomes = _apply_logic(comparison, [left + shifts * np.nan_to_num(margins), right])
+    is_varied = np.arange(width) % 4 > 1
+    is_uncertain = np.abs(differences[:, :1]) < margins
+    return np.where(is_uncertain & is_varied, generator.integers(2, size=width), outcomes)
+
+
 class Evaluator:
     """Evaluates expressions for one run's parameters."""
 
-    def __init__(self, parameters: Mapping[str, ParameterValue]) -> None:
+    def __init__(
+        self, parameters: Mapping[str, ParameterValue], varies_outcomes: bool = False
+    ) -> None:
+        self._varies_outcomes = varies_outcomes
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}
 
@@ -180,6 +208,10 @@ class Evaluator:
         first_type = operation.arguments[0].type
         if operation.operator == "cast":
             return _cast_values(arguments[0], first_type, operation.type)
+        if self._varies_outcomes and operation.operator in COMPARISON_OPERATORS:
+            is_noised = any(argument.shape[1] > 1 for argument in arguments)
+            if is_noised and first_type.kind not in ("text", "boolean"):
+                return _vary_outcomes(operation, *arguments)
         if operation.operator in _ORDERING_OPERATORS:
             arguments = [self.convert_to_ordered(argument, first_type) for argument in arguments]
             return self.convert_from_ordered(_apply_logic(operation, arguments), operation.type)

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from riverbend.aggregator.evaluator import Evaluator, Indexes, Table
 from riverbend.aggregator.measures import (
@@ -55,7 +56,8 @@ def execute_output_plan(
 
 class _Executor:
     def __init__(self, totals: Totals, parameters: Mapping[str, ParameterValue]) -> None:
-        self.evaluator = Evaluator(parameters)
+        self._has_noised_selection = totals.release.has_noised_selection is True
+        self.evaluator = Evaluator(parameters, self._has_noised_selection)
         self._totals = totals
         # The exact margins of the columns that are plain counts and sums.
         self._margins: dict[str, float] = {}
@@ -94,16 +96,26 @@ class _Executor:
                 return self._concatenate_branches(relation.columns, branches)
             case Join():
                 return self._join_tables(relation)
+            case Group():
+                return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
         table = self.execute_relation(relation.input)
         match relation:
             case Filter():
                 return table.take_rows(self._find_matches(relation.condition, table))
             case Project():
                 return self._project_columns(relation, table)
-            case Group():
-                return execute_group(self.evaluator, relation, table)
             case Window():
                 return execute_window(self.evaluator, relation, table)
+
+    def _mask_rows(self, relation: Relation) -> tuple[Table, NDArray[np.bool_]]:
+        """Return the rows before relation's last filters, and those that each replicate keeps."""
+        if self._has_noised_selection and isinstance(relation, Filter | Project):
+            table, mask = self._mask_rows(relation.input)
+            if isinstance(relation, Project):
+                return self._project_columns(relation, table), mask
+            return table, mask & (self.evaluator.evaluate_column(relation.condition, table) == 1)
+        table = self.execute_relation(relation)
+        return table, np.ones((table.row_count, 1), np.bool_)
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index

@@ -74,10 +74,10 @@ def _aggregate_ranges(
     table: Table,
     starts: Indexes,
     ends: Indexes,
+    mask: NDArray[np.bool_],
 ) -> Floats:
-    mask = np.ones((table.row_count, 1), np.bool_)
     if item.condition is not None:
-        mask = evaluator.evaluate_column(item.condition, table) == 1
+        mask = mask & (evaluator.evaluate_column(item.condition, table) == 1)
     if item.argument is None:
         return _count_ranges(mask, starts, ends)
     values = evaluator.evaluate_column(item.argument, table)
@@ -123,14 +123,20 @@ def _compute_partition_columns(
     return evaluator.compute_sort_columns([SortKey(item) for item in expressions], table)
 
 
-def execute_group(evaluator: Evaluator, group: Group, table: Table) -> Table:
-    """Return one row per group, in the order of each group's first row."""
+def execute_group(
+    evaluator: Evaluator, group: Group, table: Table, mask: NDArray[np.bool_]
+) -> Table:
+    """Return one row per group, in the order of each group's first row.
+
+    mask selects the rows of table, for the estimate and for each replicate.
+    """
     keys = _compute_partition_columns(evaluator, [key.expression for key in group.keys], table)
-    order = sort_rows(keys, table.row_count)
-    table = table.take_rows(order)
+    order = sort_rows([*keys, np.where(mask[:, 0], 0.0, 1.0)], table.row_count)
+    table, mask = table.take_rows(order), mask[order]
     starts, ends = np.array([0]), np.array([table.row_count])
     if keys:
         starts, ends = map(np.unique, _find_runs([key[order] for key in keys], table.row_count))
+        starts, ends = starts[mask[starts, 0]], ends[mask[starts, 0]]
         group_order = np.argsort(order[starts])
         starts, ends = starts[group_order], ends[group_order]
     columns = {
@@ -138,7 +144,7 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table) -> Table:
         for key in group.keys
     }
     for item in group.aggregates:
-        columns[item.output.name] = _aggregate_ranges(evaluator, item, table, starts, ends)
+        columns[item.output.name] = _aggregate_ranges(evaluator, item, table, starts, ends, mask)
     return Table(len(starts), columns)
 
 
@@ -177,7 +183,8 @@ class _SortedWindow:
                 starts = self._find_frame_boundary(item.frame, item.frame.start, is_end=False)
                 ends = self._find_frame_boundary(item.frame, item.frame.end, is_end=True)
                 ends = np.maximum(starts, ends)
-                return _aggregate_ranges(self._evaluator, item, self._table, starts, ends)
+                mask = np.ones((self._table.row_count, 1), np.bool_)
+                return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
         return np.asarray(ranks + 1.0)[:, None]
 
     def _evaluate_offset(self, offset: Expression) -> int:

@@ -129,6 +129,8 @@ Operator = Literal[
     "add_months",
 ]
 
+COMPARISON_OPERATORS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
+
 
 class Operation(msgspec.Struct, frozen=True, cache_hash=True, tag="operation", tag_field="node"):
     """A core operation; see Operator."""

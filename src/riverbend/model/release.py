@@ -190,6 +190,9 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     output: Relation
     columns: tuple[OutputColumn, ...]
     order_by: tuple[SortKey, ...]
+    # Whether noised comparisons select the cells of an aggregate, so that intervals must cover
+    # both outcomes of each uncertain one. Version 1 never has it.
+    has_noised_selection: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def value_count(self) -> int:

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterable, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.model.expressions import Column, get_column_names
@@ -21,6 +22,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.kernel_memory import KernelMemory
 from riverbend.query.analysis.noise_flow import NoiseFlow
+from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.patient_time import PatientTime
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
@@ -158,7 +160,11 @@ def _build_release(
     )
     relation = optimizer.prune_columns(relation, names)
     compilation.cardinalities.check_output_work(relation)
-    flow, column_measures = NoiseFlow(relation, compilation.noised_names), {}
+    is_version_1 = compilation.declarations.is_version_1
+    flow = NoiseFlow(relation, compilation.noised_names, traces_filters=not is_version_1)
+    selection, column_measures = SelectionAnalysis(flow), {}
+    if not is_version_1:
+        selection.check_relation(relation)
     columns: dict[str, OutputColumn] = {}
     for item in fields:
         assert isinstance(item.expression, Column)
@@ -177,4 +183,10 @@ def _build_release(
     if cutoff_components:
         tables += (CellTable((), cutoff_components, ()),)
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
-    return ReleaseSpec(tables, output, tuple(columns.values()), query.order_by)
+    return ReleaseSpec(
+        tables,
+        output,
+        tuple(columns.values()),
+        query.order_by,
+        has_noised_selection=selection.has_noised_selection or UNSET,
+    )

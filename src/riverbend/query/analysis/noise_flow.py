@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from riverbend.model.expressions import Column, Expression, get_column_names
 from riverbend.model.relations import (
     Filter,
+    Group,
     Join,
     Relation,
     Scan,
@@ -25,10 +26,13 @@ ALL_CELLS = ""
 class NoiseFlow:
     """Knows from which measures each column of `relation` derives.
 
-    `measure_names` are the scanned columns that hold measures.
+    `measure_names` are the scanned columns that hold measures. With `traces_filters`, a group's
+    aggregates also derive from the measures that filter its input.
     """
 
-    def __init__(self, relation: Relation, measure_names: set[str]) -> None:
+    def __init__(
+        self, relation: Relation, measure_names: set[str], traces_filters: bool = False
+    ) -> None:
         # For each expression, the measures that it combines.
         self.combinations: set[frozenset[MeasureId]] = set()
         self._measures: dict[str, frozenset[MeasureId]] = {}
@@ -45,9 +49,12 @@ class NoiseFlow:
                 case Filter() | Join():
                     for test in split_connective("and", node.condition):
                         self.trace_expressions([test])
+            below = walk_relation(node) if traces_filters and isinstance(node, Group) else ()
+            filters = [item.condition for item in below if isinstance(item, Filter)]
             for field_name in ("definitions", "keys", "aggregates", "functions"):
                 for part in getattr(node, field_name, ()):
-                    self._define_column(part.output, list_expressions(part))
+                    conditions = filters if field_name == "aggregates" else []
+                    self._define_column(part.output, list_expressions(part) + conditions)
                     if field_name in ("aggregates", "functions"):
                         scans = list_scans(get_inputs(node)[-1])
                         cells = frozenset((scan.table_index, ALL_CELLS) for scan in scans)
