@@ -1,6 +1,7 @@
 import pytest
 
 from riverbend.engine import _kernels as kernels
+from tests.query.harness import allow_overflow
 
 
 def pytest_addoption(parser):
@@ -12,3 +13,10 @@ def instruction_set(request):
     kernels.select_instruction_set(request.param)
     yield request.param
     kernels.select_instruction_set(kernels.list_instruction_sets()[0])
+
+
+@pytest.fixture(autouse=True)
+def compile_overflowing_sql():
+    """The executors must stay total for overflow, which requests of version 1 can still have."""
+    with allow_overflow():
+        yield

@@ -8,7 +8,7 @@ from riverbend.system.errors import InvalidRequestError
 from tests.query.clinic import ClinicGenerator
 from tests.query.generated_expressions import CODES, PARAMETER_DOMAINS
 from tests.query.generator import VISIT_COLUMNS, GeneratedCase, QueryGenerator, Table
-from tests.query.harness import make_statistic
+from tests.query.harness import allow_overflow, make_statistic
 
 # Codes that at most one patient of a dataset has.
 RARE_CODES = ["!", "A81.0", "E11", "I10.1", "Q", "-7", "1e3", "2020-02-29", "zß\N{GRINNING FACE}"]
@@ -131,7 +131,8 @@ def generate_statistic(seed, generator_type):
         sections = {"parameters": domains, "bounds": generator.bounds, "keys": generator.keys}
         try:
             statistic = make_statistic(sql, generator.choose(1, 2, 5, 50), **sections)
-            plan = compile_statistic(statistic, generator.schema)
+            with allow_overflow():
+                plan = compile_statistic(statistic, generator.schema)
         except InvalidRequestError:
             continue
         batch = []

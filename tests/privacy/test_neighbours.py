@@ -22,6 +22,7 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.aggregator.test_examples import EXAMPLE_PATHS, choose_first_parameters
 from tests.privacy.test_request_file import DIABETES_TABLE
+from tests.query.harness import allow_overflow
 
 SCHEMA = load_default_schema()
 EXTREME_VALUES = {
@@ -87,6 +88,7 @@ def snapshots(tmp_path_factory):
     ]
 
 
+@allow_overflow()
 def check_neighbours(statistic, snapshots):
     """The patient must change nobody else's contribution, and keep her own within bounds."""
     plan = compile_statistic(statistic, SCHEMA)

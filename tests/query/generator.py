@@ -24,7 +24,7 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
 from tests.query.generated_expressions import CODES, PARAMETER_DOMAINS, ExpressionGenerator
-from tests.query.harness import make_statistic
+from tests.query.harness import allow_overflow, make_statistic
 
 VISIT_COLUMNS = {
     "admit_date": "date",
@@ -340,6 +340,7 @@ class QueryGenerator(ExpressionGenerator):
         )
 
 
+@allow_overflow()
 def generate_case(seed, is_portable=False, generator_type=QueryGenerator):
     """Return an accepted statistic over the generator's schema, and values for its parameters."""
     for attempt in itertools.count():

@@ -4,6 +4,7 @@ import datetime
 import math
 import re
 from decimal import Decimal
+from unittest import mock
 
 import duckdb
 import pyarrow
@@ -30,6 +31,11 @@ def make_statistic(sql, max_rows_per_patient=50, **sections):
 def compile_sql(sql, max_rows_per_patient=50, **sections):
     statistic = make_statistic(sql, max_rows_per_patient, **sections)
     return compile_statistic(statistic, load_default_schema())
+
+
+def allow_overflow():
+    """Return a context or decorator without the refusal, to test how executors treat overflow."""
+    return mock.patch("riverbend.query.analysis.overflow.MAX_INTEGER", math.inf)
 
 
 def load_plain_database(snapshot):

@@ -11,7 +11,7 @@ from riverbend.engine.reference import executor as reference
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql, run_noiseless
+from tests.query.harness import allow_overflow, compile_sql, run_noiseless
 
 VISIT = generate_rows(0)[0] | {"age": 50, "sex": "F", "systolic_bp": 120, "length_of_stay": 1}
 
@@ -87,6 +87,7 @@ def test_null_is_skipped_in_both_the_sum_and_the_count(write_visits):
         "year(make_date(2020, age - 37, 1))",
     ],
 )
+@allow_overflow()
 def test_a_failing_expression_is_null_for_that_row_only(write_visits, value):
     plan = compile_sql(f"SELECT count({value}), count(*) FROM visits")
     assert execute_plan(plan, write_visits({"age": 49}, {"age": 50})) == [1, 2]
@@ -102,6 +103,7 @@ def test_a_failing_expression_is_null_for_that_row_only(write_visits, value):
         "count(*) + 9223372036854775806",
     ],
 )
+@allow_overflow()
 def test_one_patients_overflowing_total_is_null(write_visits, total):
     sql = f"""SELECT count(total), count(*) FROM
         (SELECT {total} AS total FROM visits GROUP BY patient_id)"""

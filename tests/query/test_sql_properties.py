@@ -13,6 +13,7 @@ from riverbend.system.errors import InvalidRequestError
 from tests.query.generated_expressions import PARAMETER_DOMAINS
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import (
+    allow_overflow,
     assert_same_rows,
     compile_sql,
     load_plain_database,
@@ -101,6 +102,7 @@ def test_components_are_sums_over_any_split_of_the_patients(first_seed, tmp_path
         assert total.tolist() == expected.tolist(), f"seed {seed}:\n{statistic.sql}"
 
 
+@allow_overflow()
 def test_inferred_domains_drop_no_row(first_seed, tmp_path):
     """Also for expressions that overflow or fail, which plain DuckDB cannot evaluate."""
     snapshot = write_rows(generate_rows(first_seed), tmp_path)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from riverbend.model.expressions import Call, Expression, Operation
 from riverbend.query import limits
 from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.overflow import OverflowCheck
 from riverbend.query.analysis.pattern_checks import PatternCheck
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.refusals import RefusalError
@@ -24,6 +25,7 @@ class ExpressionChecks:
 
     def __init__(self, inference: DomainInference) -> None:
         self.text_lengths = TextLengthCheck(inference)
+        self.overflow = OverflowCheck(inference)
         self._patterns = PatternCheck(inference)
         self._measurements: dict[int, _Measurement] = {}
         self._used_node_count = 0

@@ -138,10 +138,13 @@ def bind_call(block: Block, node: exp.Expr) -> AggregateCall:
     condition = None
     if exp.Filter in modifiers:
         condition = build.make_condition(block.bind_final(modifiers[exp.Filter].expression.this))
+    arguments = tuple(map(block.bind_final, items))
+    if name in ("sum", "avg") and block.checks_overflow:
+        block.compilation.checks.overflow.check_sum(arguments[0], block.relation)
     return AggregateCall(
         name="quantile_cont" if name == "median" else name,
         argument_nodes=tuple(nodes),
-        arguments=tuple(map(block.bind_final, items)),
+        arguments=arguments,
         condition=condition,
         is_distinct=is_distinct,
         ignores_nulls=exp.IgnoreNulls in modifiers,

@@ -210,7 +210,11 @@ class AggregateLowering:
         count = self._count_values(first, condition)
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
         # Decimals enter it as their integer representations, so that equal values give exactly 0.
-        product = build.make_multiply(first, second)
+        product, block = build.make_multiply(first, second), self._block
+        overflow = block.compilation.checks.overflow
+        if block.checks_overflow and overflow.may_sum_overflow(product, block.relation):
+            first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
+            product = build.make_multiply(first, second)
         sums = [self._add_sum(value, condition) for value in (first, second, product)]
         first_sum, second_sum, product_sum = (
             _remove_scale(total) if product.type.scale else build.make_cast(total, DOUBLE)

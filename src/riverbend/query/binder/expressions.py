@@ -50,6 +50,8 @@ def bind_expression(block: Block, node: exp.Expr) -> Expression:
     with locate_refusals(node):
         expression = _bind_node(block, node)
         block.compilation.checks.check_expression(expression)
+        if block.checks_overflow:
+            block.compilation.checks.overflow.check_expression(expression, block.relation)
         date_binder.check_time_texts(block, node, expression)
     return expression
 

@@ -171,6 +171,11 @@ class Block:
         self.has_outer_reference = False
         self._active_aliases: set[str] = set()
 
+    @property
+    def checks_overflow(self) -> bool:
+        """Whether overflow is refused. Cells are computed as doubles, and version 1 gives NULL."""
+        return self.level != "cells" and not self.compilation.declarations.is_version_1
+
     def bind(self, node: exp.Expr) -> Expression:
         """Return the expression for `node`, which may still read ungrouped columns."""
         if id(node) in self.bound_nodes:

@@ -1,0 +1,138 @@
+"""Refuses arithmetic whose public range exceeds 64 bits, since an overflow would be NULL."""
+
+import math
+
+from riverbend.model.expressions import DOUBLE, Column, Constant, Expression, Operation, Parameter
+from riverbend.model.relations import Relation, UnionAll, Values, get_inputs
+from riverbend.query.analysis.domains import Domain
+from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.builders import MAX_INTEGER
+from riverbend.query.refusals import RefusalError
+
+# One patient's counts and sums have no public range. They are checked for this many rows, each at
+# the end of its range.
+_CHECKED_ROW_COUNT = 4096
+_EXACT_KINDS = ("integer", "decimal")
+_GROWING_OPERATORS = ("add", "subtract", "multiply", "cast")
+_COUNTING_FUNCTIONS = ("count", "count_distinct", "row_number", "rank", "dense_rank")
+_DATE_PART_MAGNITUDES = {"year": 9999, "month": 12, "day": 31}
+
+
+class OverflowCheck:
+    """Tracks the largest magnitude of each representation. An unknown one counts as 1.
+
+    Domain inference evaluates expressions, so it runs only where this estimate is too large.
+    """
+
+    def __init__(self, inference: DomainInference) -> None:
+        self._inference = inference
+        self._relations: dict[int, Relation] = {}
+        self._magnitudes: dict[Expression, float] = {}
+
+    def check_expression(self, expression: Expression, relation: Relation) -> None:
+        """Check the outermost operation of `expression`, and the implicit casts of its operands."""
+        if not isinstance(expression, Operation):
+            return
+        self._define_columns(relation)
+        casts = [
+            item
+            for item in expression.arguments
+            if isinstance(item, Operation) and item.operator == "cast"
+        ]
+        for node in (*casts, expression):
+            if node.type.kind not in _EXACT_KINDS or node.operator not in _GROWING_OPERATORS:
+                continue
+            if self._estimate_magnitude(node) > MAX_INTEGER:
+                operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
+                self._magnitudes[node] = _combine_magnitudes(node, operands)
+                _check_magnitude(self._magnitudes[node], node, "its value")
+
+    def check_sum(self, argument: Expression, relation: Relation) -> None:
+        """Check one patient's sum of `argument`."""
+        if self.may_sum_overflow(argument, relation):
+            magnitude = self._narrow_magnitude(argument, relation) * _CHECKED_ROW_COUNT
+            _check_magnitude(magnitude, argument, f"its sum over {_CHECKED_ROW_COUNT} rows")
+
+    def may_sum_overflow(self, argument: Expression, relation: Relation) -> bool:
+        """Return whether one patient's sum of `argument` can overflow, ignoring filters."""
+        self._define_columns(relation)
+        is_large = self._estimate_magnitude(argument) * _CHECKED_ROW_COUNT > MAX_INTEGER
+        return argument.type.kind in _EXACT_KINDS and is_large
+
+    def _narrow_magnitude(self, expression: Expression, relation: Relation) -> float:
+        domain = self._inference.infer_domain(expression, relation)
+        return min(self._estimate_magnitude(expression), max(-domain.low, domain.high, 0))
+
+    def _define_columns(self, relation: Relation) -> None:
+        if id(relation) in self._relations:
+            return
+        self._relations[id(relation)] = relation
+        for child in get_inputs(relation):
+            self._define_columns(child)
+        if isinstance(relation, Values | UnionAll):
+            rows = relation.rows if isinstance(relation, Values) else relation.sources
+            for index, column in enumerate(relation.columns):
+                magnitudes = (self._estimate_magnitude(row[index]) for row in rows)
+                self._magnitudes[column] = max(magnitudes, default=0)
+        for item in (*getattr(relation, "definitions", ()), *getattr(relation, "keys", ())):
+            self._magnitudes[item.output] = self._estimate_magnitude(item.expression)
+        for item in (*getattr(relation, "aggregates", ()), *getattr(relation, "functions", ())):
+            is_count = item.function in _COUNTING_FUNCTIONS
+            magnitude = 1 if is_count else self._estimate_magnitude(item.argument)
+            row_count = _CHECKED_ROW_COUNT if is_count or item.function == "sum" else 1
+            self._magnitudes[item.output] = magnitude * row_count
+
+    def _estimate_magnitude(self, expression: Expression) -> float:
+        if expression not in self._magnitudes:
+            magnitude: float = 1
+            match expression:
+                case Constant(value=int(value) | float(value)):
+                    magnitude = abs(value)
+                case Parameter():
+                    magnitude = _get_magnitude(self._inference.infer_domain(expression, None))
+                case Column(name=name):
+                    return _get_magnitude(self._inference.scan_domains.get(name, Domain()))
+                case Operation() if expression.type.kind not in ("boolean", "text"):
+                    operands = list(map(self._estimate_magnitude, expression.arguments))
+                    magnitude = min(_combine_magnitudes(expression, operands), 1e100)
+            self._magnitudes[expression] = magnitude
+        return self._magnitudes[expression]
+
+
+def _get_magnitude(domain: Domain) -> float:
+    return max(-domain.low, domain.high, 0) if domain.is_bounded else 1
+
+
+def _combine_magnitudes(operation: Operation, operands: list[float]) -> float:
+    first, last = operation.arguments[0], operation.arguments[-1]
+    match operation.operator:
+        case "add" | "subtract":
+            return sum(operands)
+        case "multiply":
+            return math.prod(operands)
+        case "cast":
+            factor: float = 10 ** (operation.type.scale - first.type.scale)
+            return operands[0] * factor
+        case "divide" | "integer_divide":
+            is_constant = isinstance(last, Constant) and operands[1] > 0
+            is_identity = operation.type != DOUBLE and operands[1] == 1
+            return operands[0] / operands[1] if is_constant and not is_identity else operands[0]
+        case "modulo":
+            return min(operands)
+        case "power" if isinstance(last, Constant) and isinstance(last.value, float):
+            return math.exp(min(math.log(max(operands[0], 1)) * max(last.value, 0), 200))
+        case "sqrt":
+            return math.sqrt(operands[0])
+        case "ln":
+            return math.log(max(operands[0], math.e))
+    return _DATE_PART_MAGNITUDES.get(operation.operator) or max(operands)
+
+
+def _check_magnitude(magnitude: float, expression: Expression, subject: str) -> None:
+    if magnitude > MAX_INTEGER:
+        unit = 10**expression.type.scale
+        raise RefusalError(
+            f"{subject} can reach {magnitude / unit:.2g}, which overflows the 64-bit limit of "
+            f"{MAX_INTEGER / unit:.2g}; compute it as a DOUBLE, as in x::DOUBLE * y, or narrow "
+            "the operands with WHERE or LEAST"
+        )
