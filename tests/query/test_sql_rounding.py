@@ -52,6 +52,12 @@ def test_a_sum_counts_the_patients_whose_values_it_rounds(snapshot, argument, ma
     assert run_statistic(snapshot, sql, max_rows, bounds=bounds)[1]["rounding", "x"] == 2000
 
 
+@pytest.mark.parametrize("argument", ["total_cost / 1e7", "total_cost / 1e14", "exp(-age)"])
+def test_a_sum_counts_the_patients_with_doubles_far_below_its_range(snapshot, argument):
+    sql = f"SELECT sum({argument}) AS x FROM visits"
+    assert run_statistic(snapshot, sql, 20)[1]["rounding", "x"] > 500
+
+
 def test_a_sum_that_keeps_its_decimal_places_has_no_rounding_count():
     release = compile_sql("SELECT sum(total_cost), sum(age / 7) FROM visits", 20).release
     assert {component.cutoff_cause for component in release.cutoff_components} == {"rows"}

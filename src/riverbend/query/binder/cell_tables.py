@@ -87,7 +87,7 @@ class _ClampedValue(NamedTuple):
     # The tests for a row that enters the aggregate, and for a value that is clamped if any can be.
     entry_condition: Expression | None
     clamping_condition: Expression | None
-    # The test for a value that rounding changes much, if the range made it drop decimal places.
+    # The test for a value that rounding changes much, if a sum can have one.
     rounding_condition: Expression | None
 
 
@@ -276,7 +276,9 @@ class CellTableBuilder:
         if domain.high > upper * argument_unit:
             tests.append(build.make_comparison("greater", value, Constant(upper, value.type)))
         rounding_condition = None
-        if call.name == "sum" and scale < full_scale:
+        if call.name == "sum" and (
+            scale < full_scale or (is_double and _has_small_values(domain, scale))
+        ):
             # A sum has no count of its rows, so its interval cannot include their rounding.
             rounding_condition = _test_rounding(argument, scale)
         return _ClampedValue(
@@ -425,10 +427,22 @@ def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Valu
     return encoded
 
 
+def _compute_rounding_limit(scale: int) -> Decimal:
+    """Return the magnitude from which half a unit is at most MAX_ROUNDING_PERCENT."""
+    return Decimal(50 // MAX_ROUNDING_PERCENT).scaleb(-scale)
+
+
+def _has_small_values(domain: Domain, scale: int) -> bool:
+    """Return whether a domain of doubles has a value other than 0 below the rounding limit."""
+    limit = float(_compute_rounding_limit(scale))
+    small = domain.restrict_range(-limit, limit)
+    return small.low <= small.high and (small.low, small.high) != (0, 0)
+
+
 def _test_rounding(value: Expression, scale: int) -> Expression:
     """Return whether rounding `value` to `scale` changes it by over MAX_ROUNDING_PERCENT."""
     # Rounding adds half a unit at most, so cheap comparisons decide for most rows.
-    limit = build.make_constant(Decimal(50 // MAX_ROUNDING_PERCENT).scaleb(-scale))
+    limit = build.make_constant(_compute_rounding_limit(scale))
     units = build.make_multiply(value, build.make_constant(10.0**scale))
     error = build.make_subtract(build.make_cast(units, ValueType("decimal", 0)), units)
     share = build.make_operation("abs", DOUBLE, build.make_divide(error, units))
