@@ -102,13 +102,16 @@ def test_from_files_takes_a_mapping_and_names_the_file_of_each_dataset(cli, dire
     data_directory = tmp_path / "files"
     data_directory.mkdir()
     table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 50, seed=0))
+    table = table.append_column("ward", table["age"])
     pyarrow.csv.write_csv(table.rename_columns({"patient_id": "MRN"}), data_directory / "a.csv")
     mapping_path = tmp_path / "mapping.toml"
     mapping_path.write_text('[columns]\npatient_id = "MRN"\n')
     command = ("cluster", "up", directory, "--from-files", data_directory)
     assert "mapping file" in cli.read_error(3, *command)
     assert "--from-files and --rows exclude" in cli.read_error(3, *command, "--rows=10")
-    assert "hospital-01/visits holds a.csv" in cli.run(*command, "--mapping", mapping_path).stderr
+    notes = cli.run(*command, "--mapping", mapping_path).stderr
+    assert "hospital-01/visits holds a.csv" in notes
+    assert "a.csv: ignored the columns 'ward'" in notes
     assert open_snapshot(LocalCluster(directory).get_snapshot_path("hospital-01")).row_count == 50
     assert (directory / ".gitignore").read_text() == "*\n"
 

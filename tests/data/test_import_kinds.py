@@ -82,7 +82,7 @@ READABLE_EXPORTS = {
     "declared float code": ('"text", values = ["1", "2"]', create_csv("1.0", "2"), "1 2"),
     "sodium": (TEXT, create_csv("Na", "K", ""), "K Na None"),
     "sodium in Parquet": (TEXT, create_table(["NA", "K", None]), "K NA None"),
-    "NA among numeric codes": (TEXT, create_csv("NA", "99213"), "99213 None"),
+    "NA outside a pattern": (f"{ICD10}, nullable = true", create_csv("NA", "I10"), "I10 None"),
     "null markers": (TEXT, create_csv(".", "<NA>", "(null)", "nan"), "None None None None"),
     "missing numbers": (AGE, create_csv(".", "None", "<NA>", "na"), "None None None None"),
     "declared form": (ICD10, create_csv("E11.9", "e11.9", "E119", "i10."), "E11.9 E11.9 E11.9 I10"),
@@ -158,6 +158,21 @@ AMBIGUOUS_EXPORTS = {
     "None as text": (TEXT, create_csv("None", "Mild"), VERBATIM, ["Mild", "None"]),
     "None as NULL": (TEXT, create_csv("None", "Mild"), {"null_values": ("None",)}, ["Mild", None]),
     "NA among symbols": (TEXT, create_csv("NA", "K"), VERBATIM, ["K", "NA"]),
+    "NA among numeric codes": (TEXT, create_csv("NA", "99213"), VERBATIM, ["99213", "NA"]),
+    **{
+        f"UTC midnights of {zone} without a zone": (
+            DAY,
+            create_csv(f"2023-12-31 {time}:00", f"2024-01-31 {time}:00"),
+            {"time_zone": zone},
+            [datetime.date(2024, 1, 1), datetime.date(2024, 2, 1)],
+        )
+        for zone, time in [
+            ("Asia/Kolkata", "18:30"),
+            ("Asia/Kathmandu", "18:15"),
+            ("Asia/Tokyo", "15:00"),
+            ("Pacific/Auckland", "11:00"),
+        ]
+    },
     "code case": (TEXT, create_csv("E11.9", "e11.9"), VERBATIM, ["E11.9", "e11.9"]),
     "code dots": (
         TEXT,
@@ -231,6 +246,9 @@ def test_ambiguous_export_names_the_option_that_gives_its_values(import_parts, n
         (AGE, create_patients(["ab1x", "AB1X"]), "both 'AB1X' and 'ab1x'.*verbatim_columns"),
         (AGE, {"a": create_patients([7]), "b": "person,value\n007,5\n"}, "both '007' and '7'"),
         (AGE, "person,value\nTotal,50\n", "row of totals"),
+        (AGE, "person,value\nSumme,50\n", "row of totals"),
+        (AGE, "person,value\nP1,20\nP2,30\nJumlah,50\n", "line 4.*row of totals"),
+        (AGE, create_patients([uuid.UUID(UUID).bytes], pa.binary(16)), "binary.*UUID type"),
         (AGE, "person,value\n1,0x10\n", "is not a number"),
         (AGE, {"a": create_table([5]), "_delta_log/0.json": ""}, "deleted or uncommitted"),
         (COST, create_table([1234567.89], pa.float32()), "32-bit float.*round_decimals"),
@@ -286,3 +304,17 @@ def test_default_schema_reads_diagnoses_without_dots(tmp_path):
         (tmp_path / "visits.csv").write_text(content)
         snapshot_ids.add(import_files([tmp_path / "visits.csv"], SCHEMA, tmp_path).snapshot_id)
     assert len(snapshot_ids) == 1
+
+
+@pytest.mark.parametrize("options", [{}, {"time_zone": "Asia/Tokyo"}])
+def test_local_appointments_at_whole_hours_keep_their_date(import_parts, options):
+    content = create_csv(*(f"2024-01-01 {hour}:00" for hour in range(10, 24)))
+    days = import_parts(DAY, content, **options)["value"].unique().to_pylist()
+    assert days == [datetime.date(2024, 1, 1)]
+
+
+def test_na_in_a_number_column_shows_that_na_is_null(tmp_path):
+    schema = write_schema(tmp_path, f"value = {{ type = {TEXT} }}\nage = {{ type = {AGE} }}")
+    (tmp_path / "a.csv").write_text("person,value,age\n1,NA,5\n1,99213,NA\n")
+    report = import_files([tmp_path / "a.csv"], schema, tmp_path)
+    assert set(read_snapshot(tmp_path, report.snapshot_id)["value"].to_pylist()) == {"99213", None}

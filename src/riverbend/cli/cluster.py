@@ -120,10 +120,11 @@ def _build_settings(fields: dict[str, Any]) -> ClusterSettings:
 
 
 def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
+    import_notes: list[str] = []
     with show_progress("Creating keys and configurations") as on_progress:
         cluster = LocalCluster.provision(directory, settings)
         try:
-            cluster.load_data(on_progress=on_progress)
+            cluster.load_data(on_progress=on_progress, on_note=import_notes.append)
         except BaseException:
             # Otherwise the corrected command would find a cluster and ignore its options.
             cluster.delete()
@@ -133,6 +134,8 @@ def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
         except BaseException:
             cluster.stop_cluster(force=True)
             raise
+    for note in import_notes:
+        print_note(note)
     return cluster
 
 

@@ -56,10 +56,16 @@ class ColumnConverter:
         mapping: Mapping,
         delimiter: str = "",
         read_column: Callable[[], Iterable[pa.Array]] = tuple,
+        has_na_marker: Callable[[], bool] = bool,
     ) -> None:
-        """delimiter is empty unless the file is CSV. read_column reads the whole column again."""
+        """delimiter is empty unless the file is CSV. read_column reads the whole column again.
+
+        has_na_marker returns whether the file writes NA in a column where it cannot be text.
+        """
+        self._has_na_marker = has_na_marker
         self._column = column
         self._mapping = mapping
+        self._is_csv = bool(delimiter)
         self._is_verbatim = column.name in mapping.verbatim_columns
         self._may_round = mapping.round_decimals or column.import_rules.round_decimals
         evidence = Evidence(
@@ -136,15 +142,17 @@ class ColumnConverter:
         texts = self._trim_texts(texts)
         if pc.ascii_is_printable(texts).false_count:
             cause = f"is not {self._mapping.encoding} text; set encoding, for example to cp1252"
+            if not self._is_csv:
+                cause = (
+                    "is binary data or is not UTF-8; export the column as UTF-8 text, or a binary "
+                    "UUID with Parquet's UUID type"
+                )
             is_undecodable = pc.match_substring(texts, "\ufffd")
             texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
         if self._has_ambiguous_markers:
-            # Among numeric codes or words, NA is no code. Among K and CL, it may be one.
-            is_na_null = self._column.nullable and not has_match(
-                texts.filter(pc.not_equal(texts, "NA")), "[A-Z]{1,3}"
-            )
+            is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null(texts)
             texts = problems.reject_texts(
                 texts,
                 pc.is_in(texts, pa.array(["None"] if is_na_null else _AMBIGUOUS_NULL_MARKERS)),
@@ -159,6 +167,17 @@ class ColumnConverter:
         texts = pc.if_else(is_missing, None, texts)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
+
+    def _is_na_null(self, texts: pa.Array) -> bool:
+        """Return whether the pattern or the file's other columns show that NA means NULL."""
+        column = self._column
+        if not column.nullable:
+            return False
+        if column.pattern and not column.import_rules.allows_other_text:
+            return not has_match(pa.array(["NA"]), column.pattern)
+        # Among K and CL, it may be a code even in a file that writes NA for NULL.
+        others = texts.filter(pc.not_equal(texts, "NA"))
+        return not has_match(others, "[A-Z]{1,3}") and self._has_na_marker()
 
     def _reject_imprecise_floats(
         self, texts: pa.Array, floats: pa.Array, problems: Problems

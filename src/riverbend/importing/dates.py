@@ -31,7 +31,8 @@ _TIME_PATTERN = (
 _UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
 # Every time zone's offset is a multiple of 15 minutes.
 _QUARTER_HOUR_PATTERN = r"[^:]*:(00|15|30|45)(:00([.,]0+)?)?([^:.,\d].*)?"
-_LATE_HOUR_PATTERN = r"[^:]*[T ]2[0-3]:00(:00([.,]0+)?)?"
+# Midnight in UTC+14 is 10:00 UTC of the previous day.
+_LATE_HOUR_PATTERN = r"[^:]*[T ](1\d|2[0-3]):(00|15|30)(:00([.,]0+)?)?"
 _MINUTES_PER_DAY = 1440
 _HAS_TIMES = "times of day"
 _MIN_MIDNIGHT_SHARE = 0.75
@@ -65,7 +66,7 @@ class DateParser:
         date_format = self._date_format if source_type == pa.string() else ""
         if not pc.match_substring(texts, ":").true_count:
             return self._parse_dates(texts, date_format, problems)
-        texts = self._mark_utc_midnights(texts, date_format)
+        written_texts, texts = texts, self._mark_utc_midnights(texts, date_format)
         if not self._time_zone:
             texts = self._reject_local_midnights(texts, problems)
         has_time_format = "%H" in date_format or "%I" in date_format
@@ -75,10 +76,13 @@ class DateParser:
             return days
         minutes = pc.add(pc.multiply(days, _MINUTES_PER_DAY), _parse_utc_minutes(texts))
         instants = pc.multiply(minutes, 60).view(pa.timestamp("s", self._time_zone))
+        # A time without a zone is local, unless as UTC it is a midnight in time_zone.
+        is_midnight = pc.equal(pc.add(pc.hour(instants), pc.minute(instants)), 0)
+        instants = pc.if_else(pc.or_(pc.equal(texts, written_texts), is_midnight), instants, None)
         return pc.coalesce(instants.cast(pa.date32()).view(pa.int32()).cast(pa.int64()), days)
 
     def _mark_utc_midnights(self, texts: pa.Array, date_format: str) -> pa.Array:
-        """Add the zone UTC where most times are whole late hours, as local midnights are in it."""
+        """Add the zone UTC where most times could be the midnights of one eastern time zone."""
         if date_format or not (is_late := match_texts(texts, _LATE_HOUR_PATTERN)).true_count:
             return texts
         if self._evidence.find_reading("local times", _list_local_time_kinds, texts):
@@ -166,7 +170,9 @@ def _list_time_kinds(texts: pa.Array) -> set[str]:
 def _list_local_time_kinds(texts: pa.Array) -> set[str]:
     time_count = match_texts(texts, r"[^:]*([T ]00:00.*)?").false_count
     late_count = match_texts(texts, _LATE_HOUR_PATTERN).true_count
-    return {_HAS_TIMES} if late_count < _MIN_MIDNIGHT_SHARE * time_count else set()
+    if late_count < _MIN_MIDNIGHT_SHARE * time_count:
+        return {_HAS_TIMES}
+    return _list_time_kinds(pc.binary_join_element_wise(texts, "Z", ""))
 
 
 def _list_day_month_formats(separator: str, texts: pa.Array) -> set[str]:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from riverbend.importing.conversion import ColumnConverter
 from riverbend.importing.csv_source import CsvSource
@@ -168,12 +169,14 @@ class _FileReader:
 
     def list_tasks(self) -> Iterator[Callable[[], _ConvertedChunk]]:
         """Yield a function for each chunk, which converts it."""
+        has_na_marker = functools.cache(self._has_na_marker)
         converters = {
             name: ColumnConverter(
                 self._schema.get_column(name),
                 self._mapping,
                 self.source.delimiter,
                 functools.partial(self._read_column, name),
+                has_na_marker,
             )
             for name in self.source.column_indexes
         }
@@ -181,11 +184,22 @@ class _FileReader:
             for chunk in self.source.read_chunks():
                 yield functools.partial(self._convert_chunk, converters, chunk)
 
+    def _has_na_marker(self) -> bool:
+        return any(
+            pc.equal(values.cast(pa.binary()), b"NA").true_count
+            for columns in self._read_columns()
+            for name, values in columns.items()
+            if name not in self._text_names
+        )
+
     def _read_column(self, name: str) -> Iterator[pa.Array]:
+        return (columns[name] for columns in self._read_columns())
+
+    def _read_columns(self) -> Iterator[dict[str, pa.Array]]:
         # The task of the faulty chunk reports its error.
         with contextlib.suppress(RecordError):
             for chunk in self.source.read_chunks():
-                yield chunk.read_batch().columns[name]
+                yield chunk.read_batch().columns
 
     def _convert_chunk(
         self, converters: dict[str, ColumnConverter], chunk: SourceChunk

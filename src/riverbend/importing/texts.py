@@ -17,6 +17,15 @@ _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _MIN_FLOAT_CODE_COUNT = 10
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
+_TOTAL_PATTERN = (
+    r"(?i)((grand |sub)?tota(ls?|le|al|lt)( général| general| geral)?|(gesamt|zwischen)?summe|"
+    r"gesamt(ergebnis)?|insgesamt|sum|summa|suma|soma|razem|celkem|toplam|yhteensä|összesen|"
+    r"итого|всего|合計|合计|总计|総計|합계) ?:?"
+)
+# Two or more characters, with no digit and with a letter that is no hexadecimal digit.
+_WORD_PATTERN = r"\D+[^\PLa-fA-F]\D*|[^\PLa-fA-F]\D+"
+# More identifiers without a digit than this are a naming scheme, not labels.
+_MAX_LABEL_COUNT = 3
 
 
 class TextParser:
@@ -122,8 +131,9 @@ def parse_identifiers(texts: pa.Array, problems: Problems) -> pa.Array:
         texts = pc.if_else(is_uuid, digits, texts)
     if not is_uuid.false_count:
         return texts
-    is_total = match_texts(texts, "(?i)(grand |sub)?totals?:?")
+    is_total = match_texts(texts, _TOTAL_PATTERN)
     texts = problems.reject_texts(texts, is_total, "marks a row of totals; remove that row")
+    texts = _reject_labels(texts, problems)
     if not has_match(texts, r"-?\d+([.,]|[eE]\+).*"):
         return texts
     texts = _reject_rounded_numbers(texts, problems)
@@ -163,6 +173,20 @@ def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
 def fold_text(text: str) -> str:
     """Return text without differences of case and Unicode composition."""
     return _compose_text(text).casefold()
+
+
+def _reject_labels(texts: pa.Array, problems: Problems) -> pa.Array:
+    """Refuse a word among numbered identifiers, which labels a total in whatever language."""
+    is_word = match_texts(texts, _WORD_PATTERN)
+    if not 0 < is_word.true_count <= min(_MAX_LABEL_COUNT, is_word.false_count):
+        return texts
+    if match_texts(texts.filter(pc.invert(is_word)), r"\D*\d[\d.-]*|[[:xdigit:]]{16,}").false_count:
+        return texts
+    cause = (
+        "is a word among numbered identifiers, and may mark a row of totals or an unknown value; "
+        "correct or remove that row, or list the column in verbatim_columns"
+    )
+    return problems.reject_texts(texts, is_word, cause, is_ambiguous=True)
 
 
 def _reject_rounded_numbers(texts: pa.Array, problems: Problems) -> pa.Array:

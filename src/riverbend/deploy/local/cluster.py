@@ -16,7 +16,7 @@ import functools
 import shutil
 import tempfile
 import time
-from collections.abc import Coroutine, Iterable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -209,7 +209,10 @@ class LocalCluster:
             self.wait_until_ready(on_progress=on_progress)
 
     def load_data(
-        self, names: Iterable[str] | None = None, on_progress: ProgressCallback = _ignore_progress
+        self,
+        names: Iterable[str] | None = None,
+        on_progress: ProgressCallback = _ignore_progress,
+        on_note: Callable[[str], None] | None = None,
     ) -> dict[str, str]:
         """Give the named nodes, by default all, their snapshot. Return the ids by hospital."""
         directories: dict[str, list[Path]] = {}
@@ -219,7 +222,7 @@ class LocalCluster:
                 config.snapshot_directory.mkdir(exist_ok=True)
                 directories.setdefault(config.group, []).append(config.snapshot_directory)
         first_directories = {hospital: paths[0] for hospital, paths in directories.items()}
-        snapshot_ids = create_snapshots(self.settings, first_directories, on_progress)
+        snapshot_ids = create_snapshots(self.settings, first_directories, on_progress, on_note)
         for hospital, (first_directory, *other_directories) in directories.items():
             for directory in other_directories:
                 link_snapshot(first_directory / snapshot_ids[hospital], directory)

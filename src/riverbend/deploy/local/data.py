@@ -72,7 +72,10 @@ def estimate_row_counts(settings: ClusterSettings) -> list[int]:
 
 
 def create_snapshots(
-    settings: ClusterSettings, output_directories: dict[str, Path], on_progress: ProgressCallback
+    settings: ClusterSettings,
+    output_directories: dict[str, Path],
+    on_progress: ProgressCallback,
+    on_note: Callable[[str], None] | None = None,
 ) -> dict[str, str]:
     """Put each given hospital's snapshot into its output directory, and return their ids."""
     indexes = {name: index for index, name in enumerate(settings.get_hospital_names())}
@@ -85,7 +88,7 @@ def create_snapshots(
         paths = {
             hospital: settings.data_files[indexes[hospital]] for hospital in output_directories
         }
-        return _import_hospitals(settings, paths, output_directories, on_progress)
+        return _import_hospitals(settings, paths, output_directories, on_progress, on_note)
     from riverbend.engine.synthetic import create_synthetic_snapshots
 
     row_counts = estimate_row_counts(settings)
@@ -129,6 +132,7 @@ def _import_hospitals(
     paths: dict[str, str],
     output_directories: dict[str, Path],
     on_progress: ProgressCallback,
+    on_note: Callable[[str], None] | None,
 ) -> dict[str, str]:
     from riverbend.importing.importer import import_datasets
     from riverbend.importing.mapping import load_mapping
@@ -142,5 +146,8 @@ def _import_hospitals(
         for hospital, report in zip(hospitals, reports, strict=True):
             assert report.snapshot_id is not None
             snapshot_ids[hospital] = report.snapshot_id
+            if on_note:
+                for note in report.notes:
+                    on_note(f"{hospital}: {note}")
             on_progress("Importing hospitals", len(snapshot_ids), len(hospitals))
     return {hospital: snapshot_ids[hospital] for hospital in paths}
