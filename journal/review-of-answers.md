@@ -39,14 +39,17 @@ count costs a share of epsilon, and only where places are dropped, so that was c
 - The approval summary called tables `person_1` and `death_4`, described different cut-off counts in the same words, and
   did not say that a key declared as `["B20"]` selects one diagnosis.
 
+## Fixed after the review
+
+- Aggregates of selected cells (noised-selection.md) and overflow (overflow-check.md).
+- A sum of doubles has a rounding count whenever its domain has values within 25 units of 0.
+- `NA` is NULL in open text only with evidence from a pattern or another column. A word among numbered identifiers is refused,
+  since no list has every language's total. Midnights without a zone are found up to UTC+14, so a constant 12:00 needs `time_zone`.
+- Binary UUIDs get their own refusal. They are not decoded, since their byte order depends on the database.
+- OMOP's provider and care site ids are text: integers have 18 digits, and an identifier cannot be a group key.
+- Grouping sets share one notice, with their largest count.
+
 ## Open
 
-- A count of the cells that pass a noised `HAVING` has no interval: 64 for 59 at epsilon 0.1. With `count_if` it has one,
-  but noise biases it: 21 (17 to 23) for 15.
-- A sum of doubles whose range is 1 to 1,073 rounds each value to 6 places without a count. That matters only if most
-  values are below 0.00003.
-- Integers and decimals that overflow 64 bits are NULL, where DuckDB raises an error.
-- Local midnights from east of UTC+4 that were converted to UTC and written without a zone keep their written date.
-  A total row named in another language than English is a patient, if its other fields are valid.
-  Binary UUIDs are refused as bad UTF-8.
-- `ROLLUP` repeats one notice for each grouping set. A ledger entry's tables use the author's aliases.
+- The interval of a window after a noised filter does not cover which rows passed it.
+- A ledger entry's tables use the author's aliases.

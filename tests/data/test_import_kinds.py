@@ -9,8 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from riverbend.importing import csv_source
+from riverbend.importing.conversion import ColumnConverter
 from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
+from riverbend.model.schema import load_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import SCHEMA, format_csv, generate_records, read_snapshot, write_schema
 
@@ -318,3 +320,10 @@ def test_na_in_a_number_column_shows_that_na_is_null(tmp_path):
     (tmp_path / "a.csv").write_text("person,value,age\n1,NA,5\n1,99213,NA\n")
     report = import_files([tmp_path / "a.csv"], schema, tmp_path)
     assert set(read_snapshot(tmp_path, report.snapshot_id)["value"].to_pylist()) == {"99213", None}
+
+
+@pytest.mark.parametrize("name", ["provider_id", "care_site_id"])
+def test_omop_keeps_64_bit_identifiers(name):
+    column, values = load_schema("omop").list_tables()[0].get_column(name), [-(2**63), 2**63 - 1]
+    converted = ColumnConverter(column, Mapping()).convert_column(pa.array(values))
+    assert converted.values.to_pylist() == list(map(str, values))

@@ -81,4 +81,10 @@ def list_cutoff_notices(counts: Sequence[CutoffCount], is_version_1: bool = Fals
     """Return the sentences that go with every form of a result, the detected counts first."""
     if is_version_1:
         return [VERSION_1_NOTICE]
-    return [item.describe_count() for item in sorted(counts, key=lambda item: not item.is_detected)]
+    # Each grouping set has its own count of one limit. The largest one stands for all.
+    groups: dict[tuple[object, ...], list[CutoffCount]] = {}
+    for count in counts:
+        groups.setdefault((count.cause, count.description, count.columns), []).append(count)
+    largest = [max(group, key=lambda item: (item.low, item.high)) for group in groups.values()]
+    largest.sort(key=lambda item: not item.is_detected)
+    return [item.describe_count() for item in largest]

@@ -118,7 +118,10 @@ def _bind_keys(
             for item in items
             if item.node == node or _get_plain_column(block, item.node) == expression
         ]
-        keys.setdefault(expression, GroupKey(expression, node, names))
+        key = keys.setdefault(expression, GroupKey(expression, node, names))
+        if not block.compilation.declarations.is_version_1:
+            merged_names = list(dict.fromkeys([*key.column_names, *names]))
+            keys[expression] = key._replace(column_names=merged_names)
     return list(keys.values())
 
 
