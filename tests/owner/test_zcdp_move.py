@@ -59,6 +59,16 @@ def test_a_hold_from_before_the_move_is_refunded_as_epsilon(owner):
     assert (budget.spent, budget.held, budget.remaining) == (0, 0, 10)
 
 
+@pytest.mark.parametrize(("budget", "expected"), [(1, 0), (6, 62)])
+def test_a_refund_buys_no_rho_under_a_lowered_budget(owner, budget, expected):
+    owner.hold("basic", UNIT)
+    owner.set_policy(accountant="zcdp")
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.set_policy(budget=budget * UNIT) is None
+    assert build_budget(owner.get_budget()).count_runs(Decimal("0.1")) == expected
+    assert count_admitted_runs(owner) == expected
+
+
 def test_the_next_year_has_the_whole_cap(owner):
     owner.hold("basic", 5 * UNIT)
     owner.set_policy(accountant="zcdp")

@@ -116,7 +116,8 @@ class LedgerModel:
         expected = previous.accountant, previous.zcdp_move
         if (previous.accountant, policy.accountant) == ("basic", "zcdp"):
             spent = self.sum_costs(entry.year)
-            expected = "zcdp", ledger.ZcdpMove(spent, policy.budget - spent)
+            held = self.sum_costs(entry.year, lambda debit: debit.state == "held")
+            expected = "zcdp", ledger.ZcdpMove(spent, policy.budget - spent, held)
         assert (policy.accountant, policy.zcdp_move) == expected, "the accountant changed wrongly"
 
     def _check_approval(self, hold):

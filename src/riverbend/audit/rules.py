@@ -182,7 +182,7 @@ class LedgerRules:
             require_condition(entry.year == self._year, f"{entry.year} was not the open year")
             expected = budget.policy if budget.debit_count else policy.clear_move()
             if (expected.accountant, policy.accountant) == ("basic", "zcdp"):
-                expected = move_to_zcdp(policy, budget.spent)
+                expected = move_to_zcdp(policy, budget.spent, budget.held)
             require_condition(
                 (policy.accountant, policy.zcdp_move) == (expected.accountant, expected.zcdp_move),
                 "the accountant changed after the year's first debit, other than by a move to zCDP",

@@ -213,6 +213,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     # What was spent and what remained when the year moved to zCDP, if it did after a debit.
     spent_at_move: Decimal | None = None
     remaining_at_move: Decimal | None = None
+    held_at_move: Decimal | None = None
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
@@ -237,9 +238,11 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
         return compute_share(policy, remaining) // cost
 
     def _build_policy(self) -> Policy:
-        amounts = (self.limit, self.spent_at_move or 0, self.remaining_at_move or 0)
-        limit, spent, remaining = (parse_epsilon(item, allow_zero=True) for item in amounts)
-        move = ZcdpMove(spent, remaining) if remaining else msgspec.UNSET
+        amounts = (self.limit, self.spent_at_move, self.remaining_at_move, self.held_at_move)
+        limit, spent, remaining, held = (
+            parse_epsilon(item or 0, allow_zero=True) for item in amounts
+        )
+        move = ZcdpMove(spent, remaining, held) if remaining else msgspec.UNSET
         return Policy(limit, self.accountant, zcdp_move=move)
 
     def _repr_html_(self) -> str:
@@ -275,6 +278,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
         spent_at_move=to_decimal(policy.zcdp_move.spent) if policy.zcdp_move else None,
         remaining_at_move=to_decimal(policy.zcdp_move.remaining) if policy.zcdp_move else None,
+        held_at_move=to_decimal(policy.zcdp_move.held) if policy.zcdp_move else None,
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
     )
 

@@ -57,15 +57,17 @@ def compute_cap(policy: Policy) -> int:
         return policy.budget
     if not (move := policy.zcdp_move):
         return _compute_zcdp_cap(policy.budget)
+    # A refund buys rho at the rate of move.remaining, which is more than a lower budget allows.
+    spent = move.spent - move.held * (policy.budget < move.spent + move.remaining)
     if policy.budget <= move.spent or not (moved_cap := _compute_zcdp_cap(move.remaining)):
-        return min(policy.budget, move.spent)
+        return min(policy.budget, spent)
     cap = _compute_zcdp_cap(policy.budget - move.spent) * move.remaining // moved_cap
-    return min(move.spent + cap, _MAX_ZCDP_CAP)
+    return min(spent + cap, _MAX_ZCDP_CAP)
 
 
-def move_to_zcdp(policy: Policy, spent: int) -> Policy:
+def move_to_zcdp(policy: Policy, spent: int, held: int) -> Policy:
     """Return the policy for the rest of a year in which spent was charged under basic."""
-    move = ZcdpMove(spent, max(policy.budget - spent, 0))
+    move = ZcdpMove(spent, max(policy.budget - spent, 0), held)
     return msgspec.structs.replace(policy, accountant="zcdp", zcdp_move=move)
 
 

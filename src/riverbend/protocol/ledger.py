@@ -22,6 +22,8 @@ class ZcdpMove(msgspec.Struct, frozen=True):
 
     spent: Count
     remaining: Count
+    # The part of spent that awaited the hub's verdict, and so may be refunded.
+    held: Count = 0
 
 
 class Policy(msgspec.Struct, frozen=True):

@@ -116,7 +116,7 @@ class Budgets:
         if policy.accountant != budget.policy.accountant and budget.debit_count:
             if policy.accountant == "basic" or not allows_move:
                 raise ConflictError(f"the accountant is fixed for {budget.year}, which has a debit")
-            policy = move_to_zcdp(policy, budget.spent)
+            policy = move_to_zcdp(policy, budget.spent, budget.held)
             if compute_cap(policy) == budget.spent:
                 raise ConflictError("too little of the budget remains to move to zcdp")
         if compute_cap(policy) < budget.spent:
