@@ -520,7 +520,11 @@ class PromiseChecker:
         return all(debit.state != "held" for debit in debits)
 
     def has_no_refused_envelope(self):
-        """Tell whether the hub's disks hold only envelopes that were released."""
-        commitments = self._sent_commitments - set(self._released_values.values())
+        """Tell whether the hub's disks hold only envelopes that it accepted."""
+        commitments = self._sent_commitments - {
+            commitment
+            for (run_id, owner), commitment in self._receipted_values.items()
+            if self.answers[run_id][owner] == "delivered"
+        }
         plaintexts = [self._plaintexts[commitment] for commitment in commitments]
         return not blob_checker.has_envelope(self._deployment.groups["hub"], plaintexts)

@@ -230,7 +230,8 @@ class VerdictRule:
         else:
             # An owner pulls only once it is synced, so it did not get this admission of the run.
             is_lost = not self._is_inherited(run)
-            if is_pending and owner not in run.doubtful_owners:
+            # A decline has no value to deliver, so accepting it would only charge the owner.
+            if is_pending and not answer.decline_reason and owner not in run.doubtful_owners:
                 run.doubtful_owners.append(owner)
                 self._runs.mark_changed(run)
         if is_lost:
