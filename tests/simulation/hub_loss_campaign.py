@@ -165,7 +165,9 @@ class HubLossChecker(PromiseChecker):
                 assert debit.hold.commitment == commitment, "a debit's value was not released"
         for run_id, owner in self._late_pairs:
             debit = self.ledgers[owner].debits.get(run_id)
-            is_exempt = self.restore_counts.total() or self._admission_counts[run_id] > 1
+            has_failed = self._shown_results[run_id] == "failed"
+            is_repeated = has_failed and self._admission_counts[run_id] > 1
+            is_exempt = self.restore_counts.total() or is_repeated
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def has_only_final_runs(self):
