@@ -47,3 +47,7 @@ An independent check then found two more cases. A healthy hospital that was remo
 too late, and stayed charged. A removal now refuses new claims at once, and waits up to 5 s for deliveries. And killing the
 whole hub cost two hospitals 0.40 and 0.63 of their allowance, for envelopes that found no connection during the second
 of freshness. Freshness now also needs a connection that answers pings.
+
+Two of about 95,000 simulated histories found a fault in the refund. A backup held a voided envelope that the lost history had
+refunded, and whose room it had used again. The restored hospital refunded it once more, out of the forfeited allowance. A
+recovery now cancels such refunds.

@@ -5,6 +5,7 @@ import shutil
 import time
 from decimal import Decimal
 
+from riverbend.deploy.local.watchdog import Watchdog
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
 from tests.formats.test_stored_releases import directory, expected  # noqa: F401
@@ -16,6 +17,7 @@ def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):
     cluster, generator = FaultyCluster(directory), random.Random(0)
     cluster.attach_disks()
     names = cluster.get_node_names()
+    watchdog = Watchdog(directory, is_temporary=False)
     for index in range(POWER_LOSS_COUNT):
         try:
             for name in names:
@@ -29,6 +31,7 @@ def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):
             cluster.disks[name].drop_unsynced_writes(generator)
             cluster.disks[name].set_faults()
             shutil.rmtree(cluster.load_node_config(name).witness_directory, ignore_errors=True)
+    watchdog.cancel()
     with (
         cluster.run(),
         cluster.connect("rika") as rika,

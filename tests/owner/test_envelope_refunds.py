@@ -98,3 +98,13 @@ def test_a_recovery_counts_a_voided_envelope_once(owner):
     recover_ledger(restored, list_records(owner, position), position)
     restored.answer_claims(Outcome.REFUSED)
     assert restored.get_budget().escrow_voided == UNIT
+
+
+def test_a_refund_from_the_backup_does_not_reduce_the_forfeited_allowance(owner):
+    position = hold_debit(owner)
+    owner.answer_claims(Outcome.REFUSED)
+    restored, resume_position = owner.copy(), owner.state.ledger.position
+    owner.hold("later")
+    recover_ledger(restored, list_records(owner, resume_position), resume_position)
+    restored.apply(commands.Settle, [], 0, [(position, SENDER)])
+    assert restored.get_budget().escrow_voided == UNIT

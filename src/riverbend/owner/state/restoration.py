@@ -140,6 +140,7 @@ class Restoration:
             record = decode(encoded, entries.LedgerRecord)
             if not record.is_recovered and self._mark_seen(entries.compute_record_hash(encoded)):
                 records.append(record)
+        self._cancel_refunds()
         self._forfeit_escrow(records)
         self._reconcile_records(records)
         self._execute(
@@ -147,6 +148,12 @@ class Restoration:
             (receipt.compute_id(), command.resume_position),
         )
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
+
+    def _cancel_refunds(self) -> None:
+        """The lost history may have refunded these envelopes already, and used the room again."""
+        for position in list(self._debits.outbox.refused_senders):
+            if self._debits.read_debit(position).entry.is_escrow:
+                self._debits.outbox.remove_refusal(position)
 
     def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
         """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
