@@ -31,6 +31,8 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 
 # Scans are batched up to the first duration, and split over idle workers down to the second.
 _MAX_JOB_SECONDS, _MIN_JOB_SECONDS = 0.2, 0.02
+# A batch takes only runs whose virtual start time is at most this far after that of its first.
+_MAX_OVERTAKE_SECONDS = 0.4
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SHARES = ((4.0, 1 / 4), (MAX_CONTENDED_JOB_SECONDS, 2 / 3))
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
@@ -367,10 +369,13 @@ class Scheduler:
             max_seconds, idle_count = MAX_CONTENDED_JOB_SECONDS, 1
         if batch.accepts_runs and slot.is_measured:
             max_run_count = min(slot.max_run_count, math.ceil(len(self._queue) / idle_count))
+            max_time = self._get_priority(batch)[0] + _MAX_OVERTAKE_SECONDS
             for other in [item for item in self._queue if item.slot is slot]:
                 run_count = len(batch.works) + 1
                 seconds = slot.get_duration(run_count, max_part_count)
                 if run_count > max_run_count or seconds > min(max_seconds, remaining_seconds):
+                    break
+                if self._get_priority(other)[0] > max_time:
                     break
                 if other.accepts_runs and not other.part_count:
                     batch.works += other.works
