@@ -50,3 +50,47 @@ The likelihood-ratio test on the draws is then the best distinguisher. Its accur
 - Jobs of a slot complete in order, so all workers could wait behind a stuck job whose hedge needed one of them. The first
   fix let any finished job pass, and the replay showed that this leaks. Now the stuck job swaps places with its successor.
 - A crashing worker, as the only idle one, took the same hedge thousands of times.
+
+## Speed: Burst on one machine is slower than in 0.1
+
+All figures are from 32 AMD EPYC cores. Ledgers were reconciled, and values were not recomputed. Three alternating starts,
+before the last tuning step below:
+
+| | 867ad61 | Padded |
+|---|---|---|
+| p99 of the first burst, traffic seed 0 | 2.3, 2.0, 2.0 s | 3.9, 3.7, 4.0 s |
+| p99 of the second, seed 11 | 3.0, 2.9, 2.8 s | 4.5, 4.6, 4.6 s |
+| Its CPU s: workers; owner replicas; gateways; clients | 91; 10; 2.5; 6 | 99; 19; 9; 9.4 |
+| Overhead, one start: p99; one run | 0.79 s; 15 ms | 1.42 s; 33 ms |
+| Private memory after the bursts: median node; all | 76 MB; 9.9 GB | 125 MB; 20.9 GB |
+
+The burst is bound by CPU, and 140 CPU s take 4.4 s on 32 cores. Two thirds of the added CPU time is outside the workers.
+The hub, consensus, TLS and the engine changed in the same hours, so **the deletions were not measured alone**. Without padding,
+a first burst took 3.7 s, and a second 6.6 s with 174 CPU s in the workers, which was not explained. Padded time is 2.1 times
+the scans' CPU time, and 3 times at a small hospital. On dedicated cores that divides a hospital's peak throughput.
+
+Each row below is one burst at seed 11. Compare only within a group, since other code changed between them. The first
+row of groups 2 to 4 followed the generation of the data, and is probably too slow.
+
+| Group | Variant | p99, s | CPU s |
+|---|---|--:|--:|
+| 1 | No policy for contended cores, 7 workers per core; 3.5 | 6.2; 6.7 | 203; 193 |
+| 2 | Contention from a scan's elapsed time, and one job per 0.6 s of backlog | 7.1 | 205 |
+| | With time slices of 0.1 s | 6.9 | 193 |
+| | One job per 1.5 s, and batches of 0.8 s | 6.9 | 189 |
+| 3 | Contention from the kernel's wait for a core; results collected for 0.5 s | 6.6 | 210 |
+| | With those time slices, one job per 2 s of backlog, and one per 4 s of age | 5.6 | 168 |
+| 4 | Batches of 0.8 s that overtake by 0.4 s at most | 5.3 | 166 |
+| | Without that limit | 5.2 | 133 |
+| | With it, batches of 0.4 s, and results collected for 0.25 s | 4.7 | 155 |
+| | And a researcher keeps arrival order up to all workers, not a quarter | 4.2 | 138 |
+| | **And 4 workers per core, not 7**, for less memory | 4.3 | 139 |
+
+The share was then set to three quarters, since with all workers a backlog never falls behind other researchers' runs.
+
+Wrong guesses: that 0.1's contention policy and long time slices could go with the rest, so both are back; and that larger
+batches would pay, although the oldest runs then end last. The tighter job limit of group 3 was not kept. When other programs
+hold the cores, it made modelled waits 4.4 s, since the hospital yields to nobody.
+
+Mixed, with the first row of group 3 and only 400 integrated requests, completed every ordinary run with a p99 of 8.8 s, against
+5.5 s for Burst. None of its 12 costly runs was complete. 200 runs of 10,000 groups on 10 cores all completed within 3.3 s.

@@ -28,7 +28,7 @@ def test_workers_follow_the_rows():
     assert counts.pop("hub") == 4
     by_size = [count for _, count in sorted(zip(row_counts, counts.values(), strict=True))]
     assert by_size == sorted(by_size)
-    assert (by_size[0], by_size[-1]) == (1, 9)
+    assert (by_size[0], by_size[-1]) == (1, 5)
     small_counts = plan_worker_counts(ClusterSettings(hospital_count=2), [100, 9000], core_count=32)
     assert set(small_counts.values()) == {1}
 

@@ -34,7 +34,7 @@ DATA_OWNERS_PER_HOSPITAL = 2
 
 # More workers than cores, because a worker serves only its own hospital, and is idle while its
 # scan is padded.
-_WORKERS_PER_CORE = 7
+_WORKERS_PER_CORE = 4
 # A replica with fewer rows per worker gains less from a further worker than it costs in memory.
 _MIN_ROWS_PER_WORKER = 2_000_000
 _MAX_GATEWAY_COUNT = 4

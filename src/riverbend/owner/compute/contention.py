@@ -9,7 +9,7 @@ import math
 from riverbend.owner.compute.jobs import Release
 
 # Runs are batched up to this padded time. Longer jobs are outside this policy.
-MAX_CONTENDED_JOB_SECONDS = 0.8
+MAX_CONTENDED_JOB_SECONDS = 0.4
 # The hospital runs one job, and one more per this much padded time of its backlog. Other programs
 # may never yield the cores, so it also adds one per this much of its oldest run's wait.
 _BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 1.2, 1.0
@@ -18,7 +18,7 @@ _MIN_WAIT_SHARE = 0.25
 # The time constant with which earlier jobs lose weight, and the age at which they are ignored.
 _DECAY_SECONDS, _MAX_AGE_SECONDS = 0.2, 1.0
 # Results are collected for one commit for this long, or until their slots add up to the second.
-_MAX_COLLECTION_SECONDS, _MAX_COLLECTED_SLOT_SECONDS = 0.5, 1.5
+_MAX_COLLECTION_SECONDS, _MAX_COLLECTED_SLOT_SECONDS = 0.25, 0.6
 # An idle hospital expects no further run this long after the last one arrived.
 _ARRIVAL_GAP_SECONDS = 0.1
 

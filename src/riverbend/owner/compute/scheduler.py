@@ -36,7 +36,7 @@ _MAX_OVERTAKE_SECONDS = 0.4
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SHARES = ((4.0, 1 / 4), (MAX_CONTENDED_JOB_SECONDS, 2 / 3))
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
-_FAIR_SHARE = 1 / 4
+_FAIR_SHARE = 3 / 4
 # A scan is interrupted after this much CPU time plus this many times its duration.
 _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
@@ -289,7 +289,7 @@ class Scheduler:
         return max(work.arrival_time, clock), work.arrival_time
 
     def _charge_researchers(self, job: Job, seconds: float) -> None:
-        seconds /= len(job.works) * max(1.0, _FAIR_SHARE * len(self._snapshot_ids))
+        seconds /= len(job.works) * _FAIR_SHARE * max(1, len(self._snapshot_ids))
         for work in job.works:
             clock = self._virtual_clocks.get(work.researcher, 0.0)
             self._virtual_clocks[work.researcher] = max(work.arrival_time, clock) + seconds
