@@ -117,6 +117,7 @@ class Restoration:
 
     def recover_records(self, command: RecoverRecords) -> None:
         """Apply RecoverRecords."""
+        self._cancel_refunds()
         records = [decode(record, entries.LedgerRecord) for record in command.records]
         for encoded, record in zip(command.records, records, strict=True):
             record_hash = entries.compute_record_hash(encoded)
