@@ -164,6 +164,7 @@ def install_fakes(simulation):
         "hub.blobs.store.asyncio.to_thread": hub_children.run_in_thread,
         "hub.blobs.maintenance.ORPHAN_PASS_COUNT": simulation.random.choice([1, 3]),
         "hub.blobs.store.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        "hub.messages.MAX_PULL_BYTES": 1000,
         "hub.proposals.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.server.check_signature": lambda *_: None,
         "hub.node.bind_socket": lambda *_: None,

@@ -135,14 +135,14 @@ class GatewayApi:
 
     async def _read_inbox(self, _caller: Identity, call: messages.ReadInbox) -> messages.Inbox:
         await self._pass_barrier()
-        state, runs = self._state, None
+        state, runs, has_more_runs = self._state, None, False
         if state.owners.get_session(call.owner, call.session).is_synced:
-            runs = [
+            runs, has_more_runs = messages.take_page(
                 self._feed.describe_run(run)
                 for run in state.runs.inboxes[call.owner].values()
                 if run.sequence > call.run_sequence and run.stage == Stage.OPEN
-            ]
+            )
         notices = state.notices.list_notices(
             call.owner, call.notice_sequence, _MAX_NOTICES_PER_PULL
         )
-        return messages.Inbox(runs, notices, len(notices) == _MAX_NOTICES_PER_PULL)
+        return messages.Inbox(runs, has_more_runs, notices, len(notices) == _MAX_NOTICES_PER_PULL)

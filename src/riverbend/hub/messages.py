@@ -4,6 +4,8 @@ Each child has one ordered stream to the replica, which sends the Feed of a chan
 that depends on that change. Times are on the machine's monotonic clock.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
@@ -16,6 +18,8 @@ from riverbend.transport.identity import Identity, RevocationList
 
 # A RiverbendError, as transport.rpc encodes it.
 EncodedError = bytes
+# This also bounds what a hedged pull costs the next machine.
+MAX_PULL_BYTES = 2**18
 
 
 class ForwardedCall(msgspec.Struct, array_like=True):
@@ -56,6 +60,18 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     expiry_time: float
     signed: bytes
     pending_owners: list[str]
+
+
+def take_page(runs: Iterable[OpenedRun]) -> tuple[list[OpenedRun], bool]:
+    """Return the first of runs, up to the size of one pull, and whether any are left."""
+    page: list[OpenedRun] = []
+    byte_count = 0
+    for run in runs:
+        if byte_count >= MAX_PULL_BYTES:
+            return page, True
+        page.append(run)
+        byte_count += len(run.signed)
+    return page, False
 
 
 class Feed(_NodeMessage):
@@ -157,6 +173,7 @@ class Inbox(msgspec.Struct, array_like=True):
     """What awaits an owner. runs is None until the owner is synced."""
 
     runs: list[OpenedRun] | None
+    has_more_runs: bool
     notices: list[tuple[int, OutcomeEntry]]
     has_more_notices: bool
 

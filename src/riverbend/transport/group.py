@@ -116,7 +116,10 @@ class GroupClient:
                 if endpoint not in attempts.values() and not (is_refused and attempts):
                     attempts[endpoint.send_call(body)] = endpoint
                     silence = endpoint.watch_silence()
-                done = await _wait_for_attempts(attempts, silence, hedge_seconds, expires_at)
+                # Two slow replicas mean overload, which a quick third attempt would multiply.
+                silence = silence if len(attempts) == 1 else None
+                wait_seconds = hedge_seconds * max(len(attempts) - 1, 1)
+                done = await _wait_for_attempts(attempts, silence, wait_seconds, expires_at)
                 if done and self._standby_check and not self._standby_check.done():
                     await asyncio.wait([self._standby_check])
                 is_refused = False

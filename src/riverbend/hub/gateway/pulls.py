@@ -16,7 +16,6 @@ from riverbend.protocol.encoding import Signed, decode_union
 from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.transport.identity import Credentials, Identity
 
-_MAX_RUNS_PER_PULL = 512
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
 _IDLE_STREAM_SECONDS = 3.0
 _OPENED_RUNS = list[messages.OpenedRun]
@@ -35,6 +34,8 @@ class _Stream:
     # True if the inbox must be read from the replica again.
     is_stale: bool = True
     is_synced: bool = False
+    # True if runs is only a page of the inbox, which the feed must not extend.
+    has_more_runs: bool = False
     pull_count: int = 0
     last_pull_time: float = 0.0
     # Only the oldest outstanding pull waits for runs.
@@ -64,7 +65,8 @@ class PullStreams:
             streams[owner].is_stale = True
         for run in decode_union(feed.opened_runs, _OPENED_RUNS):
             for owner in owners.intersection(run.pending_owners):
-                streams[owner].runs[run.sequence] = run
+                if not streams[owner].has_more_runs:
+                    streams[owner].runs[run.sequence] = run
                 changed_owners.add(owner)
         idle_time = self._loop.time() - _IDLE_STREAM_SECONDS
         for owner in sorted(changed_owners):
@@ -105,7 +107,8 @@ class PullStreams:
             stream.pull_count -= 1
 
     async def _update_stream(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
-        if stream.is_stale or stream.session != call.session:
+        is_drained = stream.has_more_runs and call.run_sequence >= next(reversed(stream.runs), 0)
+        if is_drained or stream.is_stale or stream.session != call.session:
             await self._read_inbox(owner, stream, call)
         if call.run_sequence > stream.acknowledged_sequence:
             stream.acknowledged_sequence = call.run_sequence
@@ -119,7 +122,7 @@ class PullStreams:
     async def _read_inbox(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
         is_continued = stream.session == call.session
         run_sequence = max(call.run_sequence, stream.acknowledged_sequence if is_continued else 0)
-        stream.is_stale, stream.runs = False, {}
+        stream.is_stale, stream.has_more_runs, stream.runs = False, False, {}
         try:
             inbox = await self._link.call(
                 messages.ReadInbox(owner, call.session, run_sequence, call.outcome_sequence)
@@ -131,7 +134,9 @@ class PullStreams:
             stream.session = call.session
             stream.acknowledged_sequence = stream.sent_sequence = run_sequence
         # The feed has added runs during the call, some of them after its reply.
-        runs = {run.sequence: run for run in inbox.runs or ()} | stream.runs
+        runs = {run.sequence: run for run in inbox.runs or ()}
+        runs |= {} if inbox.has_more_runs else stream.runs
+        stream.has_more_runs = inbox.has_more_runs
         stream.runs = {sequence: runs[sequence] for sequence in sorted(runs)}
         stream.notices, stream.is_synced = inbox.notices, inbox.runs is not None
         stream.is_stale |= inbox.has_more_notices
@@ -145,7 +150,7 @@ class PullStreams:
             hub_calls.OpenRun(
                 run.sequence, run.expiry_time - now, cast(Signed, msgspec.Raw(run.signed))
             )
-            for run in itertools.islice(unsent_runs, _MAX_RUNS_PER_PULL if stream.is_synced else 0)
+            for run in messages.take_page(unsent_runs if stream.is_synced else ())[0]
         ]
         if runs:
             stream.sent_sequence = runs[-1].sequence
