@@ -124,3 +124,27 @@ def test_a_debit_whose_value_was_discarded_after_a_power_loss_is_refused():
     hub.close_run(run)
     decline = Answer(run.id, decline_reason="restored", may_have_left=True)
     assert hub.reconnect("b", answers=[decline]) == [Outcome.REFUSED]
+
+
+def test_a_doubtful_claim_waits_for_a_witness_outside_the_run():
+    hub = HubHarness().integrate()
+    hub.reconnect("c")
+    run = hub.admit_run()
+    hub.restore(hub.database.serialize())
+    hub.close_run(run)
+    hub.reconnect("a", answers=build_query(run, may_have_left=False))
+    hub.reconnect("b", answers=build_query(run))
+    hub.close_run(run)
+    hub.reconnect("c", outcomes=[OutcomeEntry(run.id, "expired", ("a", "b"))])
+    assert hub.get_run(run).answers == ["deadline", "deadline"]
+
+
+def test_a_doubtful_claim_that_its_owner_has_lost_too_does_not_keep_the_run_open():
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    for answers in (build_query(run), []):
+        hub.restore(hub.database.serialize())
+        hub.reconnect("b", answers=answers)
+    hub.reconnect("a")
+    hub.close_run(run)
+    assert hub.get_run(run).state == "failed"

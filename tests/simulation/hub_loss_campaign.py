@@ -55,6 +55,8 @@ class HubLossChecker(PromiseChecker):
         super().__init__(deployment)
         self.is_hub_healthy = False
         self.loss_count = 0
+        # The runs that were open in a hub which started while one of its clocks was wrong.
+        self._misjudged_run_ids = set()
         # What clients were shown: by request id, and by run id.
         self.shown_outcomes, self._shown_results = {}, {}
         # The owners whose ledger has had the outcome of a subject since their last restore.
@@ -78,6 +80,9 @@ class HubLossChecker(PromiseChecker):
             for outcome in outcomes if isinstance(outcomes, list) else ():
                 self._path_counts[f"verdict {outcome.name}"] += 1
         if any(record.is_open and not record.is_synced for record in state.owners.records.values()):
+            if not self.are_clocks_accurate:
+                runs = state.runs.running.values()
+                self._misjudged_run_ids.update(run.id for run in runs if not run.stage)
             for request_id in self.shown_outcomes:
                 if state.requests.find_state(request_id) in (None, "pending"):
                     self._lost_outcome_ids.add(request_id)
@@ -168,6 +173,8 @@ class HubLossChecker(PromiseChecker):
             has_failed = self._shown_results[run_id] == "failed"
             is_repeated = has_failed and self._admission_counts[run_id] > 1
             is_exempt = self.restore_counts.total() or is_repeated
+            # Only the wall clock tells a restored hub that a run's deadline has passed.
+            is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def has_only_final_runs(self):
@@ -312,6 +319,7 @@ class HubLossInjector(NetworkFaultInjector):
                 del disk.blobs[self._random.choice(list(disk.blobs))]
             backup = backups[-1] = backup._replace(
                 disks={other: disk if other == name else Disk() for other in backup.disks},
+                lost_disk_names=backup.disks.keys() - {name},
                 committed=backup.committed[: disk.snapshot.position.index],
             )
         if "hub" in self._injectors:

@@ -75,6 +75,10 @@ class VerdictRule:
         """Inherit the runs. A backup can hold an uncommitted expiry that its history replaced."""
         self.inherit_runs()
         for run in self._runs.running.values():
+            if run.doubtful_owners:
+                # An owner that still has its debit asks again before it is synced.
+                run.doubtful_owners = list(filter(run.is_charged, run.doubtful_owners))
+                self._runs.mark_changed(run)
             if run.stage == Stage.ANNOUNCED:
                 self._notices.delete_notices(run.id)
                 self._set_stage(run, Stage.EXPIRED)
@@ -159,8 +163,7 @@ class VerdictRule:
             return True
         owners = run.list_owners(PENDING)
         if not set(run.doubtful_owners).isdisjoint(owners):
-            has_answer = len(owners) < len(run.owners)
-            owners = run.owners + ([] if has_answer else self._list_outside_witnesses(run))
+            owners = run.owners + self._list_outside_witnesses(run)
         return all(map(self._owners.is_synced, owners))
 
     def expire_run(self, run_id: str) -> None:
