@@ -5,11 +5,16 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from benchmarks import options
 from benchmarks.deployment import run_cluster
 from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan, plan_fault
 from benchmarks.measurement import print_result, summarize_bursts
+from benchmarks.rows_read import print_cpu_per_row
 from benchmarks.series import check_bursts, run_bursts
+from benchmarks.workload import SCHEMA_CATEGORIES
+from riverbend.model.schema import load_schema
 
 
 def _build_parser() -> argparse.ArgumentParser:
@@ -18,6 +23,12 @@ def _build_parser() -> argparse.ArgumentParser:
     options.add_data_option(parser)
     options.add_traffic_options(parser)
     options.add_check_options(parser)
+    parser.add_argument(
+        "--schema",
+        choices=SCHEMA_CATEGORIES,
+        default="visits",
+        help="of the synthetic data; omop runs the multi-table statistics of examples/omop",
+    )
     parser.add_argument(
         "--cluster-directory",
         type=Path,
@@ -41,12 +52,17 @@ def _build_fault_plan(arguments: argparse.Namespace) -> FaultPlan | None:
 
 def main(argument_list: Sequence[str] | None = None) -> int:
     """Run the benchmark. The exit code is 1 if any answer is wrong, incomplete or missing."""
-    arguments = options.parse_arguments(_build_parser(), argument_list)
-    settings = options.build_settings(arguments)
+    parser = _build_parser()
+    arguments = options.parse_arguments(parser, argument_list)
+    if arguments.schema != "visits" and arguments.preset in ("mixed", "large-results"):
+        parser.error(f"--preset {arguments.preset} requires --schema visits")
+    schema = load_schema(arguments.schema)
+    settings = msgspec.structs.replace(options.build_settings(arguments), schema=schema)
     with run_cluster(
         settings, arguments.cluster_directory, arguments.data_directory, arguments.fsync_delay
     ) as cluster:
         records = run_bursts(cluster, arguments, _build_fault_plan(arguments))
+        print_cpu_per_row(cluster, records)
         problems = check_bursts(cluster, arguments, records)
     return print_result(summarize_bursts(records), problems)
 

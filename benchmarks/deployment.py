@@ -52,6 +52,8 @@ def generate_snapshots(
     settings: ClusterSettings, hospitals: Sequence[str], data_directory: Path
 ) -> dict[str, Path]:
     """Return each hospital's snapshot, after generating those that data_directory lacks."""
+    if settings.schema.name != "visits":
+        data_directory /= settings.schema.name
     jobs = {}
     for index, hospital in enumerate(settings.get_hospital_names()):
         if hospital in hospitals:
@@ -166,11 +168,13 @@ def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
         print(f"started {len(stopped_names)} nodes in {time.monotonic() - started_at:.1f} s")
 
 
-def load_examples(patterns: Sequence[str]) -> dict[tuple[str, str], dict[str, Any]]:
+def load_examples(
+    patterns: Sequence[str], schema_name: str = "visits"
+) -> dict[tuple[str, str], dict[str, Any]]:
     """Return the fields of the matching examples, by category and name."""
     return {
         (path.parent.name, path.stem): tomllib.loads(path.read_text(), parse_float=Decimal)
-        for path in find_request_files(patterns)
+        for path in find_request_files(patterns, schema_name)
     }
 
 

@@ -60,7 +60,7 @@ def run_bursts(
     active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
-        requests = load_examples(arguments.statistics)
+        requests = load_examples(arguments.statistics, cluster.settings.schema.name)
         if arguments.preset == "large-results":
             requests = {("single_pass", LARGE_RESULT): LARGE_RESULT_REQUEST}
         statistics = asyncio.run(approve_requests(cluster, requests))

@@ -82,9 +82,10 @@ def _check_task(task: _Task) -> tuple[float, int, list[str]]:
     return noise_sum, value_count, problems
 
 
-async def _fetch_statistics(
+async def fetch_statistics(
     cluster: LocalCluster, hospital: str, request_ids: set[str]
 ) -> dict[str, Statistic]:
+    """Return the statistic of each of request_ids, as the hospital's data owner reads it."""
     async with connect_data_owner(cluster, hospital) as owner:
         requests = await asyncio.gather(*map(owner.get_request, request_ids))
     return {request.id: request.document.draft.statistic for request in requests}
@@ -106,7 +107,7 @@ def check_values(
     if not items:
         return ["the ledgers have no settled debit to check"]
     request_ids = {debit.request_id for _, debit in items}
-    statistics = asyncio.run(_fetch_statistics(cluster, items[0][0], request_ids))
+    statistics = asyncio.run(fetch_statistics(cluster, items[0][0], request_ids))
 
     random.shuffle(items)
     groups: dict[tuple[str, str, tuple[str, ...]], list[Debit]] = {}

@@ -18,6 +18,8 @@ from riverbend.system.errors import InvalidRequestError
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parent.parent / "examples"
 CATEGORY_SHARES = {"single_pass": 0.5, "patient_level": 0.3, "temporal": 0.2}
+# The categories of examples/ for each shipped schema, with their shares of the runs.
+SCHEMA_CATEGORIES = {"visits": CATEGORY_SHARES, "omop": {"omop": 1.0}}
 # The categories of runs that enumerate pairs of rows, and of runs with 10,000 groups.
 COSTLY, LARGE_RESULT = "costly", "large_result"
 SELECTIVE_COUNTS = "count_*"
@@ -88,16 +90,18 @@ def select_datasets(row_counts: dict[str, int], count: int | None) -> dict[str, 
     return {name: rows for name, rows in row_counts.items() if name in selected}
 
 
-def find_request_files(patterns: Sequence[str]) -> list[Path]:
-    """Return the examples whose name or category matches any of the shell-style patterns."""
+def find_request_files(patterns: Sequence[str], schema_name: str = "visits") -> list[Path]:
+    """Return schema_name's examples whose name or category matches a shell-style pattern."""
     paths = [
         path
-        for category in CATEGORY_SHARES
+        for category in SCHEMA_CATEGORIES[schema_name]
         for path in sorted((EXAMPLES_DIRECTORY / category).glob("*.toml"))
         if any(fnmatch.filter([path.stem, category], pattern) for pattern in patterns)
     ]
     if not paths:
-        raise InvalidRequestError(f"no statistic in {EXAMPLES_DIRECTORY} matches {list(patterns)}")
+        raise InvalidRequestError(
+            f"no statistic in {EXAMPLES_DIRECTORY} for {schema_name} matches {list(patterns)}"
+        )
     return paths
 
 
@@ -170,7 +174,8 @@ def _draw_statistics(
     by_category: dict[str, list[ApprovedStatistic]] = {}
     for statistic in statistics:
         by_category.setdefault(statistic.category, []).append(statistic)
-    quotas = _divide_by_weight(traffic.run_count, [CATEGORY_SHARES[name] for name in by_category])
+    shares = collections.ChainMap(*SCHEMA_CATEGORIES.values())
+    quotas = _divide_by_weight(traffic.run_count, [shares[name] for name in by_category])
     chosen_statistics = []
     for (category, members), quota in zip(by_category.items(), quotas, strict=True):
         random.Random(f"{traffic.seed}/{category}").shuffle(members)

@@ -14,10 +14,12 @@ from msgspec.structs import replace
 
 from benchmarks import steps
 from benchmarks.deployment import connect_data_owner, find_snapshots
+from benchmarks.rows_read import describe_cpu_per_row
 from benchmarks.values import check_values
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.storage.snapshot import open_snapshot
 
 SIZES = "--rows 6000 --hospitals 2 --researchers 12"
 TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"
@@ -109,6 +111,8 @@ def test_wrong_value_is_found(directory):
     ("options", "expected"),
     [
         ("--sample-size 1", "checked 20 of 20 partials"),
+        # readmission_rate scans visits more than once, which counts once.
+        ("--check none", ": 60,000 rows read; CPU ns per row: workers "),
         ("--check sample --sample-size 0", "checked 0 of 20 partials"),
         ("--check none --fault kill-hub-leader", "10 complete"),
         ("--check none --fault kill-owner-leader", "10 complete"),
@@ -121,6 +125,23 @@ def test_burst_reuses_a_cluster(directory, options, expected):
     output = run_benchmark(f"burst {SIZES} {TRAFFIC} --cluster-directory {directory} {options}")
     assert expected in output
     assert re.fullmatch(r"RESULT problems=0 .* median_p99_s=[0-9.]+", output.splitlines()[-1])
+
+
+def test_omop_burst_counts_the_rows_of_scanned_tables(tmp_path):
+    options = f"--schema omop --statistics pressure_after_treatment --data-directory {tmp_path}"
+    output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options} --sample-size 1")
+    row_count = sum(
+        open_snapshot(path).get_table(table_name).row_count
+        for path in tmp_path.glob("omop/rows-*/[0-9a-f]*")
+        for table_name in ("drug_exposure", "measurement")
+    )
+    assert f": {10 * row_count:,} rows read; CPU ns per row: workers " in output
+    assert "checked 20 of 20 partials (1 by DuckDB)" in output
+
+
+def test_cpu_per_row_is_reported_for_workers_and_in_total():
+    description = describe_cpu_per_row({"workers": [1.0, 2.0], "clients": [5.0]}, 4 * 10**9)
+    assert description.endswith("CPU ns per row: workers 0.750, total 2.000")
 
 
 def test_overhead():
