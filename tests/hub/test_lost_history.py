@@ -148,3 +148,13 @@ def test_a_doubtful_claim_that_its_owner_has_lost_too_does_not_keep_the_run_open
     hub.reconnect("a")
     hub.close_run(run)
     assert hub.get_run(run).state == "failed"
+
+
+def test_an_owner_that_is_restored_while_its_claim_is_doubtful_can_decline_it():
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    hub.restore(hub.database.serialize())
+    hub.close_run(run)
+    hub.reconnect("b", answers=build_query(run))
+    assert hub.open_session("b").undelivered_run_ids == [run.id]
+    assert hub.answer("b", run, decline_reason="restored") == Outcome.REFUSED

@@ -223,7 +223,7 @@ class Session(msgspec.Struct, frozen=True):
     open_run_ids: list[Name] = []
     # True until the owner has sent a complete report since the hub may have lost its log.
     needs_sync: bool = False
-    # With needs_sync: the runs that have accepted the owner's claim and lack its partial.
+    # The runs that have accepted, or may accept, the owner's claim and lack its partial.
     undelivered_run_ids: list[Name] = []
 
 

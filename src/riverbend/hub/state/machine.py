@@ -205,7 +205,7 @@ class HubState:
             receipt_sequence=0,
             open_run_ids=list(self.runs.inboxes[owner]),
             needs_sync=needs_sync,
-            undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner) if needs_sync else [],
+            undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner),
         )
 
     def _exclude_removed_owner(self, owner: str, awaits_deliveries: bool) -> None:

@@ -108,7 +108,7 @@ class VerdictRule:
         if run is None:
             return self._decide_lost_claim(owner, answer, partial), False
         if run.stage and run.get_answer(owner) == PENDING:
-            if owner in run.doubtful_owners:
+            if owner in run.doubtful_owners and not answer.decline_reason:
                 return Outcome.UNDECIDED, False
             self._runs.record_answer(run, owner, "deadline")
         return self.record_answer(run, owner, answer, partial)
@@ -145,11 +145,12 @@ class VerdictRule:
                     self._runs.record_answer(run, owner, reason)
 
     def list_undelivered_run_ids(self, owner: str) -> list[str]:
-        """Return the runs that have accepted a claim of owner and lack its partial."""
+        """Return the runs that lack the partial of an accepted or doubtful claim of owner."""
         return [
             run.id
             for run in self._runs.unfinished.values()
-            if ACCEPTED in run.answers and owner in run.list_owners(ACCEPTED)
+            if (ACCEPTED in run.answers and owner in run.list_owners(ACCEPTED))
+            or (owner in run.doubtful_owners and run.get_answer(owner) == PENDING)
         ]
 
     # Deadlines
