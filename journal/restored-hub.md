@@ -57,3 +57,13 @@ into a charge, which is the safe direction.
 
 `tests/simulation/hub_loss_campaign.py` restores the hub from a backup of all disks or of one, in a third of the seeds together
 with hospitals. Its checker ignores the hub's log, and compares what clients were shown with later replies and with the ledgers.
+
+Two campaigns of 9,600 seeds, and the ordinary one, then found three faults in these rules:
+
+- A hospital that had only lost power and imported again declined a debit without a value. The hub accepted it as possibly
+  released, and so charged it.
+- A refusal made after the restore counted as an answer, so the witnesses outside the run were not awaited.
+- A hospital that was restored while its claim was doubtful left the run `delivering` for ever.
+
+They also showed two limits. A hub cannot wait for a hospital that its backup does not know. And only the wall clock tells it that
+a run's deadline has passed, so with a slow clock it can accept a claim before the witness has reported.
