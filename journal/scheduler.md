@@ -92,5 +92,8 @@ Wrong guesses: that 0.1's contention policy and long time slices could go with t
 batches would pay, although the oldest runs then end last. The tighter job limit of group 3 was not kept. When other programs
 hold the cores, it made modelled waits 4.4 s, since the hospital yields to nobody.
 
+A model of the busiest hospital on 24 or 15 dedicated cores found no better constants. Its p99 was 0.24 and 0.46 s; with jobs of
+0.12 s, 0.20 and 0.50 s; with jobs of 0.35 s, 0.35 and 0.55 s; and with a batch that takes n × slot, 0.31 and 0.64 s.
+
 Mixed, with the first row of group 3 and only 400 integrated requests, completed every ordinary run with a p99 of 8.8 s, against
 5.5 s for Burst. None of its 12 costly runs was complete. 200 runs of 10,000 groups on 10 cores all completed within 3.3 s.
