@@ -53,7 +53,7 @@ def test_every_operation_has_a_test():
 def test_health_checks_pass_and_every_metric_is_documented(network):
     output = network.run_operation("Check health")
     output += network.run_operation("Check health", {OPERATOR: "admin", "hospital-01-1": "hub-1"})
-    assert "failed" not in output.replace('{result="failed"} 0.0', "")
+    assert "failed" not in re.sub(r'# HELP .*|\{result="failed"\} 0\.0', "", output)
     assert output.count('"healthy": true') == 2
     page = (DOCS_DIRECTORY / "operations.md").read_text()
     documented = re.findall(r"`(\w+)`", "".join(re.findall(r"^\| (`.*?) \|", page, re.MULTILINE)))

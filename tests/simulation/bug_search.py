@@ -1,16 +1,23 @@
-"""The search for a seed that exposes a deliberate bug."""
+"""Runs seeds in parallel: all of a range, or until one exposes a deliberate bug."""
 
 import contextlib
 import functools
 import multiprocessing
 import os
 import re
+from collections import Counter
 
 from tests.simulation.mutations import mutate_function
 
 # The search ends at the first seed that exposes the bug.
 BUG_SEEDS = range(1000)
 PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
+
+
+def count_paths(run_seed, seeds):
+    """Return the path counts of all seeds, or raise the error of one."""
+    with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
+        return sum(pool.imap(run_seed, seeds), Counter())
 
 
 def _describe_violation(run_seed, seed):

@@ -1,16 +1,14 @@
 """The hub's blob stores, and the loss of a majority of its disks, in random histories."""
 
-from collections import Counter
-
 import pytest
 
 from tests.simulation import hub_loss_campaign, network_campaign
-from tests.simulation.bug_search import assert_bug_is_caught
+from tests.simulation.bug_search import assert_bug_is_caught, count_paths
 from tests.simulation.hub_mutations import HUB_BUGS, HUB_LOSS_BUGS
 
 
 def test_a_hub_that_loses_its_disks_breaks_no_promise():
-    path_counts = sum(map(hub_loss_campaign.run_seed, range(80)), Counter())
+    path_counts = count_paths(hub_loss_campaign.run_seed, range(80))
     assert [path for path in hub_loss_campaign.RARE_PATHS if not path_counts[path]] == []
 
 

@@ -1,10 +1,8 @@
 """Random histories of the whole network. network_campaign runs longer campaigns."""
 
-from collections import Counter
-
 import pytest
 
-from tests.simulation.bug_search import assert_bug_is_caught
+from tests.simulation.bug_search import assert_bug_is_caught, count_paths
 from tests.simulation.network_campaign import RARE_PATHS, run_seed
 from tests.simulation.release_mutations import RELEASE_BUGS
 
@@ -12,7 +10,7 @@ SEEDS = range(200)
 
 
 def test_seeds_violate_no_promise_and_reach_every_rare_path():
-    path_counts = sum(map(run_seed, SEEDS), Counter())
+    path_counts = count_paths(run_seed, SEEDS)
     assert [path for path in RARE_PATHS if not path_counts[path]] == []
 
 
