@@ -91,6 +91,21 @@ def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
     assert restored.set_policy(nonce, request_cap=None) is None
 
 
+def test_a_voided_debit_from_the_backup_shows_no_total_above_the_cap(owner):
+    owner.set_policy(budget=6 * UNIT)
+    assert owner.hold("voided", 4 * UNIT) == "held"
+    restored, position = owner.copy(), owner.state.ledger.position
+    owner.answer_claims(Outcome.REFUSED)
+    assert owner.hold("open", 4 * UNIT) == "held"
+    recover_ledger(restored, list_records(owner, position), position)
+    debit = list(restored.state.debits.outbox.debits.values())[-1]
+    restored.apply(commands.RestorePartial, debit.position, debit.entry.commitment, b"partial")
+    assert not restored.state.debits.outbox.valueless_positions
+    assert not restored.state.restoration.are_budgets_current(epoch=0)
+    restored.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [])
+    assert restored.state.restoration.are_budgets_current(epoch=0)
+
+
 def test_a_recovery_counts_a_voided_envelope_once(owner):
     owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry([], []), 0)
     restored, position = owner.copy(), owner.state.ledger.position

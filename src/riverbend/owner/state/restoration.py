@@ -26,7 +26,7 @@ from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy.accountant import compute_cost
+from riverbend.privacy.accountant import compute_cap, compute_cost
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.owner_calls import get_nonce_position
@@ -63,7 +63,19 @@ class Restoration:
 
     def are_budgets_current(self, epoch: int) -> bool:
         """Tell whether the totals have every receipted debit, and none that was voided before."""
-        return self.confirmed_epoch >= epoch and not self._debits.outbox.valueless_positions
+        return self.confirmed_epoch >= epoch and not self._counts_voided_debits()
+
+    def _counts_voided_debits(self) -> bool:
+        """A total above its cap includes a held debit that the lost history has voided."""
+        outbox = self._debits.outbox
+        if outbox.valueless_positions:
+            return True
+        if not self.get_recovered_id():
+            return False
+        held = (debit.entry for debit in outbox.debits.values() if not debit.is_settled)
+        keys = {(entry.dataset, entry.year) for entry in held}
+        budgets = (self._budgets.get_budget(*key) for key in keys)
+        return any(budget.spent > compute_cap(budget.policy) for budget in budgets)
 
     def confirm_ledger(self, command: ConfirmLedger) -> None:
         """Apply ConfirmLedger."""
