@@ -18,7 +18,8 @@ demo: install
 
 test: .venv/installed-test
 	@$(COMPILE)
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile $(PYTEST_ARGUMENTS)
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile --no-loadscope-reorder \
+		$(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

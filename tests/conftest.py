@@ -6,6 +6,17 @@ import pytest
 
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
+LONGEST_TESTS = (
+    "tests/deploy/test_upgrade_from_first_release.py",
+    "tests/engine/test_engine_sanitizer.py",
+    "tests/fuzz/",
+    "tests/simulation/",
+)
+
+
+def pytest_collection_modifyitems(items):
+    """Start the longest files first, so that none of them runs alone at the end."""
+    items.sort(key=lambda item: not item.nodeid.startswith(LONGEST_TESTS))
 
 
 @contextlib.contextmanager
