@@ -124,3 +124,11 @@ three restores each, and in both the final budget was one that the data owner ha
 The first repair of the second let the model keep any change that equalled the recovered budget. An independent review
 showed with a deliberate bug that this trusted the product's output. The model now follows a repetition only if its
 budget is the one that the model already expected.
+
+## After the hub's scale-out
+
+A run of 95,864 seeds had one failure, seed 68,871. A restored hospital counted two held debits from its backup, which the lost
+history had voided, beside a recovered one. Until the hub refused them again, a read showed a total above the budget. Such a read
+now waits for the hub's verdicts. Below the budget, these debits still show as held until then.
+
+Seeds 0 to 100,031 at c4ce0b0 then had no failure and reached every rare path. They include the seeds of the earlier run.

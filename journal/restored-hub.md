@@ -67,3 +67,5 @@ Two campaigns of 9,600 seeds, and the ordinary one, then found three faults in t
 
 They also showed two limits. A hub cannot wait for a hospital that its backup does not know. And only the wall clock tells it that
 a run's deadline has passed, so with a slow clock it can accept a claim before the witness has reported.
+
+With the three fixes, and with the checker allowing for these limits, seeds 0 to 9,599 at c4ce0b0 had no failure.
