@@ -97,3 +97,5 @@ A model of the busiest hospital on 24 or 15 dedicated cores found no better cons
 
 Mixed, with the first row of group 3 and only 400 integrated requests, completed every ordinary run with a p99 of 8.8 s, against
 5.5 s for Burst. None of its 12 costly runs was complete. 200 runs of 10,000 groups on 10 cores all completed within 3.3 s.
+
+At 7a82130, after all tuning, seed 11 took 5.3, 4.4 and 4.1 s against 3.6, 2.9 and 3.0 s. Mixed with 1,000 requests took 7.8 s.
