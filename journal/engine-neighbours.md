@@ -58,3 +58,6 @@ It found these too:
 
 Every function was also applied to hostile values, alone and in columns with different statistics. Only the two with `ESCAPE`
 raised an error that `TRY` does not catch. `ILIKE` does so after converting the pattern to lower case, with `İ` becoming `i`.
+
+A first long run of 87,000 cases found two bugs, and a second of 98,428 reported eight differences of plan shape with one cause
+that did not depend on the data. At c4ce0b0, seeds 0 to 191 gave 116,736 cases, 58,324 with a nonzero contribution, and no failure.

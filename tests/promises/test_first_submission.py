@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ import riverbend
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument, RunLimits, extract_signed_part
 from riverbend.protocol.encoding import decode, encode
+from tests.faults.recorder import build_run_document
 
 REQUEST = {
     "title": "Visits",
@@ -110,3 +112,21 @@ def test_the_hub_cannot_choose_the_defaults(cluster, request_id):
             RunLimits(result.request).check_run(replace(run, **changes))
     explicit = replace(signed, payload=encode(replace(run, defaults=())))
     assert extract_signed_part(explicit) != extract_signed_part(signed)
+
+
+async def test_a_wait_before_admission_takes_at_most_a_tenth_of_the_deadline(create_cluster):
+    cluster = await asyncio.to_thread(create_cluster, hospital_count=2)
+    request_id = approve_request(cluster, submit_request(cluster, 0))
+    await asyncio.to_thread(cluster.stop, *cluster.get_node_names("hospital-01"), force=True)
+    document = replace(
+        build_run_document("rika", request_id, "key", ["hospital-01/visits"]),
+        parameters={"age": "40", "code": "1", "since": "2020-01-01"},
+        deadline_milliseconds=3000,
+    )
+    async with riverbend.connect_async(cluster.get_profile_path("rika")) as rika:
+        started_at = time.monotonic()
+        signed = rika.credentials.sign("run", encode(document))
+        await rika.call_hub(hub_calls.SubmitRun(signed, waited_milliseconds=2**40))
+        result = await rika.wait_for_result(document.compute_id())
+    assert result.excluded == {"hospital-01": "deadline"}
+    assert time.monotonic() - started_at > 2.69
