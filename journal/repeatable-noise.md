@@ -21,6 +21,10 @@ direction when someone forgets to raise it. The version is therefore a hash of t
 C library's version (70 ms of CPU at start-up). The price: replicas with different software noise a run differently. Only
 one of their candidates is ever committed, so that matters only after a restore.
 
+The first version missed split scans: the worker that added the parts derived the noise from its own version, although a replica
+with other software might have computed one of them. Parts now carry their versions. A mixed sum gets a random version, so its
+noise is fresh, and a restored hospital cannot repeat it.
+
 ## The sampler
 
 OpenDP cannot be seeded, so the sampler is our own, with OpenDP as the oracle of a test. CPU time on a shared machine,

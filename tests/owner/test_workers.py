@@ -127,9 +127,15 @@ def test_requests_with_equal_code_share_a_batch_and_every_split_gives_equal_valu
             assert expected[0] != expected[1]
             assert await study.compute_values(workers, batch, 1) == expected
             parts = [replace(batch, part_index=index, part_count=3) for index in range(3)]
-            exact_parts = [(await study.run_task(workers, part)).exact_values for part in parts]
-            total = replace(batch, exact_parts=exact_parts)
+            replies = [await study.run_task(workers, part) for part in parts]
+            exact_parts = [reply.exact_values for reply in replies]
+            versions = [reply.engine_version for reply in replies]
+            total = replace(batch, exact_parts=exact_parts, part_versions=versions)
             assert await study.compute_values(workers, total, 1) == expected
+            # A part from other software may have other exact values, so the noise must not repeat.
+            mixed = replace(total, part_versions=[b"other", *versions[1:]])
+            mixed_values = await study.compute_values(workers, mixed)
+            assert mixed_values not in (expected, await study.compute_values(workers, mixed))
 
     asyncio.run(compute())
 

@@ -125,7 +125,7 @@ class PartialDocument(Document, frozen=True, kw_only=True):
     # The SHA-256 of the whole encoded RunDocument.
     run_digest: bytes
     owner: Name
-    # The SHA-256 of the plaintext, which starts with a random salt.
+    # The SHA-256 of the plaintext, which starts with a secret salt.
     commitment: bytes
     envelope: bytes
 

@@ -47,6 +47,7 @@ class Batch:
     part_count: int = 0
     started_part_count: int = 0
     finished_parts: list[bytes] = field(default_factory=list)
+    part_versions: list[bytes] = field(default_factory=list)
     # The finished_parts of an earlier batch, which this one adds. It then has no slot.
     exact_parts: list[bytes] = field(default_factory=list)
 

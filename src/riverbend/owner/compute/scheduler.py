@@ -199,8 +199,16 @@ class Scheduler:
             self._release_works(batch.works, [*outcome.candidates])
         else:
             batch.finished_parts.append(outcome.exact_values)
+            batch.part_versions.append(outcome.engine_version)
             if len(batch.finished_parts) == batch.part_count:
-                self._queue.append(Batch(batch.works, None, exact_parts=batch.finished_parts))
+                self._queue.append(
+                    Batch(
+                        batch.works,
+                        None,
+                        exact_parts=batch.finished_parts,
+                        part_versions=batch.part_versions,
+                    )
+                )
 
     def _record_delay(self, job: Job) -> None:
         """Account for the time that a job took beyond the duration that it was charged."""
@@ -409,5 +417,6 @@ def _build_task(batch: Batch) -> tasks.Task:
         part_index=batch.started_part_count,
         part_count=batch.part_count,
         exact_parts=batch.exact_parts,
+        part_versions=batch.part_versions,
         max_cpu_seconds=_CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * seconds,
     )

@@ -74,6 +74,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     wall_seconds: _Seconds
     # How long the worker has waited for a core since its previous task.
     core_wait_seconds: _Seconds = 0.0
+    # The software that computed exact_values.
+    engine_version: bytes = b""
 
 
 class ComputePartials(Call[Computed], frozen=True):
@@ -93,6 +95,8 @@ class ComputePartials(Call[Computed], frozen=True):
     # The scan is interrupted when it has taken this much CPU time, or this much elapsed time.
     max_cpu_seconds: _Seconds = 1.0
     timeout_seconds: _Seconds = 1.0
+    # The engine versions that computed exact_parts.
+    part_versions: list[bytes] = []
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

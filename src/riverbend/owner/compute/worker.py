@@ -6,6 +6,7 @@ result is only a candidate, which the hospital's log may drop.
 
 import gc
 import logging
+import os
 import signal
 import socket
 import sys
@@ -170,10 +171,13 @@ class _Worker:
             return tasks.Computed([], b"", *times)
         if task.part_count > 1:
             exact_part = np.concatenate(exact_values).tobytes()
-            return tasks.Computed([], exact_part, *times)
-        secrets = task.noise_secret, plans.snapshot.row_digest
+            return tasks.Computed([], exact_part, *times, ENGINE_VERSION)
+        # Parts from other software may add up to other exact values, which need other noise.
+        is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
+        engine_version = ENGINE_VERSION if is_repeatable else os.urandom(len(ENGINE_VERSION))
+        inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
         candidates = [
-            self._create_candidate(release, run, values, *secrets)
+            self._create_candidate(release, run, values, *inputs)
             for run, values in zip(runs, exact_values, strict=True)
         ]
         return tasks.Computed(candidates, b"", *times)
@@ -195,15 +199,16 @@ class _Worker:
         exact_values: NDArray[np.int64],
         noise_secret: bytes,
         row_digest: bytes,
+        engine_version: bytes,
     ) -> Candidate:
-        key, salt = derive_randomness(noise_secret, row_digest, ENGINE_VERSION, run.payload)
+        key, salt = derive_randomness(noise_secret, row_digest, engine_version, run.payload)
         noised_values = add_noise(release, exact_values, run.document.epsilon, key)
         document, plaintext = seal_values(
             noised_values, salt, run.payload, run.document.partial_key, self._config.group
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
         return Candidate(
-            run.signer_serial_number, plaintext, document.commitment, partial, ENGINE_VERSION
+            run.signer_serial_number, plaintext, document.commitment, partial, engine_version
         )
 
 
