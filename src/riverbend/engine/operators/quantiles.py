@@ -4,8 +4,9 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.ordering import sort_rows
 from riverbend.engine.operators.rows import Rows
-from riverbend.engine.scalars.doubles import Formula, create_number, to_formula
+from riverbend.engine.scalars.doubles import create_number, to_formula
 from riverbend.engine.scalars.encodings import ANY_INTEGER, get_integer_encoding
+from riverbend.engine.scalars.formulas import Formula
 from riverbend.engine.scalars.operands import Operand, create_column
 
 _RUN_LENGTH = create_column(get_integer_encoding(0, 2**31, False))

@@ -5,22 +5,19 @@ Inside a program NULL is NaN, which every operation propagates and also yields f
 
 import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial, reduce
 
 import numpy as np
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.lazy import cached_property
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.encodings import ANY_DOUBLE, ANY_INTEGER, MAX_CODE_COUNT, Encoding
-from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, create_predicate
-from riverbend.engine.scalars.tables import Term, create_boolean, get_tokens, to_condition, to_table
+from riverbend.engine.scalars.formulas import Formula
+from riverbend.engine.scalars.operands import Operand, Predicate, create_predicate
+from riverbend.engine.scalars.tables import Term, create_boolean, to_condition, to_table
 from riverbend.engine.vectors import (
     DOUBLE_FUNCTIONS,
-    Instruction,
-    create_program,
     from_numpy,
 )
 from riverbend.model.expressions import Operation
@@ -35,61 +32,6 @@ _COMPARISONS = {
     "greater": (("less_equal", 1), ("less", -1)),
     "greater_equal": (("less", 1), ("less_equal", -1)),
 }
-
-
-class Formula:
-    """An instruction of compute_doubles. It reads either other formulas, or `source` and numbers.
-
-    A source is an operand, whose codes are read, or a table of doubles.
-    """
-
-    def __init__(
-        self,
-        opcode: str,
-        *arguments: "Formula",
-        source: Term | None = None,
-        numbers: tuple[int, ...] = (),
-    ) -> None:
-        self.opcode = opcode
-        self.arguments = arguments
-        self.source = source
-        self.numbers = numbers
-        own_tokens = get_tokens(source) if source else NO_TOKENS
-        self.tokens: frozenset[object] = own_tokens.union(*[item.tokens for item in arguments])
-
-    @cached_property
-    def _program(self) -> tuple[Vector, list[Term]]:
-        """The instructions, of which equal ones are merged, and the sources that they read."""
-        instructions: dict[Instruction, int] = {}
-        sources: dict[Term, int] = {}
-        indexes: dict[Formula, int] = {}
-        pending = [self]
-        while pending:
-            formula = pending[-1]
-            if missing := [item for item in formula.arguments if item not in indexes]:
-                pending += missing
-                continue
-            fields = [indexes[item] for item in formula.arguments]
-            if formula.source:
-                fields.append(sources.setdefault(formula.source, len(sources)))
-            instruction = formula.opcode, (*fields, *formula.numbers)
-            indexes[pending.pop()] = instructions.setdefault(instruction, len(instructions))
-        return create_program(instructions), list(sources)
-
-    def compute_vector(
-        self, length: int, get_vector: Callable[[Operand], Vector], bit_width: int = 64
-    ) -> Vector:
-        """Return the bits of the results or, for a bit_width of 1, where they are not zero."""
-        program, sources = self._program
-        inputs = [_read_source(source, get_vector) for source in sources]
-        return kernels.compute_doubles(length, bit_width, program, *inputs)
-
-
-def _read_source(source: Term, get_vector: Callable[[Operand], Vector]) -> Vector:
-    if isinstance(source, Operand):
-        return get_vector(source)
-    assert source.source is not None
-    return kernels.gather_values(_tabulate_doubles(source.array)[0], get_vector(source.source))
 
 
 def _tabulate_doubles(array: Array) -> tuple[Vector, tuple[int, int] | None]:
@@ -126,7 +68,7 @@ def to_formula(term: Term, scale: int = 0) -> Formula:
         return create_number(math.nan if table.array.nulls[0] else table.array.values[0])
     if not table.is_private and (slope := _tabulate_doubles(table.array)[1]):
         return Formula("load_integer", source=table.source, numbers=slope)
-    return Formula("load", source=table)
+    return Formula("load", source=table.source, table=_tabulate_doubles(table.array)[0])
 
 
 def bind_doubles(operation: Operation, arguments: Sequence[Term]) -> Operand | None:

@@ -3,19 +3,17 @@
 import itertools
 import weakref
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import Array, Values
 from riverbend.engine.scalars.encodings import BIT, Encoding
+from riverbend.engine.scalars.formulas import Formula
 from riverbend.engine.scalars.text_facts import NO_FACTS
 from riverbend.engine.vectors import AND, OR, invert_bits
 from riverbend.model.expressions import Column, Expression
 from riverbend.storage.format import get_bit_width
-
-if TYPE_CHECKING:
-    from riverbend.engine.scalars.doubles import Formula
 
 # Each column has a token, and an operand knows the tokens of the columns that it reads.
 Tokens = frozenset[object]
@@ -96,7 +94,7 @@ class Operand:
     # Within a patient, rows that are equal in this operand are equal in these columns.
     determined_tokens = NO_TOKENS
     # For a double, or a comparison of two: its value as a part of a larger program.
-    formula: "Formula | None" = None
+    formula: Formula | None = None
     # For a text that is computed row by row: its value as a part of a larger DuckDB expression.
     definition: "Definition | None" = None
     # For a count or a rank: cheaper tests of whether it is above its least value, and equal to it.

@@ -4,7 +4,7 @@ import itertools
 import re
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
-from typing import TYPE_CHECKING, Literal
+from typing import Literal, Protocol
 
 from sqlglot import exp
 
@@ -40,9 +40,6 @@ from riverbend.query.builders import (
 )
 from riverbend.query.plan import Aggregation
 from riverbend.query.refusals import RefusalError
-
-if TYPE_CHECKING:
-    from riverbend.query.binder.subqueries import Subquery
 
 # Rows derive from no table, from aggregated cells, or each from one patient's rows.
 Level = Literal["constant", "cells", "patient"]
@@ -89,13 +86,22 @@ class Environment:
     reads_outer_rows: bool = False
 
 
+class LateralTable(Protocol):
+    """What FROM requires of a subquery that reads the tables before it."""
+
+    fields: tuple[Field, ...]
+
+    def join_rows(self, kind: str, condition: Expression | None) -> Expression:
+        """Join it with those tables, and return whether an output row has one of its rows."""
+
+
 @dataclass(frozen=True)
 class Binders:
     """The entry points of the mutually recursive binders."""
 
     bind_expression: Callable[["Block", exp.Expr], Expression]
     bind_query: Callable[[exp.Expr, Environment], BoundQuery]
-    bind_subquery: Callable[["Block", exp.Expr], "Subquery"]
+    bind_subquery: Callable[["Block", exp.Expr], LateralTable]
 
 
 class Compilation:
