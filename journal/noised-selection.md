@@ -12,3 +12,10 @@ Replicates add noise to noised totals, so they repeat the bias of a threshold in
 A cell is uncertain within a tail bound for all cells at once, so the intervals are conservative. The estimate keeps its bias.
 Ranks, keys and joins would need a plan execution per replicate, so they are refused. The release has a flag for the new
 intervals, so that the results of version 1 requests stay as they were exported.
+
+## Windows
+
+`count(*) OVER ()` after `HAVING` had no interval, and that of `sum(n) OVER ()` failed the coverage test on all three distributions.
+A window now receives the same mask per replicate as a group, and aggregates all rows under it. That equals removing the rows
+unless the function counts positions (ranks, `lag`, first and last values, frames of n rows). Those are computed on the estimate's
+rows, are true of the rows shown, and are refused inside a later aggregate.

@@ -33,6 +33,9 @@ def compile_release(query, cell_counts):
         "SELECT sum(n) AS x FROM cells WHERE n > 50",
         "SELECT min(age) AS x FROM cells WHERE n > 50",
         "SELECT count_if(n > 50) OVER () AS x FROM cells",
+        "SELECT count(*) OVER () AS x FROM cells WHERE n > 50",
+        "SELECT lag(n) OVER (ORDER BY age), sum(n) OVER () AS x FROM cells WHERE n > 50 LIMIT 3",
+        "SELECT max(y) AS x FROM (SELECT sum(n) OVER (ORDER BY age) y FROM cells WHERE n > 50)",
     ],
 )
 def test_interval_covers_the_selection(query, distribution):
@@ -54,12 +57,23 @@ def test_cells_far_from_the_threshold_give_an_exact_count():
     assert table.intervals == [{"x": (4, 4)}, {"x": (11, 11)}]
 
 
+def test_positional_windows_count_only_the_selected_cells():
+    query = """SELECT age, row_number() OVER w AS position, lag(age) OVER w AS previous,
+        count(*) OVER (w ROWS 1 PRECEDING) AS recent, count(*) OVER w AS running
+        FROM cells WHERE n > 500 AND age % 7 = 0 WINDOW w AS (ORDER BY age)"""
+    release, values = compile_release(query, CELL_COUNTS["at the threshold"])
+    rows = combine_partials(release, [values], EPSILON, {}).rows
+    assert [tuple(row.values()) for row in rows] == [(98, 1, None, 1, 1), (105, 2, 98, 2, 2)]
+
+
 @pytest.mark.parametrize(
     "query",
     [
         "SELECT n > 50, count(*) FROM cells GROUP BY 1",
         "SELECT sum(n) FROM (SELECT n FROM cells ORDER BY n DESC LIMIT 5)",
         "SELECT count(*) FROM cells a JOIN cells b ON a.n > b.n",
+        "SELECT sum(n) OVER () FROM (SELECT n FROM cells ORDER BY n DESC LIMIT 5)",
+        "SELECT sum(y) FROM (SELECT lag(n) OVER (ORDER BY age) AS y FROM cells WHERE n > 50)",
         "SELECT count_if(n IN (1, 2)) FROM cells",
     ],
 )

@@ -98,17 +98,21 @@ class _Executor:
                 return self._join_tables(relation)
             case Group():
                 return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
+            case Window():
+                table, mask = self._mask_rows(relation)
+                return table if mask[:, 0].all() else table.take_rows(np.flatnonzero(mask[:, 0]))
         table = self.execute_relation(relation.input)
         match relation:
             case Filter():
                 return table.take_rows(self._find_matches(relation.condition, table))
             case Project():
                 return self._project_columns(relation, table)
-            case Window():
-                return execute_window(self.evaluator, relation, table)
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, NDArray[np.bool_]]:
         """Return the rows before relation's last filters, and those that each replicate keeps."""
+        if isinstance(relation, Window):
+            table, mask = self._mask_rows(relation.input)
+            return execute_window(self.evaluator, relation, table, mask), mask
         if self._has_noised_selection and isinstance(relation, Filter | Project):
             table, mask = self._mask_rows(relation.input)
             if isinstance(relation, Project):

@@ -155,15 +155,18 @@ class _SortedWindow:
         self._evaluator = evaluator
         partition_keys = _compute_partition_columns(evaluator, window.partition_by, table)
         keys = partition_keys + evaluator.compute_sort_columns(window.order_by, table)
-        self.order = sort_rows(keys, table.row_count)
-        self._table = table.take_rows(self.order)
-        self._keys = [key[self.order] for key in keys]
+        self._order = sort_rows(keys, table.row_count)
+        self._table = table.take_rows(self._order)
+        self._keys = [key[self._order] for key in keys]
         self._partition = _find_runs(self._keys[: len(partition_keys)], table.row_count)
         self._peers = _find_runs(self._keys, table.row_count)
         self._rows = np.arange(table.row_count)
 
-    def compute_function(self, item: WindowFunction) -> Floats:
-        """Return item for each row, in sorted order."""
+    def compute_function(self, item: WindowFunction, mask: NDArray[np.bool_]) -> Floats:
+        """Return item for each input row. An aggregate reads only the rows in mask."""
+        return self._compute_sorted(item, mask[self._order])[np.argsort(self._order)]
+
+    def _compute_sorted(self, item: WindowFunction, mask: NDArray[np.bool_]) -> Floats:
         partition_starts, partition_ends = self._partition
         match item.function:
             case "row_number":
@@ -183,7 +186,6 @@ class _SortedWindow:
                 starts = self._find_frame_boundary(item.frame, item.frame.start, is_end=False)
                 ends = self._find_frame_boundary(item.frame, item.frame.end, is_end=True)
                 ends = np.maximum(starts, ends)
-                mask = np.ones((self._table.row_count, 1), np.bool_)
                 return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
         return np.asarray(ranks + 1.0)[:, None]
 
@@ -210,12 +212,23 @@ class _SortedWindow:
         return boundaries
 
 
-def execute_window(evaluator: Evaluator, window: Window, table: Table) -> Table:
-    """Return table with the window's functions added."""
-    sorted_window = _SortedWindow(evaluator, window, table)
-    inverse_order = np.argsort(sorted_window.order)
-    columns = {
-        item.output.name: sorted_window.compute_function(item)[inverse_order]
-        for item in window.functions
-    }
-    return Table(table.row_count, table.columns | columns)
+def execute_window(
+    evaluator: Evaluator, window: Window, table: Table, mask: NDArray[np.bool_]
+) -> Table:
+    """Return table with the window's functions added. mask is as for execute_group.
+
+    A positional function sees only the estimate's rows, and is NULL for the others.
+    """
+    sorted_window, columns = _SortedWindow(evaluator, window, table), dict(table.columns)
+    is_selected, selected_window = mask[:, 0], sorted_window
+    if not is_selected.all():
+        selected_rows = table.take_rows(np.flatnonzero(is_selected))
+        selected_window = _SortedWindow(evaluator, window, selected_rows)
+    indexes = np.where(is_selected, np.cumsum(is_selected) - 1, -1)
+    for item in window.functions:
+        if item.is_positional:
+            values = selected_window.compute_function(item, mask[is_selected, :1])
+            columns[item.output.name] = take_or_null(values, indexes)
+        else:
+            columns[item.output.name] = sorted_window.compute_function(item, mask)
+    return Table(table.row_count, columns)

@@ -25,7 +25,7 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.model.expressions import Column, Expression
+from riverbend.model.expressions import INTEGER, Column, Constant, Expression
 
 
 class Node(msgspec.Struct, frozen=True, omit_defaults=True, tag_field="node", tag=str.lower):
@@ -117,6 +117,14 @@ class WindowFunction(msgspec.Struct, frozen=True, omit_defaults=True):
     condition: Expression | None = None
     frame: Frame = Frame()
     offset: Expression | None = None
+
+    @property
+    def is_positional(self) -> bool:
+        """Whether it reads or counts positions, so that removing a row differs from masking it."""
+        if self.function in ("row_number", "rank", "dense_rank", "shift", "first", "last"):
+            return True
+        offsets = {self.frame.start, self.frame.end} - {None, Constant(0, INTEGER)}
+        return self.frame.unit == "rows" and bool(offsets)
 
 
 class Definition(msgspec.Struct, frozen=True):

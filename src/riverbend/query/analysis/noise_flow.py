@@ -10,6 +10,7 @@ from riverbend.model.relations import (
     Relation,
     Scan,
     UnionAll,
+    Window,
     get_inputs,
     list_scans,
     walk_relation,
@@ -26,8 +27,8 @@ ALL_CELLS = ""
 class NoiseFlow:
     """Knows from which measures each column of `relation` derives.
 
-    `measure_names` are the scanned columns that hold measures. With `traces_filters`, a group's
-    aggregates also derive from the measures that filter its input.
+    `measure_names` are the scanned columns that hold measures. With `traces_filters`, the
+    aggregates of a group or window also derive from the measures that filter its input.
     """
 
     def __init__(
@@ -49,11 +50,13 @@ class NoiseFlow:
                 case Filter() | Join():
                     for test in split_connective("and", node.condition):
                         self.trace_expressions([test])
-            below = walk_relation(node) if traces_filters and isinstance(node, Group) else ()
+            is_traced = traces_filters and isinstance(node, Group | Window)
+            below = walk_relation(node) if is_traced else ()
             filters = [item.condition for item in below if isinstance(item, Filter)]
             for field_name in ("definitions", "keys", "aggregates", "functions"):
                 for part in getattr(node, field_name, ()):
-                    conditions = filters if field_name == "aggregates" else []
+                    is_positional = field_name == "functions" and part.is_positional
+                    conditions = [] if is_positional or field_name == "keys" else filters
                     self._define_column(part.output, list_expressions(part) + conditions)
                     if field_name in ("aggregates", "functions"):
                         scans = list_scans(get_inputs(node)[-1])

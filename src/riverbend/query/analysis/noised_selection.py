@@ -25,7 +25,7 @@ from riverbend.query.refusals import RefusalError
 from riverbend.query.rewriting import list_expressions
 
 _RANK_FUNCTIONS = ("row_number", "rank", "dense_rank")
-# How noise selects a relation's rows: not at all, by filters that a Group can bound, or otherwise.
+# How noise selects a relation's rows: not at all, by filters that a mask can cover, or otherwise.
 _EXACT, _FILTERED, _UNBOUNDED = range(3)
 
 
@@ -38,6 +38,8 @@ class SelectionAnalysis:
         # The columns that derive from a comparison of noised values, and from their ranks.
         self._compared_names: set[str] = set()
         self._ranked_names: set[str] = set()
+        # The columns that derive from a row's position among the selected rows.
+        self._positional_names: set[str] = set()
 
     def check_relation(self, relation: Relation) -> int:
         """Check `relation` and its inputs, and return how noise selects its rows."""
@@ -48,6 +50,9 @@ class SelectionAnalysis:
             return selection
         if isinstance(relation, Filter):
             return max(selection, self._classify_condition(relation.condition))
+        if isinstance(relation, Window):
+            self._check_window(relation, selection)
+            return selection
         if isinstance(relation, Join):
             is_selective = bool(selections[1] or self._classify_condition(relation.condition))
             if relation.aggregates and is_selective:
@@ -60,17 +65,31 @@ class SelectionAnalysis:
             keys = [key.expression for key in relation.keys]
             if _UNBOUNDED in (selection, *kinds) or any(map(self._classify_condition, keys)):
                 raise _create_refusal()
-            self.has_noised_selection |= selection == _FILTERED
+            self._require_mask(list_expressions(relation), selection)
             if not keys:
                 return _EXACT
         return _UNBOUNDED if selection else _EXACT
 
+    def _check_window(self, window: Window, selection: int) -> None:
+        keys = [*window.partition_by, *list_expressions(window.order_by)]
+        for function in window.functions if selection else ():
+            if function.is_positional:
+                self._positional_names.add(function.output.name)
+            else:
+                self._require_mask([*keys, *list_expressions(function)], selection)
+
+    def _require_mask(self, expressions: list[Expression], selection: int) -> None:
+        """Refuse an aggregate of `expressions` unless each replicate can select its own cells."""
+        is_positional = bool(self._positional_names & get_column_names(*expressions))
+        if selection == _UNBOUNDED or (selection and is_positional):
+            raise _create_refusal()
+        self.has_noised_selection |= selection == _FILTERED
+
     def _classify_condition(self, condition: Expression | None) -> int:
         if condition is None:
             return _EXACT
-        if self._ranked_names & get_column_names(condition) or self._has_noised_membership(
-            [condition]
-        ):
+        names = (self._ranked_names | self._positional_names) & get_column_names(condition)
+        if names or self._has_noised_membership([condition]):
             return _UNBOUNDED
         return _FILTERED if self._flow.trace_expressions([condition]) else _EXACT
 
@@ -106,8 +125,9 @@ class SelectionAnalysis:
             node.operator in COMPARISON_OPERATORS and node not in guards for node in nodes
         ):
             self._compared_names.add(name)
-        if names & self._ranked_names:
-            self._ranked_names.add(name)
+        for derived_names in (self._ranked_names, self._positional_names):
+            if names & derived_names:
+                derived_names.add(name)
 
     def _list_noised_operations(self, expressions: Iterable[Expression]) -> list[Operation]:
         return [

@@ -34,6 +34,10 @@ class OverflowCheck:
         if not isinstance(expression, Operation):
             return
         self._define_columns(relation)
+        if _is_exponential(expression):
+            high = self._inference.infer_domain(expression, relation).high
+            if math.isfinite(high):
+                self._magnitudes[expression] = abs(high)
         casts = [
             item
             for item in expression.arguments
@@ -55,9 +59,13 @@ class OverflowCheck:
 
     def may_sum_overflow(self, argument: Expression, relation: Relation) -> bool:
         """Return whether one patient's sum of `argument` can overflow, ignoring filters."""
-        self._define_columns(relation)
-        is_large = self._estimate_magnitude(argument) * _CHECKED_ROW_COUNT > MAX_INTEGER
+        is_large = self.find_magnitude(argument, relation) * _CHECKED_ROW_COUNT > MAX_INTEGER
         return argument.type.kind in _EXACT_KINDS and is_large
+
+    def find_magnitude(self, expression: Expression, relation: Relation) -> float:
+        """Return the estimated largest magnitude of `expression`, ignoring filters."""
+        self._define_columns(relation)
+        return self._estimate_magnitude(expression)
 
     def _narrow_magnitude(self, expression: Expression, relation: Relation) -> float:
         domain = self._inference.infer_domain(expression, relation)
@@ -97,6 +105,11 @@ class OverflowCheck:
                     magnitude = min(_combine_magnitudes(expression, operands), 1e100)
             self._magnitudes[expression] = magnitude
         return self._magnitudes[expression]
+
+
+def _is_exponential(operation: Operation) -> bool:
+    has_constant_exponent = isinstance(operation.arguments[-1], Constant)
+    return operation.operator in ("exp", "power") and not has_constant_exponent
 
 
 def _get_magnitude(domain: Domain) -> float:

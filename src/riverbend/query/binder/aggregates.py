@@ -1,5 +1,6 @@
 """Lowers the SQL aggregates of one patient's rows, or of cells, to the plan's few aggregates."""
 
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import replace
@@ -25,6 +26,8 @@ from riverbend.query.refusals import RefusalError
 _MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
 # The sum of 2**24 such terms, which is the limit on a patient's rows in a step, fits in 64 bits.
 _MAX_TERM = 5e11
+# A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. These cover values up to 2e55.
+_LIMB_UNITS = (2.0**138, 2.0**92, 2.0**46)
 _UNITS = ValueType("decimal", 0)
 
 
@@ -143,12 +146,22 @@ class AggregateLowering:
         magnitude = max(-domain.low, domain.high)
         if (scale := _choose_scale(magnitude)) >= _MIN_SUM_SCALE:
             return self._add_fixed_point_sum(value, condition, scale)
-        # No one scale suits a wide range, so integer parts and fractions are summed separately.
+        estimate = compilation.checks.overflow.find_magnitude(value, self._block.relation)
+        return self._add_limb_sums(value, condition, min(magnitude, estimate))
+
+    def _add_limb_sums(
+        self, value: Expression, condition: Expression | None, magnitude: float
+    ) -> Expression:
+        """Sum a double whose range suits no one scale, as 64-bit limbs and a fraction."""
+        totals = []
+        for unit in (build.make_constant(item) for item in _LIMB_UNITS if item < magnitude):
+            limb = build.make_operation("round", DOUBLE, build.make_divide(value, unit))
+            totals.append(build.make_multiply(self._add_fixed_point_sum(limb, condition, 0), unit))
+            value = build.make_subtract(value, build.make_multiply(limb, unit))
         fraction = build.make_subtract(value, build.make_cast(value, _UNITS))
-        return build.make_add(
-            self._add_fixed_point_sum(value, condition, 0),
-            self._add_fixed_point_sum(fraction, condition, _choose_scale(0.5)),
-        )
+        totals.append(self._add_fixed_point_sum(value, condition, 0))
+        totals.append(self._add_fixed_point_sum(fraction, condition, _choose_scale(0.5)))
+        return functools.reduce(build.make_add, totals)
 
     def _add_fixed_point_sum(
         self, value: Expression, condition: Expression | None, scale: int
