@@ -16,7 +16,7 @@ from typing import Any
 
 import riverbend
 from benchmarks.duckdb_cache import create_cache_file
-from benchmarks.workload import ApprovedStatistic, find_request_files
+from benchmarks.workload import EXAMPLES_DIRECTORY, ApprovedStatistic, find_request_files
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.local.data import get_data_seed, link_snapshot
@@ -169,20 +169,20 @@ def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
 
 
 def load_examples(
-    patterns: Sequence[str], schema_name: str = "visits"
+    patterns: Sequence[str], schema_name: str = "visits", directory: Path = EXAMPLES_DIRECTORY
 ) -> dict[tuple[str, str], dict[str, Any]]:
     """Return the fields of the matching examples, by category and name."""
     return {
         (path.parent.name, path.stem): tomllib.loads(path.read_text(), parse_float=Decimal)
-        for path in find_request_files(patterns, schema_name)
+        for path in find_request_files(patterns, schema_name, directory)
     }
 
 
 async def approve_examples(
-    cluster: LocalCluster, patterns: Sequence[str]
+    cluster: LocalCluster, patterns: Sequence[str], directory: Path = EXAMPLES_DIRECTORY
 ) -> list[ApprovedStatistic]:
     """Integrate the matching examples. Each researcher belongs to the team of one of them."""
-    return await approve_requests(cluster, load_examples(patterns))
+    return await approve_requests(cluster, load_examples(patterns, directory=directory))
 
 
 async def approve_requests(

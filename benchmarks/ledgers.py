@@ -52,6 +52,14 @@ async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> di
     return dict(await asyncio.gather(*map(renew_budget, cluster.datasets)))
 
 
+async def describe_escrow_loss(cluster: LocalCluster, hospital: str) -> str:
+    """Return how much of its escrow allowance hospital has lost since renew_budgets."""
+    async with connect_data_owner(cluster, hospital) as owner:
+        budget = await owner.get_budget(cluster.datasets[cluster.hospitals.index(hospital)])
+    loss = _ESCROW_ALLOWANCE - (budget.escrow_allowance - budget.escrow_used)
+    return f"{hospital} lost {loss:f} of an escrow allowance of {_ESCROW_ALLOWANCE}"
+
+
 async def reconcile_ledgers(
     cluster: LocalCluster,
     marks: dict[str, LedgerMark],

@@ -25,6 +25,7 @@ from riverbend.system.errors import UnavailableError
 
 _START_DELAY_SECONDS = 0.1
 _MAX_PRINTED_PROBLEMS = 8
+_SLOWEST_SHARE = 0.05
 
 
 class BurstRecord(msgspec.Struct, kw_only=True):
@@ -146,10 +147,37 @@ def print_burst(label: str, cluster: LocalCluster, record: BurstRecord) -> None:
         if values
     ]
     print(f"  p50/p99 s: {', '.join(parts)}")
+    if description := describe_slowest_runs(record):
+        print(f"  {description}")
     for name, group in _group_affected_outcomes(record).items():
         latencies = [outcome.latency_seconds for outcome in group]
         print(f"  {len(group)} runs {name}: {describe_durations(latencies)}")
     print(f"  {describe_cpu(record.cpu_seconds)}; started at Unix time {record.started_at:.2f}")
+
+
+def describe_slowest_runs(record: BurstRecord) -> str:
+    """Return when the slowest runs passed each step. The hospitals' clocks must agree with ours."""
+    last_debits: dict[str, tuple[float, str]] = {}
+    for hospital, debits in record.debits.items():
+        for debit in debits:
+            item = debit.recorded_at.timestamp() - record.started_at, hospital
+            last_debits[debit.run_id] = max(item, last_debits.get(debit.run_id, item))
+    outcomes = [
+        item for item in record.outcomes if item.run.is_ordinary and item.run_id in last_debits
+    ]
+    if not outcomes:
+        return ""
+    outcomes.sort(key=lambda item: -item.latency_seconds)
+    del outcomes[math.ceil(len(outcomes) * _SLOWEST_SHARE) :]
+    offsets = {
+        "admitted": [item.admission_seconds for item in outcomes],
+        "last debit": [last_debits[item.run_id][0] - item.run.offset_seconds for item in outcomes],
+        "answered": [item.latency_seconds for item in outcomes],
+    }
+    steps = ", ".join(f"{name} {statistics.mean(values):.3f}" for name, values in offsets.items())
+    counts = collections.Counter(last_debits[item.run_id][1] for item in outcomes)
+    hospitals = ", ".join(f"{count} {name}" for name, count in counts.most_common(3))
+    return f"slowest {_SLOWEST_SHARE:.0%}, mean s: {steps}; last: {hospitals}"
 
 
 def _group_affected_outcomes(record: BurstRecord) -> dict[str, list[Outcome]]:

@@ -5,13 +5,13 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Any
 
 from msgspec.structs import replace
 
-from benchmarks.deployment import connect_data_owner, connect_user, load_examples
+from benchmarks.deployment import connect_data_owner, connect_user
 from benchmarks.workload import COSTLY, LARGE_RESULT, ApprovedStatistic, PlannedRun
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.model.request_file import MAX_RUNS
@@ -50,6 +50,7 @@ class MixedTraffic:
         self,
         cluster: LocalCluster,
         statistics: Sequence[ApprovedStatistic],
+        examples: Mapping[tuple[str, str], dict[str, Any]],
         request_count: int,
         run_count: int,
     ) -> None:
@@ -57,7 +58,6 @@ class MixedTraffic:
         self._scale = run_count / _BURST_RUN_COUNT
         self._generator = random.Random(0)
         self._revisions = itertools.count(1)
-        examples = load_examples([statistic.name for statistic in statistics])
         self._examples = list(examples.values())
         started_at = time.monotonic()
         self._statistics = {statistic.name: statistic for statistic in statistics}

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from decimal import Decimal
 from pathlib import Path
 
-from benchmarks.workload import Traffic
+from benchmarks.workload import EXAMPLES_DIRECTORY, Traffic
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import split_row_counts
 
@@ -19,7 +19,7 @@ _BURST_PRESET = {
     "researchers": 2_000,
     "runs": 500,
     "window": 1.0,
-    "epsilon": [Decimal("0.005"), Decimal("0.02")],
+    "epsilon": [Decimal("0.005"), Decimal("0.05")],
     "all_hospitals_share": 0.05,
 }
 _GROWTH_PRESET = {
@@ -92,9 +92,20 @@ def add_statistics_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_request_directory_option(parser: argparse.ArgumentParser) -> None:
+    """Add --request-directory."""
+    parser.add_argument(
+        "--request-directory",
+        type=Path,
+        default=EXAMPLES_DIRECTORY,
+        help="in place of examples/, with the same subdirectories, such as benchmarks/holdout",
+    )
+
+
 def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     """Add the options that build_traffic reads, and those of the load generator."""
     add_statistics_option(parser)
+    add_request_directory_option(parser)
     parser.add_argument("--bursts", type=parse_count, default=4)
     parser.add_argument("--runs", type=parse_count, help="runs per burst")
     parser.add_argument("--integrated-requests", type=parse_count, help="for --preset mixed")

@@ -10,6 +10,7 @@ import msgspec
 from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import approve_requests, find_snapshots, get_row_counts, load_examples
 from benchmarks.faults import FaultPlan
+from benchmarks.ledgers import describe_escrow_loss
 from benchmarks.load import LoadGenerator
 from benchmarks.machine import (
     describe_hardware,
@@ -60,13 +61,17 @@ def run_bursts(
     active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
     with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
-        requests = load_examples(arguments.statistics, cluster.settings.schema.name)
+        requests = load_examples(
+            arguments.statistics, cluster.settings.schema.name, arguments.request_directory
+        )
         if arguments.preset == "large-results":
             requests = {("single_pass", LARGE_RESULT): LARGE_RESULT_REQUEST}
         statistics = asyncio.run(approve_requests(cluster, requests))
         mixed = None
         if arguments.preset == "mixed":
-            mixed = MixedTraffic(cluster, statistics, arguments.integrated_requests, arguments.runs)
+            mixed = MixedTraffic(
+                cluster, statistics, requests, arguments.integrated_requests, arguments.runs
+            )
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
         _wait_until_planned(cluster)
         start_times = arguments.start_at or [None] * arguments.bursts
@@ -89,6 +94,8 @@ def run_bursts(
             )
             print_burst(f"burst {index + 1}", cluster, record)
             print(f"  traffic seed {traffic.seed}: {describe_mix(runs)}")
+            if record.unhealthy_hospital:
+                print(f"  {asyncio.run(describe_escrow_loss(cluster, record.unhealthy_hospital))}")
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
             (output_directory / f"{index + 1}.json").write_bytes(msgspec.json.encode(outcomes))
             records.append(record)

@@ -51,9 +51,9 @@ from riverbend.deploy.configuration import parse_member
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.documents import get_owner
-from riverbend.system.configuration import HUB_GROUP, Member
+from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig
 
-_FIRST_PORT = 7400
+_ROWS_PER_WORKER = 6_000_000
 # Each machine finds out this long before a fault whether it is the target.
 _FAULT_PREPARATION_SECONDS = 1.0
 
@@ -67,19 +67,21 @@ def prepare_data(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def assign_hosts(settings: ClusterSettings, hosts: Sequence[str]) -> dict[str, Member]:
+def assign_hosts(
+    settings: ClusterSettings, hosts: Sequence[str], first_port: int
+) -> dict[str, Member]:
     """Give the first hosts to the hub, and the others in turn to hospitals, the largest first."""
     row_counts = dict(zip(settings.get_hospital_names(), settings.row_counts, strict=True))
     groups = settings.get_node_groups()
     hub_names = [name for name in groups if groups[name] == HUB_GROUP]
     if len(hosts) <= len(hub_names):
         sys.exit(f"--hosts needs over {len(hub_names)} hosts, since each hub node takes one")
-    addresses = {name: f"{hosts[index]}:{_FIRST_PORT}" for index, name in enumerate(hub_names)}
+    addresses = {name: f"{hosts[index]}:{first_port}" for index, name in enumerate(hub_names)}
     hosts = hosts[len(hub_names) :]
     names = sorted(groups.keys() - hub_names, key=lambda name: (-row_counts[groups[name]], name))
     for index, name in enumerate(names):
         round_number, host_index = divmod(index, len(hosts))
-        addresses[name] = f"{hosts[host_index]}:{_FIRST_PORT + 2 * round_number}"
+        addresses[name] = f"{hosts[host_index]}:{first_port + 2 * round_number}"
     return {name: parse_member(f"{name}={address}") for name, address in addresses.items()}
 
 
@@ -87,9 +89,18 @@ def provision_cluster(arguments: argparse.Namespace) -> int:
     """Write keys, configurations and profiles, and print each node's row count and address."""
     settings, members = options.build_settings(arguments), None
     if arguments.hosts:
-        members = assign_hosts(settings, arguments.hosts)
-    cluster = LocalCluster.provision(arguments.directory, settings, members=members)
-    row_counts = {get_owner(name): count for name, count in get_row_counts(cluster).items()}
+        members = assign_hosts(settings, arguments.hosts, arguments.first_port)
+    row_counts = dict(zip(settings.get_hospital_names(), settings.row_counts, strict=True))
+
+    def set_worker_count(config: NodeConfig) -> NodeConfig:
+        if not arguments.max_workers or config.group == HUB_GROUP:
+            return config
+        count = min(arguments.max_workers, math.ceil(row_counts[config.group] / _ROWS_PER_WORKER))
+        return msgspec.structs.replace(config, worker_count=count)
+
+    cluster = LocalCluster.provision(
+        arguments.directory, settings, members=members, edit_config=set_worker_count
+    )
     for name, group in settings.get_node_groups().items():
         print(
             name, row_counts.get(group, 0), cluster.load_node_config(name).get_own_member().address
@@ -118,7 +129,8 @@ def set_up_requests(arguments: argparse.Namespace) -> int:
     """Wait until every node is healthy, and then submit and approve the requests."""
     cluster = LocalCluster(arguments.directory)
     cluster.wait_until_ready(are_local=False)
-    for statistic in asyncio.run(approve_examples(cluster, arguments.statistics)):
+    approval = approve_examples(cluster, arguments.statistics, arguments.request_directory)
+    for statistic in asyncio.run(approval):
         print(statistic.name, statistic.request_id)
     return 0
 
@@ -238,8 +250,16 @@ def _build_parser() -> argparse.ArgumentParser:
         metavar="HOST",
         help="the hub's machines, then the hospitals', largest first; too few are shared",
     )
+    commands["provision"].add_argument("--first-port", type=int, default=7400, help="of each host")
+    commands["provision"].add_argument(
+        "--max-workers",
+        type=options.parse_count,
+        help=f"for shared hosts: a node gets one worker per {_ROWS_PER_WORKER:,} rows, up to this "
+        "count; default: one per core",
+    )
     options.add_data_option(commands["generate"])
     options.add_statistics_option(commands["setup"])
+    options.add_request_directory_option(commands["setup"])
     options.add_preset_option(commands["load"])
     options.add_traffic_options(commands["load"])
     commands["load"].add_argument(

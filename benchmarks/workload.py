@@ -90,17 +90,19 @@ def select_datasets(row_counts: dict[str, int], count: int | None) -> dict[str, 
     return {name: rows for name, rows in row_counts.items() if name in selected}
 
 
-def find_request_files(patterns: Sequence[str], schema_name: str = "visits") -> list[Path]:
-    """Return schema_name's examples whose name or category matches a shell-style pattern."""
+def find_request_files(
+    patterns: Sequence[str], schema_name: str = "visits", directory: Path = EXAMPLES_DIRECTORY
+) -> list[Path]:
+    """Return schema_name's files whose name or category matches a shell-style pattern."""
     paths = [
         path
         for category in SCHEMA_CATEGORIES[schema_name]
-        for path in sorted((EXAMPLES_DIRECTORY / category).glob("*.toml"))
+        for path in sorted((directory / category).glob("*.toml"))
         if any(fnmatch.filter([path.stem, category], pattern) for pattern in patterns)
     ]
     if not paths:
         raise InvalidRequestError(
-            f"no statistic in {EXAMPLES_DIRECTORY} for {schema_name} matches {list(patterns)}"
+            f"no statistic in {directory} for {schema_name} matches {list(patterns)}"
         )
     return paths
 

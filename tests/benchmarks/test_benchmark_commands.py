@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import runpy
 import shutil
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -89,9 +91,31 @@ def test_scheduled_fault_restarts_the_largest_hospital(directory):
 
 def test_hosts_go_to_the_hub_and_then_to_the_largest_hospitals():
     settings = ClusterSettings(hospital_count=2, row_counts=[10, 20])
-    members = steps.assign_hosts(settings, "abcdefg")
+    members = steps.assign_hosts(settings, "abcdefg", 7400)
     addresses = [members[name].address for name in settings.get_node_groups()]
     assert " ".join(addresses) == "a:7400 b:7400 c:7400 g:7400 d:7402 e:7402 d:7400 e:7400 f:7400"
+
+
+def test_shared_hosts_get_workers_by_row_count(tmp_path):
+    options = "--rows 1e8 --hospitals 2 --researchers 1 --max-workers 8 --hosts a b c d e"
+    assert steps.main(f"provision {tmp_path} {options}".split()) == 0
+    cluster = LocalCluster(tmp_path)
+    counts = [cluster.load_node_config(name).worker_count for name in cluster.get_node_names()]
+    assert sorted(counts) == [0, 0, 0, 7, 7, 7, 8, 8, 8]
+
+
+def test_comparison_script_replaces_examples_and_adds_frequent_patients(tmp_path):
+    root = Path(__file__).parents[2]
+    for name in ("src", "examples"):
+        shutil.copytree(root / name, tmp_path / name)
+    holdout = root / "benchmarks/holdout"
+    subprocess.run([root / "benchmarks/prepare_comparison.sh", tmp_path, holdout], check=True)
+    assert {path.name for path in (tmp_path / "examples/temporal").iterdir()} == {
+        path.name for path in (holdout / "temporal").iterdir()
+    }
+    patients = runpy.run_path(tmp_path / "src/riverbend/synthetic/columns.py")["Patients"]
+    blocks = [patients(np.random.default_rng(seed), 2**17, 5, 1.15) for seed in range(800)]
+    assert 70 <= sum(block.row_counts.max() >= 2_000 for block in blocks) <= 130
 
 
 def test_wrong_value_is_found(directory):
@@ -113,6 +137,11 @@ def test_wrong_value_is_found(directory):
         ("--sample-size 1", "checked 20 of 20 partials"),
         # readmission_rate scans visits more than once, which counts once.
         ("--check none", ": 60,000 rows read; CPU ns per row: workers "),
+        ("--check none", "slowest 5%, mean s: admitted "),
+        (
+            "--check none --request-directory benchmarks/holdout --statistics weekday_profile",
+            "10 weekday_profile",
+        ),
         ("--check sample --sample-size 0", "checked 0 of 20 partials"),
         ("--check none --fault kill-hub-leader", "10 complete"),
         ("--check none --fault kill-owner-leader", "10 complete"),

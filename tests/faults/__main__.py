@@ -43,12 +43,12 @@ def _print_report(paths, deadline_slack, is_finished=True):
     sys.exit(1 if report.violations or not is_finished else 0)
 
 
-def _build_burst_options(row_count, hospital_count, run_count, interval_seconds):
+def _build_burst_options(row_count, hospital_count, run_count, interval_seconds, data_seed=0):
     from riverbend.engine.synthetic import split_row_counts
     from tests.faults.bursts import BurstOptions
 
     return BurstOptions(
-        row_counts=split_row_counts(int(row_count), hospital_count, 0),
+        row_counts=split_row_counts(int(row_count), hospital_count, data_seed),
         run_count=run_count,
         interval_seconds=interval_seconds,
         process_count=max(2, len(os.sched_getaffinity(0)) // 2),
@@ -77,7 +77,7 @@ async def _generate_bursts(workload, seconds):
 
 
 async def _record_load(profiles, writer, seconds, runs_per_second, burst_shape, *arguments):
-    """burst_shape is None or (run count, interval), and arguments are those of a Workload."""
+    """burst_shape is None or (run count, interval, data seed). arguments are a Workload's."""
     from tests.faults.bursts import BurstWorkload
     from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS
     from tests.faults.recorder import Recorder, load_profiles
@@ -115,9 +115,10 @@ def record_load(
     burst_interval: IntervalOption = 10,
     deadline_slack: SlackOption = None,
     seed: int = 0,
+    data_seed: Annotated[int, typer.Option(help="The benchmark's, for the hospitals' sizes.")] = 0,
 ):
     """Load a running deployment while its faults come from elsewhere, then check the history."""
-    shape = (burst_runs, burst_interval) if bursts else None
+    shape = (burst_runs, burst_interval, data_seed) if bursts else None
     rate = runs_per_second or _DEFAULT_RUNS_PER_SECOND[bursts]
     with contextlib.closing(history.HistoryWriter(history_path)) as writer:
         is_finished = uvloop.run(
