@@ -1,7 +1,7 @@
 """Burst and Growth step by step, for a deployment on several machines.
 
 1. provision, on any machine. Then copy DIRECTORY to every machine.
-2. generate, and then `riverbend cluster start DIRECTORY NODE`, on each node's machine.
+2. generate, and then start, on each node's machine.
 3. publish, on one machine of each hospital.
 4. load, on the researchers' machine. It first integrates the requests, as setup does.
    For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
@@ -117,6 +117,16 @@ def generate_data(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def start_nodes(arguments: argparse.Namespace) -> int:
+    """Start the nodes, and wait until each answers."""
+    cluster = LocalCluster(arguments.directory)
+    for name in arguments.nodes:
+        cluster.start(name)
+    for name in arguments.nodes:
+        cluster.wait_until_reachable(name)
+    return 0
+
+
 def publish_data(arguments: argparse.Namespace) -> int:
     """Publish the datasets of the nodes' hospitals, and wait until the hub lists all datasets."""
     cluster = LocalCluster(arguments.directory)
@@ -224,6 +234,7 @@ def _build_parser() -> argparse.ArgumentParser:
         "prepare-data": prepare_data,
         "provision": provision_cluster,
         "generate": generate_data,
+        "start": start_nodes,
         "publish": publish_data,
         "setup": set_up_requests,
         "load": submit_load,
@@ -237,7 +248,7 @@ def _build_parser() -> argparse.ArgumentParser:
         commands[name].set_defaults(function=function)
     for name in ("prepare-data", "provision"):
         options.add_size_options(commands[name])
-    for name in ("generate", "publish", "check"):
+    for name in ("generate", "start", "publish", "check"):
         commands[name].add_argument("nodes", nargs="+", metavar="NODE", help="on this machine")
     commands["prepare-data"].add_argument(
         "--duckdb",

@@ -47,8 +47,7 @@ def directory(tmp_path_factory):
     names = cluster.get_node_names()
     run_benchmark(f"steps generate {directory} {' '.join(names)}")
     try:
-        for name in names:
-            cluster.start(name)
+        run_benchmark(f"steps start {directory} {' '.join(names)}")
         cluster.wait_until_ready()
         run_benchmark(f"steps publish {directory} hospital-01-1 hospital-02-1")
         run_benchmark(f"steps setup {directory} --statistics count_code_list")
