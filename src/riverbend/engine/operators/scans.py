@@ -35,6 +35,8 @@ from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
+# The same for concept ids, whose scan reads 32 bits per row for each listed value.
+MAX_MERGED_INTEGER_SHARE = 0.3
 # The assumed selectivity of a predicate that no projection answers.
 _UNKNOWN_SELECTIVITY = 0.9
 
@@ -185,12 +187,17 @@ def _find_integer_access(
     # Which values occur depends on single patients, so only the predicate decides this.
     operand, low, high = predicate.value_range or (None, 0, 0)
     is_single = operand is column and low == high
-    if index.declaration.values and not (is_single and low in index.declaration.values):
+    values = [low] if is_single else predicate.options if predicate.source is column else ()
+    if index.declaration.values and not (values and set(values) <= set(index.declaration.values)):
         return None
-    matches = find_bits(_IndexedValues(index, column).get_vector(predicate))
-    partitions, empty = to_numpy(matches).tolist(), len(index.partitions)
+    if values:
+        partitions = index.find_partitions(value - column.encoding.base for value in values)
+    else:
+        matches = find_bits(_IndexedValues(index, column).get_vector(predicate))
+        partitions = to_numpy(matches).tolist()
+    empty = len(index.partitions)
     share = sum(map(index.shares.__getitem__, partitions))
-    if empty in partitions or (not is_single and share > MAX_MERGED_SHARE):
+    if empty in partitions or (not is_single and share > MAX_MERGED_INTEGER_SHARE):
         return None
     return Access(share, index.prefix, partitions or [empty], predicate, True, is_single)
 

@@ -2,7 +2,7 @@
 
 import bisect
 import weakref
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import numpy as np
 
@@ -171,6 +171,16 @@ class ProjectionIndex:
     def first_codes(self) -> Values:
         """The least code of each partition, which for an integer column is its only one."""
         return np.array([low for low, _ in self.partitions], np.uint64)
+
+    def find_partitions(self, codes: Iterable[int]) -> list[int]:
+        """For an integer column, return the partitions of those of codes that have one."""
+        return [
+            self._partitions_by_code[code] for code in codes if code in self._partitions_by_code
+        ]
+
+    @cached_property
+    def _partitions_by_code(self) -> dict[int, int]:
+        return {low: index for index, (low, _) in enumerate(self.partitions)}
 
 
 def _round_counts(row_counts: Values) -> Values:

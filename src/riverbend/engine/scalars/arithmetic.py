@@ -4,14 +4,19 @@ A function returns None if its result might not fit 64 bits.
 """
 
 from collections.abc import Iterable, Sequence
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.scalars.arrays import MIN_INTEGER, Array
-from riverbend.engine.scalars.encodings import ANY_INTEGER, MAX_CODE_COUNT, get_integer_encoding
+from riverbend.engine.scalars.encodings import (
+    ANY_INTEGER,
+    MAX_CODE_COUNT,
+    Encoding,
+    get_integer_encoding,
+)
 from riverbend.engine.scalars.operands import (
     NEVER,
     NO_TOKENS,
@@ -36,7 +41,8 @@ _MAX_COMPARED_OPTION_COUNT = 6
 
 def create_constant(value: int) -> Operand:
     """Return the operand that is `value` on every row."""
-    encoding = get_integer_encoding(value, value, False)
+    # The cache of get_integer_encoding is for columns; parameters' values would evict them.
+    encoding = Encoding(value, 1, False)
     operand = Operand(encoding, NO_TOKENS, lambda rows: kernels.fill_vector(rows.length, 8, 0))
     operand.linear_form = {}, value
     return operand
@@ -206,9 +212,11 @@ def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
 def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool = True) -> Predicate:
     """Return where operand is in the inclusive range or, unless is_inside, outside it."""
     encoding, (factors, constant) = operand.encoding, get_linear_form(operand)
-    if list(factors.values()) == [1] and operand not in factors:
+    if list(factors.values()) in ([1], [-1]) and operand not in factors:
         # The term itself may be stored, and so be tested in place or by an index.
-        return match_values(next(iter(factors)), minimum - constant, maximum - constant, is_inside)
+        ((term, sign),) = factors.items()
+        low, high = (sign * (minimum - constant), sign * (maximum - constant))[::sign]
+        return match_values(term, low, high, is_inside)
     low, high = max(minimum - encoding.base, 0), min(maximum - encoding.base, encoding.count - 1)
     if low > high or high - low + 1 == encoding.count:
         return match_all(get_validity(operand)) if (low <= high) == is_inside else NEVER
@@ -229,24 +237,36 @@ def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool =
 def match_options(operand: Operand, options: Iterable[int]) -> Predicate:
     """Return where operand is one of options."""
     encoding = operand.encoding
-    values = {item for item in options if encoding.base <= item <= encoding.maximum}
+    values = sorted({item for item in options if encoding.base <= item <= encoding.maximum})
+    if len(values) <= 1:
+        return match_values(operand, values[0], values[0]) if values else NEVER
+    # An index often answers the predicate, so the kernel calls are bound on first use.
+    bind_test = cache(partial(_bind_options, operand, values))
+    predicate = Predicate(operand.tokens, lambda rows, mask: bind_test().narrow(rows, mask))
+    predicate.source, predicate.options = operand, values
+    return predicate
+
+
+def _bind_options(operand: Operand, values: Sequence[int]) -> Predicate:
     if len(values) <= _MAX_COMPARED_OPTION_COUNT:
-        return match_any(match_values(operand, value, value) for value in sorted(values))
-    # A table holds one code for each value of the low 16 bits. Colliding codes need further ones.
+        return match_any(match_values(operand, value, value) for value in values)
+    # A table holds one code for each value of the low bits. Colliding codes need further ones.
+    encoding = operand.encoding
     codes = np.array(
         [value - encoding.base for value in values], UNSIGNED_TYPES[encoding.bit_width]
     )
+    slot_width = 8 if len({value % 256 for value in values}) == len(values) else 16
     tests = []
 
     def match_entries(table: Vector, rows: RowSource) -> Vector:
         vector = convert_vector(rows.get_vector(operand), table.bit_width)
-        return match_equal(vector, kernels.gather_values(table, convert_vector(vector, 16)))
+        return match_equal(vector, kernels.gather_values(table, convert_vector(vector, slot_width)))
 
     while len(codes):
-        table = np.full(2**16, codes[0])
-        table[codes.astype(np.uint16)] = codes
+        table, slots = np.full(2**slot_width, codes[0]), codes.astype(UNSIGNED_TYPES[slot_width])
+        table[slots] = codes
         tests.append(create_predicate(operand.tokens, partial(match_entries, from_numpy(table))))
-        codes = codes[table[codes.astype(np.uint16)] != codes]
+        codes = codes[table[slots] != codes]
     return match_any(tests)
 
 

@@ -38,6 +38,7 @@ from riverbend.engine.scalars.tables import (
     combine_codes,
     create_boolean,
     find_first_match,
+    get_integer_constant,
     to_condition,
     to_operand,
     to_table,
@@ -363,8 +364,10 @@ def _bind_to_kernels(operation: Operation, arguments: Sequence[Term]) -> Term | 
 
 
 def _bind_membership(operand: Operand, options: Sequence[Term]) -> Operand:
-    values = (value for item in options if isinstance(item, Table) for value in item.array.values)
-    is_member = arithmetic.match_options(operand, map(int, values))
+    arrays = (item.array.values for item in options if isinstance(item, Table))
+    is_member = arithmetic.match_options(
+        operand, (item for array in arrays for item in array.tolist())
+    )
     is_other = match_all([*get_validity(operand), negate_predicate(is_member)])
     return create_boolean(lambda value: is_member if value else is_other, operand.encoding.nullable)
 
@@ -391,6 +394,22 @@ def _compute_integer(operation: Operation, operands: Sequence[Operand]) -> Opera
 
 
 def _compare_terms(operator: str, a: Term, b: Term) -> Operand | None:
+    minimum, maximum, is_inside = _COMPARISONS[operator]
+    subject: Operand | None
+    if (constant := get_integer_constant(b)) is not None:
+        subject, minimum, maximum = to_operand(a), constant + minimum, constant + maximum
+    elif (constant := get_integer_constant(a)) is not None:
+        subject, minimum, maximum = to_operand(b), constant - maximum, constant - minimum
+    else:
+        subject = _subtract_terms(a, b)
+    return subject and create_boolean(
+        lambda value: arithmetic.match_values(subject, minimum, maximum, value == is_inside),
+        subject.encoding.nullable,
+    )
+
+
+def _subtract_terms(a: Term, b: Term) -> Operand | None:
+    """Return an integer that has the sign of a - b, for terms of any one type."""
     operands = [to_operand(a), to_operand(b)]
     if not operands[0].encoding.is_integer:
         operands = [arithmetic.view_codes(item) for item in unify_terms([a, b])]
@@ -399,14 +418,7 @@ def _compare_terms(operator: str, a: Term, b: Term) -> Operand | None:
         # The clamp changes no comparison, and lets the difference fit 64 bits.
         limits = narrow.encoding.base - 1, narrow.encoding.maximum + 1
         operands[operands.index(wide)] = arithmetic.clamp_operand(wide, *limits)
-    difference = arithmetic.combine_terms([(operands[0], 1), (operands[1], -1)])
-    if difference is None:
-        return None
-    minimum, maximum, is_inside = _COMPARISONS[operator]
-    return create_boolean(
-        lambda value: arithmetic.match_values(difference, minimum, maximum, value == is_inside),
-        difference.encoding.nullable,
-    )
+    return arithmetic.combine_terms([(operands[0], 1), (operands[1], -1)])
 
 
 def _choose_extreme(is_least: bool, a: Term, b: Term) -> Term:

@@ -141,6 +141,8 @@ class Predicate(Operand):
     text_facts = NO_FACTS
     # The predicate holds exactly where this operand is in this inclusive range of values.
     value_range: tuple[Operand, int, int] | None = None
+    # If there are any, the predicate holds exactly where source has one of these values.
+    options: Sequence[int] = ()
     # For a conjunct of a join: where neither operand is NULL, it is this comparison of the two.
     comparison: tuple[str, Operand, Operand] | None = None
 

@@ -100,17 +100,23 @@ def to_operand(term: Term) -> Operand:
         return term
     if term.operand is None and term.is_private and term.array.values.dtype == np.bool_:
         term.operand = create_boolean(partial(to_condition, term), term.nullable)
+    if term.operand is None and (value := get_integer_constant(term)) is not None:
+        term.operand = create_constant(value)
     if term.operand is None:
         derived = term.array.derived
         if "codes" not in derived:
             encoding = _choose_table_encoding(term)
             derived["codes"] = encoding, encoding.encode_array(term.array)
         encoding, codes = derived["codes"]
-        if term.source is None and encoding.is_integer and not encoding.nullable:
-            term.operand = create_constant(encoding.base)
-        else:
-            term.operand = map_codes(term.source, codes, encoding)
+        term.operand = map_codes(term.source, codes, encoding)
     return term.operand
+
+
+def get_integer_constant(term: Term) -> int | None:
+    """Return the value of term, if it is a constant of an integer representation."""
+    if isinstance(term, Operand) or term.source or term.array.values.dtype.kind not in "bi":
+        return None
+    return None if term.array.has_nulls() else int(term.array.values.item(0))
 
 
 def _choose_table_encoding(table: Table) -> Encoding:
