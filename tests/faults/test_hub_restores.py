@@ -165,9 +165,12 @@ def test_a_backup_has_the_results_that_precede_it(network):
 def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
     request_id, backup_paths = network.integrate_request(), network.back_up_hub()
     options = {"idempotency_key": "key", "deadline_seconds": 3600}
-    network.owners[A].set_policy(f"{A}/visits", request_cap=0.5)
-    run = network.rika.submit_run(request_id, **options)
-    assert network.rika.wait_for_result(run.id).excluded == {A: "request_cap"}
+    names = network.cluster.get_node_names(A)
+    network.cluster.stop(*names)
+    run = network.rika.submit_run(request_id, idempotency_key="key", deadline_seconds=5)
+    assert network.rika.wait_for_result(run.id).excluded == {A: "deadline"}
+    for name in names:
+        network.cluster.start(name)
     spent = network.get_spent()
     with network.pause_hospital(B):
         network.restore_hub(backup_paths)
@@ -180,6 +183,49 @@ def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
     with pytest.raises(ConflictError, match="lost the result"):
         network.rika.submit_run(request_id, **options)
     assert network.get_spent() == spent
+
+
+@pytest.mark.parametrize("is_run_in_backup", [False, True])
+def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_backup):
+    rika, request_id = network.rika, network.integrate_request()
+    backup_paths = network.back_up_hub()
+    for name, owner in network.owners.items():
+        owner.set_policy(f"{name}/visits", request_cap=0.5)
+    with network.pause_hospital(A), network.pause_hospital(B):
+        run = rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
+        backup_paths = network.back_up_hub() if is_run_in_backup else backup_paths
+    expected = {A: "request_cap", B: "request_cap"}
+    assert rika.wait_for_result(run.id).excluded == expected
+    for name, owner in network.owners.items():
+        owner.set_policy(f"{name}/visits", request_cap="default")
+    spent = network.get_spent()
+    network.restore_hub(backup_paths)
+    for name in (A, B):
+        network.wait_until_synced(name)
+    if is_run_in_backup:
+        assert rika.wait_for_result(run.id).excluded == expected
+    else:
+        with pytest.raises(ConflictError, match="lost the result"):
+            rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
+    assert network.get_spent() == spent
+
+
+def test_a_lost_revocation_never_reads_as_an_approval(network):
+    rika, request_id = network.rika, network.integrate_request()
+    backup_paths = network.back_up_hub()
+    network.owners[A].revoke_request(request_id)
+
+    def list_decision_states():
+        return [item.state for item in rika.get_request(request_id).decisions.values()]
+
+    with network.pause_hospital(A):
+        network.restore_hub(backup_paths)
+        network.wait_until_synced(B)
+        assert list_decision_states() == ["unknown", "approved"]
+        summary = rika.list_requests()[0]
+        assert (summary.approval_count, summary.unknown_decision_count) == (1, 1)
+    network.wait_until_synced(A)
+    assert list_decision_states() == ["revoked", "approved"]
 
 
 def test_a_generated_key_waits_for_no_absent_hospital(network):

@@ -33,9 +33,11 @@ from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.promise_checker import PromiseChecker
 from tests.simulation.scheduler import Simulation
 
+_EXCLUSIONS_BY_HUB = ("deadline", "revoked")
 RARE_PATHS = (
     "blob lost on every disk",
     "complete result lost",
+    "decision shown as unknown",
     "hub restored",
     "hub restored from one disk",
     "hub restored with a hospital",
@@ -64,6 +66,8 @@ class HubLossChecker(PromiseChecker):
         self._lost_outcome_ids = set()
         # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
         self._contributions, self._late_pairs = {}, set()
+        # The reason of each pair that was shown as declined by its owner.
+        self._declines = {}
         self._admission_counts = collections.Counter()
         self._run_ids = set()
 
@@ -159,6 +163,10 @@ class HubLossChecker(PromiseChecker):
                 assert is_same or not is_intact, "two values were released for one run"
             else:
                 assert key not in self._contributions or not is_intact, "a contributor was excluded"
+            if not encoded and answer not in _EXCLUSIONS_BY_HUB and is_intact:
+                self._declines.setdefault(key, answer)
+            if is_intact and key in self._declines:
+                assert answer == self._declines[key], f"a decline became {answer}"
             if answer == "deadline" and self._witnesses[run_id]:
                 self._late_pairs.add(key)
 
@@ -168,6 +176,10 @@ class HubLossChecker(PromiseChecker):
                 debit = self.ledgers[owner].debits.get(run_id)
                 assert debit and debit.state == "settled", "a released partial has no debit"
                 assert debit.hold.commitment == commitment, "a debit's value was not released"
+        for run_id, owner in self._declines:
+            debit = self.ledgers[owner].debits.get(run_id)
+            is_charged = debit and debit.state != "voided" and not self.restore_counts[owner]
+            assert not is_charged, "a decline became a charge"
         for run_id, owner in self._late_pairs:
             debit = self.ledgers[owner].debits.get(run_id)
             has_failed = self._shown_results[run_id] == "failed"
@@ -218,12 +230,20 @@ class HubLossWorkload(NetworkWorkload):
     async def _read_request(self, request_id):
         credentials = self._submissions[0][0]
         earlier_outcome = self._checker.shown_outcomes.get(request_id)
+        earlier_blocks = set(self._checker.acknowledged_blocks)
         status = await self._call(credentials, "hub", hub_calls.GetRequestStatus(request_id))
+        for dataset, decision in status.decisions.items():
+            owner = get_owner(dataset)
+            self._simulation.path_counts["decision shown as unknown"] += decision.state == "unknown"
+            if (request_id, owner) in earlier_blocks and not self._checker.restore_counts[owner]:
+                is_omitted = decision.state in ("pending", "approved")
+                assert not is_omitted, "a status omits an acknowledged rejection"
         self._checker.check_request_state(request_id, status.state, earlier_outcome)
         return status
 
     def _check_decision(self, status, dataset, kind):
-        """A restored hub may lack a decision until its hospital has reconnected."""
+        if not self._checker.restore_counts[get_owner(dataset)]:
+            super()._check_decision(status, dataset, kind)
 
     async def _withdraw_request(self, request_id):
         with contextlib.suppress(ConflictError):

@@ -7,6 +7,7 @@ from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
 
@@ -127,6 +128,19 @@ HUB_LOSS_BUGS = {
     "charging before the witnesses are synced": (
         "refusal became a charge",
         (VerdictRule, "_decide_lost_claim", "not self._owners.are_all_synced()", "False"),
+    ),
+    "showing an approval that an unsynced hospital may have revoked": (
+        "omits an acknowledged rejection",
+        (OwnerTable, "list_uncertain_owners", "self.may_know_outcomes(name)", "False"),
+    ),
+    "ignoring the declines of a lost history": (
+        "a decline became",
+        (
+            VerdictRule,
+            "apply_answer",
+            "if run and owner not in run.owners:",
+            "if run and owner not in run.owners or answer.decline_reason and not is_synced:",
+        ),
     ),
     "ignoring a witness": (
         "refusal became a charge",

@@ -21,6 +21,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.ZcdpHoldEntry: "zcdp_debit",
     ledger.SettlementEntry: "settlement",
     ledger.OutcomeEntry: "outcome",
+    ledger.DeclineEntry: "decline",
     ledger.SupersessionEntry: "supersession",
     ledger.UnsentEntry: "unsent",
     ledger.EarlierRunsEntry: "earlier_runs",

@@ -74,6 +74,8 @@ class DataOwnerClient(BaseClient):
             await self.call_hospital(call)
             outcome = await self.get_request(request_id)
         except UnavailableError:
+            outcome = None
+        if outcome is None or outcome.decisions[decision.dataset].state == "unknown":
             recorded = await self._find_decisions(decision)
             return decisions.assess_unconfirmed(decision, self.name, recorded)
         if kind == "approve":

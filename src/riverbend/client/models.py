@@ -69,6 +69,11 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         """Return the number of approved datasets."""
         return sum(item.state == "approved" for item in self.decisions.values())
 
+    @property
+    def unknown_decision_count(self) -> int:
+        """The number of hospitals that have not reported since the hub may have lost decisions."""
+        return sum(item.state == "unknown" for item in self.decisions.values())
+
     def __repr__(self) -> str:
         return (
             f"Request(id={self.id!r}, title={self.title!r}, state={self.state!r}, "
@@ -126,6 +131,7 @@ class RequestSummary(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: datetime.datetime
     dataset: str | None
     decision: hub_calls.DecisionState | None
+    unknown_decision_count: int
 
 
 def build_request_summary(row: hub_calls.RequestRow) -> RequestSummary:

@@ -1,5 +1,7 @@
 """Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
 
+import sqlite3
+
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
@@ -9,6 +11,16 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
+
+# Replaces the table by what the hub can vouch for. It binds :uncertain_owners.
+_KNOWN_DECISIONS = """
+WITH decisions AS NOT MATERIALIZED (
+    SELECT request, owner, dataset, data_owner, reason, iif(
+        state IN ('pending', 'approved')
+        AND owner IN (SELECT value FROM json_each(:uncertain_owners)), 'unknown', state
+    ) AS state FROM main.decisions
+)
+"""
 
 
 def _build_visibility_filter(caller: Identity) -> str:
@@ -49,15 +61,19 @@ class Catalog:
         ).fetchone()
         return decode(document, Signed)
 
+    def _query_known_decisions(self, query: str, parameters: dict[str, object]) -> sqlite3.Cursor:
+        owners = msgspec.json.encode(self._state.owners.list_uncertain_owners()).decode()
+        parameters = parameters | {"uncertain_owners": owners}
+        return self._state.store.execute(_KNOWN_DECISIONS + query, parameters)
+
     def get_request_status(self, sequence: int) -> hub_calls.RequestStatus:
         """Return the state and decisions of a request."""
-        execute = self._state.store.execute
-        state, run_count, submitted_at = execute(
+        state, run_count, submitted_at = self._state.store.execute(
             "SELECT state, run_count, submitted_at FROM requests WHERE sequence = ?", (sequence,)
         ).fetchone()
-        rows = execute(
-            "SELECT dataset, state, data_owner, reason FROM decisions WHERE request = ?",
-            (sequence,),
+        rows = self._query_known_decisions(
+            "SELECT dataset, state, data_owner, reason FROM decisions WHERE request = :sequence",
+            {"sequence": sequence},
         )
         decisions = {dataset: hub_calls.Decision(*fields) for dataset, *fields in rows}
         return hub_calls.RequestStatus(state, decisions, run_count, submitted_at)
@@ -72,10 +88,12 @@ class Catalog:
     ) -> list[hub_calls.RequestRow]:
         """Answer ListRequests."""
         before = self.find_request(caller, call.before) if call.before else 2**62
-        rows = self._state.store.execute(
+        rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
-            " submitted_at, own.dataset, own.state FROM requests"
+            " submitted_at, own.dataset, own.state, iif(:uncertain_owners = '[]', 0,"
+            " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'unknown'))"
+            " FROM requests"
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
             f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
             " AND (:state IS NULL OR requests.state = :state)"

@@ -28,7 +28,7 @@ from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity, Role
 
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
-# A read waits this long for a hospital to report the outcome that a request may have.
+# A read waits this long for a hospital to report an outcome or decision that the hub may have lost.
 _OUTCOME_WAIT_SECONDS = 2.0
 _DELIVERY_WAIT_SECONDS = 5.0
 _OUTCOME_POLL_SECONDS = 0.1
@@ -116,8 +116,15 @@ class RequestApi:
         sequence = self._catalog.find_request(caller, call.request_id)
         if call.wait and self._catalog.get_request_status(sequence).state == "pending":
             await self.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
-        await self._wait_until_certain(call.request_id)
-        return self._catalog.get_request_status(sequence)
+        loop = asyncio.get_running_loop()
+        expiry_time = loop.time() + _OUTCOME_WAIT_SECONDS
+        while True:
+            await self._wait_until_certain(call.request_id)
+            status = self._catalog.get_request_status(sequence)
+            is_known = all(decision.state != "unknown" for decision in status.decisions.values())
+            if is_known or loop.time() >= expiry_time:
+                return status
+            await self.waiters.wait_for_key(call.request_id, _OUTCOME_POLL_SECONDS)
 
     async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
         await self._find_request(caller, call.request_id)

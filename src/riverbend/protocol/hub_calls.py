@@ -23,7 +23,8 @@ DEFAULT_PULL_WAIT_SECONDS = 0.3
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
-DecisionState = Literal["pending", "approved", "rejected", "revoked"]
+# "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
+DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
 RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
@@ -64,6 +65,7 @@ class RequestRow(msgspec.Struct, frozen=True, array_like=True):
     submitted_at: int
     dataset: str | None
     decision: DecisionState | None
+    unknown_decision_count: int
 
 
 class RunStatus(msgspec.Struct, frozen=True, array_like=True):

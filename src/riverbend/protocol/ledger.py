@@ -207,6 +207,13 @@ class OutcomeEntry(_Entry, frozen=True):
     excluded_owners: tuple[Name, ...] = ()
 
 
+class DeclineEntry(_Entry, frozen=True):
+    """The hospital gives a run no partial. A restored hub learns that back from here."""
+
+    run_id: Name
+    reason: Name
+
+
 class SupersessionEntry(_Entry, frozen=True):
     """The held debit of run_id is void, because a receipt has another. That debit follows."""
 
@@ -248,6 +255,7 @@ LedgerEntry = (
     | ZcdpHoldEntry
     | SettlementEntry
     | OutcomeEntry
+    | DeclineEntry
     | SupersessionEntry
     | UnsentEntry
     | EarlierRunsEntry
@@ -262,6 +270,7 @@ REPORTED_ENTRY_TYPES = (
     DecisionEntry,
     HoldEntry,
     OutcomeEntry,
+    DeclineEntry,
     EarlierRunsEntry,
 )
 

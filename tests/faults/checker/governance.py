@@ -8,8 +8,9 @@ from tests.faults import history
 from tests.faults.checker.index import Violation, find_regression
 
 _LATER_DECISIONS = {
-    "pending": {"approved", "rejected", "revoked"},
-    "approved": {"rejected", "revoked"},
+    "pending": {"approved", "rejected", "revoked", "unknown"},
+    "approved": {"rejected", "revoked", "unknown"},
+    "unknown": {"pending", "approved", "rejected", "revoked"},
 }
 _REFUSALS = ("reject", "revoke")
 
@@ -27,6 +28,10 @@ def _is_at_most(first, second):
 
 def _follows_from_decisions(view):
     states = set(view.decisions.values())
+    if "unknown" in states:
+        # Only a request with an outcome is shown while one of its hospitals is unsynced.
+        is_consistent = view.state != "integrated" or states <= {"approved", "revoked", "unknown"}
+        return view.state != "pending" and is_consistent
     if view.state == "integrated":
         return states <= {"approved", "revoked"}
     if view.run_count:
@@ -41,7 +46,7 @@ def _has_cause(request, operation):
     times = [
         request.get_first_invocation(dataset, *(["approve"] if state == "approved" else _REFUSALS))
         for dataset, state in operation.view.decisions.items()
-        if state != "pending"
+        if state not in ("pending", "unknown")
     ]
     if operation.view.state == "integrated":
         times.append(request.get_earliest_integration())

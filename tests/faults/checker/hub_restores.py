@@ -6,14 +6,14 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import get_owner
 
-# These need the hub's log, or a decision that the hub lacks until its hospital has synced.
+_EXCLUSIONS_BY_HUB = {"deadline", "removed", "revoked"}
+# These need the hub's log.
 _SUSPENDED_RULES = {
     "acknowledged_writes_are_found",
     "admitted_runs_end",
     "hub_verdicts_are_final",
     "listings_are_current",
     "max_runs_is_enforced",
-    "reads_reflect_decisions",
     "request_reads_are_monotonic",
     "request_state_follows_from_decisions",
     "results_match_hub_verdicts",
@@ -32,15 +32,14 @@ def _list_restore_times(events):
     ]
 
 
-def drop_repeatable_results(events):
-    """A run that failed before a restore, with no contributor, may be computed after it."""
+def drop_unanswered_results(events):
+    """A run that ended before a restore, without any hospital's answer, may be computed after."""
     restored_at = max(_list_restore_times(events), default=-math.inf)
 
     def is_repeatable(event):
-        is_failed = (
-            isinstance(event, history.RunRead) and event.view and event.view.state == "failed"
-        )
-        return is_failed and event.invoked_at < restored_at
+        view = isinstance(event, history.RunRead) and event.view
+        is_unanswered = view and set(view.owners.values()) <= _EXCLUSIONS_BY_HUB
+        return is_unanswered and event.invoked_at < restored_at
 
     return [event for event in events if not is_repeatable(event)]
 
@@ -61,4 +60,7 @@ def is_excused(index, violation):
             for time in _list_restore_times(index.events)
             for item in violation.evidence[1]
         )
+    if violation.rule == "reads_reflect_decisions":
+        decision, read = violation.evidence
+        return read.view.decisions.get(decision.dataset) == "unknown"
     return violation.rule in _SUSPENDED_RULES

@@ -51,7 +51,7 @@ class Report:
 
     @history.suspend_garbage_collection()
     def __init__(self, events, deadline_slack_seconds=None):
-        self.index = HistoryIndex(hub_restores.drop_repeatable_results(events))
+        self.index = HistoryIndex(hub_restores.drop_unanswered_results(events))
         self.violations = [
             violation
             for check in _CHECKS

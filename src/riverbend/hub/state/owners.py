@@ -62,6 +62,13 @@ class OwnerTable:
             owner in self.records and self.records[owner].is_removed_unsynced
         )
 
+    def list_uncertain_owners(self) -> list[str]:
+        """Return the owners whose ledgers may hold decisions that the hub has lost."""
+        if self.are_all_synced() and not self.removed_names:
+            return []
+        records = self.records.items()
+        return [name for name, item in records if item.is_upgraded and self.may_know_outcomes(name)]
+
     def list_successors(self, owners: list[str], count: int) -> list[str]:
         """Return up to count members outside owners, which follow the first of them by name."""
         names = sorted(self.records.keys() - self.removed_names - set(owners))

@@ -110,7 +110,9 @@ class VerdictRule:
         if run.stage and run.get_answer(owner) == PENDING:
             if owner in run.doubtful_owners and not answer.decline_reason:
                 return Outcome.UNDECIDED, False
-            self._runs.record_answer(run, owner, "deadline")
+            # A decline from a lost history keeps its reason.
+            if is_synced or not answer.decline_reason:
+                self._runs.record_answer(run, owner, "deadline")
         return self.record_answer(run, owner, answer, partial)
 
     def record_answer(

@@ -9,7 +9,7 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import EndorsementDocument
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.hub_calls import Answer, BudgetStatus
 from riverbend.transport.identity import DocumentKind
 
 _MAX_RECORDS = 1024
@@ -17,11 +17,12 @@ _MAX_RECORD_BYTES = 2 * 2**20
 
 
 class Receipt(NamedTuple):
-    """A signed ReceiptDocument, with the endorsed decisions and the outcomes in it."""
+    """A signed ReceiptDocument, with its endorsed decisions, outcomes and declines."""
 
     signed: Signed | None
     endorsements: list[Signed]
     outcomes: list[ledger.OutcomeEntry]
+    declines: list[Answer]
     # True if a user's call waits for the hub to confirm one of its records.
     is_awaited: bool = False
 
@@ -58,7 +59,7 @@ class ReceiptBuilder:
 
     def build_receipt(self) -> Receipt:
         """Return the receipt of the records after position, and advance position."""
-        records, endorsements, outcomes = [], [], []
+        records, endorsements, outcomes, declines = [], [], [], []
         byte_count, is_awaited, self.changes_allowance = 0, False, False
         open_debits = self._state.debits.outbox.debits
         rows = self._state.ledger.list_reported_records(self.position, _MAX_RECORDS)
@@ -73,13 +74,15 @@ class ReceiptBuilder:
                     endorsements.append(self._endorse_decision(entry))
                 elif isinstance(entry, ledger.OutcomeEntry):
                     outcomes.append(entry)
+                elif isinstance(entry, ledger.DeclineEntry):
+                    declines.append(Answer(entry.run_id, entry.reason))
                 elif isinstance(entry, ledger.HoldEntry):
                     self.watched_run_ids.append(entry.run_id)
             if byte_count > _MAX_RECORD_BYTES or self.changes_allowance:
                 break
         self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
         if not records:
-            return Receipt(None, [], [])
+            return Receipt(None, [], [], [])
         # New ids must not reach the hub before the entry that binds earlier runs to the old ones.
         if not self.is_truncated:
             self.inputs_ids = self._compute_inputs_ids()
@@ -90,7 +93,8 @@ class ReceiptBuilder:
             recovered_id=self._recovered_id,
             inputs_ids=self.inputs_ids,
         )
-        return Receipt(self._sign("receipt", encode(document)), endorsements, outcomes, is_awaited)
+        signed = self._sign("receipt", encode(document))
+        return Receipt(signed, endorsements, outcomes, declines, is_awaited)
 
     def collect_verdicts(self) -> dict[str, bool]:
         """Return Report.verdicts for the watched runs whose debit has left the outbox."""

@@ -54,13 +54,8 @@ class ReportBuilder:
         self._has_sent_complete_report = False
         # The debits that were claimed until then.
         self._told_positions: set[int] = set()
-        self._declines: dict[str, str] = {}
         self._claimed_positions: set[int] = set()
         self._query_times: dict[int, float] = {}
-
-    def decline_run(self, run_id: str, reason: str) -> None:
-        """Queue a decline for the next report."""
-        self._declines[run_id] = reason
 
     def build_report(self) -> PendingReport | None:
         """Return the next report, or None if there is none yet."""
@@ -76,10 +71,8 @@ class ReportBuilder:
         claims, verdicts = self._build_claims(), receipts.collect_verdicts()
         is_complete = not self._has_sent_complete_report and self._is_complete()
         self._has_sent_complete_report |= is_complete
-        declines = [Answer(*item) for item in self._declines.items()]
-        self._declines.clear()
         schemas, budgets = receipts.list_dataset_changes()
-        contents = (receipt.signed, claims, declines, schemas, budgets, verdicts, is_complete)
+        contents = (receipt.signed, claims, schemas, budgets, verdicts, is_complete)
         if self._number and not any(contents):
             return None
         self._number = number
@@ -88,7 +81,7 @@ class ReportBuilder:
             receipt=receipt.signed,
             receipt_position=receipts.position,
             endorsements=receipt.endorsements,
-            answers=declines,
+            answers=receipt.declines,
             schemas=schemas,
             budgets=budgets,
             number=number,
@@ -112,7 +105,8 @@ class ReportBuilder:
                 claim = Answer(claim.run_id, is_query=True)
             pending.claims[position] = replace(claim, may_have_left=may_have_left)
         self._sender.record_sent(sent_positions)
-        return replace(pending.report, answers=[*pending.claims.values(), *pending.report.answers])
+        # A decline precedes its run's debit in the ledger, and so in every history of the hub.
+        return replace(pending.report, answers=[*pending.report.answers, *pending.claims.values()])
 
     def record_reply(self, pending: PendingReport, outcomes: list[Outcome]) -> None:
         """Queue the hub's verdicts for their commit."""
@@ -121,6 +115,7 @@ class ReportBuilder:
         self._receipted_position = max(self._receipted_position, report.receipt_position)
         self._claimed_positions.difference_update(pending.claims)
         verdicts: list[Verdict] = []
+        outcomes = outcomes[len(report.answers) :]
         for (position, claim), outcome in zip(pending.claims.items(), outcomes, strict=False):
             debit = self._state.debits.outbox.debits.get(position)
             if debit is None:

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 import os
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
 from riverbend.consensus.replica import Replica
@@ -29,7 +29,7 @@ from riverbend.owner.state.release import HELD, build_query
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.protocol.ledger import DeclineEntry, OutcomeEntry
 from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.identity import Credentials
@@ -138,10 +138,13 @@ class HubSession:
             self._link.settlements,
             self._loop.time,
         )
-        for run_id in session.undelivered_run_ids:
-            # Restores of both the hub and this hospital have lost the debit.
-            if not state.debits.find_state(run_id):
-                self._reports.decline_run(run_id, hub_calls.RESTORED_REASON)
+        # Restores of both the hub and this hospital have lost these debits.
+        if run_ids := [
+            key for key in session.undelivered_run_ids if not state.debits.find_state(key)
+        ]:
+            await self._record_outcomes(
+                [DeclineEntry(key, hub_calls.RESTORED_REASON) for key in run_ids]
+            )
         self._link.on_ledger_change = self._has_news.set
         self._link.settlements.on_finished = self._resume_work
         _logger.info("opened a hub session", extra={"session": session.number})
@@ -172,8 +175,7 @@ class HubSession:
         self._link.run_results[result] += 1
         # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
         if result not in (HELD, "deadline"):
-            self._reports.decline_run(run_id, result)
-            self._has_news.set()
+            self._tasks.create_task(self._record_outcomes([DeclineEntry(run_id, result)]))
 
     def _has_report_capacity(self) -> bool:
         # The hub would refuse a new report that overtakes a repeated one.
@@ -210,6 +212,9 @@ class HubSession:
         for open_run in work.runs:
             self._add_run(open_run, answered_at)
         if work.outcomes:
+            self._integrator.prefetch_integrations(
+                [entry.subject_id for entry in work.outcomes if entry.outcome == "integrated"]
+            )
             self._tasks.create_task(self._record_outcomes(work.outcomes))
         self._resume_work()
         # Runs that would only queue here collect at the hub instead, and then share batches. With a
@@ -217,10 +222,8 @@ class HubSession:
         if work.runs and backlog_seconds and self._pulls.get_window_size() == 1:
             await asyncio.sleep(min(backlog_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
-    async def _record_outcomes(self, entries: list[OutcomeEntry]) -> None:
-        request_ids = [entry.subject_id for entry in entries if entry.outcome == "integrated"]
-        self._integrator.prefetch_integrations(request_ids)
-        command = commands.RecordOutcomes(get_unix_milliseconds(), self._outcome_fence, entries)
+    async def _record_outcomes(self, entries: Sequence[OutcomeEntry | DeclineEntry]) -> None:
+        command = commands.RecordOutcomes(get_unix_milliseconds(), self._outcome_fence, [*entries])
         await self._commit_command(command)
 
     def _add_run(self, open_run: hub_calls.OpenRun, answered_at: float) -> None:

@@ -15,6 +15,7 @@ from riverbend.protocol.ledger import (
     ChangeStartEntry,
     DataOwnerEntry,
     DatasetEntry,
+    DeclineEntry,
     EarlierRunsEntry,
     IntegrationEntry,
     OutcomeEntry,
@@ -173,10 +174,10 @@ class FenceOutcomes(RecordedCommand, frozen=True):
 
 
 class RecordOutcomes(RecordedCommand, frozen=True):
-    """Append the hub's outcomes, unless a FenceOutcomes has replaced fence."""
+    """Append outcomes and declines, unless a FenceOutcomes has replaced fence."""
 
     fence: Count
-    entries: list[OutcomeEntry]
+    entries: list[OutcomeEntry | DeclineEntry]
 
 
 class RecoverRecords(RecordedCommand, frozen=True):

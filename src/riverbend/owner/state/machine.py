@@ -41,7 +41,7 @@ class OwnerState:
         self.release = ReleaseRule(*parts)
         self.changes = changes.Changes(self.store, self.ledger, self.governance, self.budgets)
         self.restoration = restoration.Restoration(self.store, *parts, self.changes)
-        self.outcomes = Outcomes(self.store, self.ledger)
+        self.outcomes = Outcomes(self.store, self.ledger, self.debits)
         # The hub has committed every reported record up to this position.
         self.reported_position = self.store.get_setting("reported_position")
         query = "SELECT value FROM settings WHERE name = 'noise_secret'"

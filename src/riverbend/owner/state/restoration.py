@@ -268,7 +268,7 @@ class Restoration:
                 self._governance.record_decision(entry)
             case entries.EarlierRunsEntry():
                 self._earlier_runs.bind_runs(entry)
-            case entries.OutcomeEntry():
+            case entries.OutcomeEntry() | entries.DeclineEntry():
                 self._ledger.append_entry(entry)
             case entries.YearEntry():
                 self._budgets.open_year(entry.year)
