@@ -3,7 +3,7 @@
 import itertools
 import re
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
+from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.months import to_months
 from riverbend.storage.trees import (
     RANK_WORD_COUNT,
@@ -35,9 +36,6 @@ from riverbend.storage.trees import (
     find_coarse_leaves,
 )
 from riverbend.system.errors import InvalidRequestError
-
-if TYPE_CHECKING:
-    from riverbend.storage.snapshot import MappedSegment
 
 _FILE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,99}")
 _MAX_COUNT = 2**31 - 1
@@ -101,7 +99,7 @@ def _validate_table(manifest: Manifest, is_one_of_several: bool) -> None:
         )
 
 
-def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
+def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
     """Raise SnapshotError unless each offset, row number and code of segment is in range."""
     row_count, file_name = segment.description.row_count, segment.description.file_name
     offsets = segment.read_array("offsets").astype(np.int64)
@@ -148,7 +146,7 @@ def validate_arrays(manifest: Manifest, segment: "MappedSegment") -> None:
         _validate_entry_patients(projection, segment, np.searchsorted(offsets, rows, "right") - 1)
 
 
-def validate_row_totals(segment: "MappedSegment", tables: "list[MappedSegment]") -> None:
+def validate_row_totals(segment: MappedSegment, tables: list[MappedSegment]) -> None:
     """Raise SnapshotError unless a dataset's segment counts the rows of its tables' segments."""
     offsets = sum(table.read_array("offsets").astype(np.int64) for table in tables)
     is_equal = np.array_equal(segment.read_array("offsets"), offsets)
@@ -156,7 +154,7 @@ def validate_row_totals(segment: "MappedSegment", tables: "list[MappedSegment]")
 
 
 def _validate_entry_patients(
-    projection: Projection, segment: "MappedSegment", patients: NDArray[Any]
+    projection: Projection, segment: MappedSegment, patients: NDArray[Any]
 ) -> None:
     """Raise SnapshotError unless the projection's bitmaps fit `patients`, which is by entry."""
     description, prefix = segment.description, f"{projection.column}/"
@@ -172,7 +170,7 @@ def _validate_entry_patients(
         _require(is_equal, f"{name} in {description.file_name} does not match the entries")
 
 
-def _validate_months(manifest: Manifest, segment: "MappedSegment") -> None:
+def _validate_months(manifest: Manifest, segment: MappedSegment) -> None:
     columns, name = {item.name: item for item in manifest.columns}, manifest.schema.order_column
     if (date := columns.get(name)) and (month := columns.get(name + MONTH_SUFFIX)):
         days = segment.read_codes(date)
@@ -182,7 +180,7 @@ def _validate_months(manifest: Manifest, segment: "MappedSegment") -> None:
         _require(is_equal, f"{month.name} in {segment.description.file_name} does not match {name}")
 
 
-def _validate_search_structures(manifest: Manifest, segment: "MappedSegment") -> None:
+def _validate_search_structures(manifest: Manifest, segment: MappedSegment) -> None:
     """Raise SnapshotError unless the trees, and the ranks of sparse arrays, fit their codes."""
     names, expected = segment.description.arrays.keys(), {}
     columns = {column.name: column for column in manifest.columns}

@@ -30,8 +30,9 @@ from riverbend.storage.format import (
     SnapshotError,
     StoredColumn,
 )
+from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.months import to_months
-from riverbend.storage.snapshot import MappedSegment, Snapshot
+from riverbend.storage.snapshot import Snapshot
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"

@@ -1,0 +1,87 @@
+"""Maps one segment's file into memory, and decodes its arrays."""
+
+import mmap
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.storage.format import (
+    FILE_PADDING,
+    NARROW_SUFFIXES,
+    SPARSE_SUFFIXES,
+    Segment,
+    SnapshotError,
+    StoredColumn,
+)
+
+
+def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
+    """Return each row's rank within its patient, from the patients' offsets."""
+    starts = offsets.astype(np.int32)
+    return np.arange(starts[-1], dtype=np.int32) - np.repeat(starts[:-1], np.diff(starts))
+
+
+def _map_file(path: Path) -> mmap.mmap:
+    try:
+        with path.open("rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    except (OSError, ValueError) as error:
+        raise SnapshotError(f"cannot map {path}: {error}") from None
+
+
+class MappedSegment:
+    """One segment's file, mapped into memory."""
+
+    def __init__(
+        self, directory: Path, description: Segment, mapping: mmap.mmap | None = None
+    ) -> None:
+        self.description = description
+        self.path = directory / description.file_name
+        self.mapping = _map_file(self.path) if mapping is None else mapping
+        if len(self.mapping) != description.size:
+            raise SnapshotError(
+                f"{self.path} has {len(self.mapping)} bytes, expected {description.size}"
+            )
+        for name, array in description.arrays.items():
+            end = array.byte_offset + (array.length * array.bit_width + 7) // 8
+            if min(array.byte_offset, array.length) < 0 or end + FILE_PADDING > description.size:
+                raise SnapshotError(f"the array {name} does not fit in {self.path}")
+
+    def read_array(self, name: str) -> NDArray[Any]:
+        """Return the array called name. A bitmap is unpacked to one byte per bit.
+
+        A sparse or narrow array is decoded, and that of an identifier is computed if left out.
+        """
+        array = self.description.arrays.get(name)
+        if array is None and name + SPARSE_SUFFIXES[0] in self.description.arrays:
+            present, _, values = (self.read_array(name + suffix) for suffix in SPARSE_SUFFIXES)
+            indexes = np.flatnonzero(present.view(np.bool_))
+            if len(indexes) != len(values) - 1:
+                raise SnapshotError(f"{name} in {self.path} has the wrong number of values")
+            codes: NDArray[Any] = np.full(len(present), values[-1])
+            codes[indexes] = values[:-1]
+            return codes
+        if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
+            base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
+            # The kernels may add the base in wider lanes, where the sum would not wrap.
+            if int(base[0]) + int(differences.max(initial=0)) > np.iinfo(base.dtype).max:
+                raise SnapshotError(f"{name} in {self.path} has a code that overflows its width")
+            return np.asarray(base + differences)
+        if array is None:
+            return compute_ordinals(self.read_array("offsets"))
+        if array.bit_width == 1:
+            packed = np.frombuffer(self.mapping, np.uint8, -(-array.length // 8), array.byte_offset)
+            return np.unpackbits(packed, count=array.length, bitorder="little")
+        dtype = f"<u{array.bit_width // 8}"
+        return np.frombuffer(self.mapping, dtype, array.length, array.byte_offset)
+
+    def read_codes(self, column: StoredColumn) -> NDArray[np.int64]:
+        """Return the code of column for each row."""
+        if not column.plane_count:
+            return self.read_array(column.name).astype(np.int64)
+        codes = np.zeros(self.description.row_count, np.int64)
+        for bit in range(column.plane_count):
+            codes |= self.read_array(f"{column.name}#{bit}") << bit
+        return codes
