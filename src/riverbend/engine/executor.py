@@ -64,13 +64,15 @@ class PreparedStatistic:
     def execute_batch(
         self, batch: Sequence[Parameters], part_index: int = 0, part_count: int = 1
     ) -> list[NDArray[np.int64]]:
-        """Like execute for each of batch. The kernels read each block from memory once."""
+        """Like execute for each of batch, in one pass. Equal runs get the same array."""
+        runs = _list_distinct_runs(batch)
         if self._plan.duckdb_reason:
             statistic = reference.prepare_statistic(self._plan, self._snapshot)
-            return [statistic.execute(item, part_index, part_count) for item in batch]
-        values = self._compute_values(batch, part_index, part_count)
-        limit_static_cache(self, self._static_cache)
-        return values
+            values = [statistic.execute(item, part_index, part_count) for item in runs]
+        else:
+            values = self._compute_values(runs, part_index, part_count)
+            limit_static_cache(self, self._static_cache)
+        return [values[runs.index(parameters)] for parameters in batch]
 
     def _compute_values(
         self, batch: Sequence[Parameters], part_index: int, part_count: int
@@ -132,6 +134,13 @@ class PreparedStatistic:
         ):
             create_binder = partial(Binder, parameters, self._static_cache)
             yield Aggregation(create_binder, self._storage, aggregation, key_indexes)
+
+
+def _list_distinct_runs(batch: Sequence[Parameters]) -> list[Parameters]:
+    """Return batch without repetitions. Runs that have a value in common become adjacent."""
+    names = sorted(batch[0], key=lambda name: len({item[name] for item in batch}))
+    runs = {tuple(item[name] for name in names): item for item in batch}
+    return [runs[key] for key in sorted(runs)]
 
 
 def _add_range(scan: _Scan, segment: SegmentVectors, first: int, end: int, row_count: int) -> int:
