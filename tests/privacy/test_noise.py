@@ -1,5 +1,7 @@
 """The noise and its scale. False-alarm rates are 1e-8 or less."""
 
+import collections
+import itertools
 import math
 import os
 import random
@@ -162,10 +164,54 @@ def test_tails_are_exact_to_one_in_a_million():
     assert stats.power_divergence(observed, probabilities * len(samples), lambda_=0).pvalue > 1e-9
 
 
-def test_a_word_beyond_the_last_multiple_of_the_bound_is_rejected(monkeypatch):
-    words = iter([[2**64 - 1, 0], [2**64 - 1], [2**63]])
+def list_accepted_trials(words):
+    """Follow the sampler's definition one word at a time."""
+    accepted, trial, rejected_count = [], [], 0
+    for word in words:
+        if not trial or word < trial[-1]:
+            trial.append(word)
+        elif len(trial) % 2:
+            accepted.append((trial[0], rejected_count))
+            trial, rejected_count = [], 0
+        else:
+            trial, rejected_count = [], rejected_count + 1
+    return accepted
+
+
+@pytest.mark.parametrize("bound", [1, 2, 5, 2**54, 2**118])
+def test_vectorized_trials_equal_sequential_ones(bound):
+    generator = random.Random(bound)
+    for length in range(1, 300):
+        words = [generator.randrange(bound) for _ in range(length)]
+        array = np.array(words, np.uint64 if bound < 2**64 else object)
+        trials = list(zip(*sampler._find_accepted_trials(array), strict=True))
+        assert trials == list_accepted_trials(words)
+
+
+def test_all_sequences_of_small_words_give_exactly_a_geometric_distribution():
+    # With words below 4, a rejected trial takes at most 5 words and an accepted one 4.
+    bound, length, counts = 4, 9, collections.Counter()
+    for words in itertools.product(range(bound), repeat=length):
+        for remainder, quotient in list_accepted_trials(words)[:1]:
+            counts[remainder + bound * quotient] += 1
+    for value in range(2 * bound):
+        assert Fraction(counts[value], bound**length) == (1 - Fraction(1, bound)) ** value / bound
+
+
+def test_a_trial_continues_in_the_words_that_are_drawn_next(monkeypatch):
+    words = iter([[5, 3, 4, 9], [8], [7, 7]])
     monkeypatch.setattr(sampler._Sampler, "_draw_words", lambda *_: np.uint64(next(words)))
-    assert sampler._Sampler(bytes(32), 64).draw_uniform(3, 2).tolist() == [1, 0]
+    assert sampler._Sampler(bytes(32), 64).draw_geometric(1).tolist() == [9 + 2**54]
+
+
+@pytest.mark.parametrize("scale", [0.25, 1.0, 33.3, 2.0**44, 2.0**45])
+def test_the_sampled_scale_is_at_least_the_requested_one(scale, monkeypatch):
+    def draw_geometric(self, count):
+        return np.array([(self.base_scale - 1) // Fraction(scale), 0], object)
+
+    # The sample is 1 only if the divisor is at most (T - 1) / scale.
+    monkeypatch.setattr(sampler._Sampler, "draw_geometric", draw_geometric)
+    assert sampler.sample_laplace(bytes(32), [scale], [1]).tolist() == [1]
 
 
 def test_no_two_values_of_a_partial_share_a_sample():

@@ -1,11 +1,16 @@
 """An exact discrete Laplace sampler in integers, on a ChaCha20 key stream.
 
-It follows algorithms 1 and 2 of Canonne, Kamath and Steinke (2020), for many samples at once:
+It is von Neumann's method for exponential variables, on words that are uniform below T:
 
-- G = U + T * V is geometric with ratio exp(-1 / T), if U is uniform below T and kept with
-  probability exp(-U / T), and V counts the successes of Bernoulli(exp(-1)) before a failure.
-- For an integer s, G // s is geometric with ratio exp(-s / T).
-- The difference of two such variables is discrete Laplace with scale T / s.
+- A trial takes words while they strictly decrease, and discards the word that ends it. It is
+  accepted if it took an odd number of words.
+- After a first word u, at least k more are taken with probability C(u, k) / T**k. So the trial is
+  accepted with probability sum((-1)**k * C(u, k) / T**k) = q**u, where q = 1 - 1 / T. Over all u,
+  it is rejected with probability q**T.
+- If V trials are rejected before one that starts with U, then G = U + T * V has probability
+  q**G / T. It is geometric with ratio q, and for an integer s, G // s is geometric with ratio q**s.
+- The difference of two such variables is discrete Laplace. Its scale, -1 / (s * ln(q)), is between
+  (T - 1) / s and T / s.
 
 s is rounded down, so the scale is at least the requested one, and at most 0.1% larger.
 """
@@ -20,7 +25,7 @@ from numpy.typing import NDArray
 KEY_BYTES = 32
 # T is 2**(word_bits - _SPARE_BITS). A sample needs more than these bits with probability exp(-512).
 _SPARE_BITS = 10
-# Above this scale, s would be below 1024 in 64-bit words, and words are Python integers instead.
+# Above this scale, s would be below 1023 in 64-bit words, and words are Python integers instead.
 _MAX_NARROW_SCALE = 2.0**44
 _WIDE_WORD_BITS = 128
 # The samples that are drawn together. Their temporary arrays stay in the processor's caches.
@@ -38,48 +43,39 @@ class _Sampler:
         self.base_scale: int = 2 ** (word_bits - _SPARE_BITS)
 
     def _draw_words(self, count: int) -> Integers:
+        """Return count integers that are uniform below T."""
         words = np.frombuffer(self._cipher.update(bytes(count * self._word_bits // 8)), "<u8")
-        if self._word_bits == 64:
-            return words
-        return np.asarray((words[:count].astype(object) << 64) + words[count:].astype(object))
-
-    def draw_uniform(self, bound: int, count: int) -> Integers:
-        """Return count integers that are uniform below bound."""
-        values = self._draw_words(count) // (2**self._word_bits // bound)
-        while values.max() >= bound:
-            is_rejected = values >= bound
-            values[is_rejected] = self.draw_uniform(bound, int(is_rejected.sum()))
-        return np.asarray(values)
-
-    def draw_bernoulli(self, numerators: Integers) -> NDArray[np.bool_]:
-        """Return True with probability exp(-numerator / T), for each numerator from 0 to T."""
-        outcomes = np.ones(len(numerators), np.bool_)
-        indexes = np.arange(len(numerators))
-        step = 1
-        while len(indexes):
-            uniform = self.draw_uniform(self.base_scale * step, len(indexes))
-            (continuing,) = (uniform < numerators).nonzero()
-            indexes, numerators = indexes[continuing], numerators[continuing]
-            step += 1
-            outcomes[indexes] = step % 2 == 1
-        return outcomes
+        if self._word_bits > 64:
+            words = (words[:count].astype(object) << 64) + words[count:].astype(object)
+        return np.asarray(words >> _SPARE_BITS)
 
     def draw_geometric(self, count: int) -> Integers:
-        """Return count geometric variables with ratio exp(-1 / T)."""
-        remainders, trials = self._draw_words(0), np.zeros(1, np.bool_)
-        # Both sequences are extended, never restarted, so stopping does not bias them.
-        while (missing_count := count - min(len(remainders), int((~trials).sum()) - 1)) > 0:
-            size = missing_count * 13 // 8 + 16
-            uniform = self.draw_uniform(self.base_scale, size)
-            numerators = np.concatenate([uniform, np.full_like(uniform, self.base_scale)])
-            outcomes = self.draw_bernoulli(numerators)
-            remainders = np.concatenate([remainders, uniform.compress(outcomes[:size])])
-            trials = np.concatenate([trials, outcomes[size:]])
-        (failure_indexes,) = (~trials).nonzero()
-        quotients = failure_indexes[1 : count + 1] - failure_indexes[:count] - 1
+        """Return count geometric variables with ratio 1 - 1 / T."""
+        # A variable takes 4.3 words on average.
+        word_count = count * 9 // 2 + 64
+        words = self._draw_words(word_count)
+        remainders, quotients = _find_accepted_trials(words)
+        # The words are extended, never replaced, so stopping does not bias the trials.
+        while len(remainders) < count:
+            words = np.concatenate([words, self._draw_words(word_count)])
+            remainders, quotients = _find_accepted_trials(words)
         if quotients.max() >= 2 ** (_SPARE_BITS - 1):
             raise OverflowError("a geometric variable exceeds the sampler's word size")
-        return np.asarray(remainders[:count] + quotients.astype(remainders.dtype) * self.base_scale)
+        variables: Integers = remainders + quotients.astype(words.dtype) * self.base_scale
+        return variables[:count]
+
+
+def _find_accepted_trials(words: Integers) -> tuple[Integers, Integers]:
+    """Return U and V of each accepted trial that ends within words."""
+    indexes = np.arange(1, len(words))
+    last_descents = np.maximum.accumulate(indexes * (words[1:] < words[:-1]))
+    # Of consecutive words that do not decrease, the first ends a trial, the second starts the next
+    # one, the third ends that, and so on.
+    is_end = (indexes - last_descents) & 1 == 1
+    ends = np.concatenate([[-1], indexes.compress(is_end)])
+    # An accepted trial has an even length, with its discarded word.
+    (accepted,) = ((ends[1:] - ends[:-1]) & 1 == 0).nonzero()
+    return words[ends[accepted] + 1], accepted - np.concatenate([[-1], accepted[:-1]]) - 1
 
 
 def sample_laplace(key: bytes, scales: Sequence[float], counts: Sequence[int]) -> Integers:
@@ -90,7 +86,7 @@ def sample_laplace(key: bytes, scales: Sequence[float], counts: Sequence[int]) -
     max_divisor = sampler.base_scale * 2 ** (_SPARE_BITS - 1) - 1
     ratios = (scale.as_integer_ratio() for scale in scales)
     divisors = np.array(
-        [min(sampler.base_scale * bottom // top, max_divisor) for top, bottom in ratios],
+        [min((sampler.base_scale - 1) * bottom // top, max_divisor) for top, bottom in ratios],
         np.int64 if is_narrow else object,
     ).repeat(counts)
     samples = np.empty_like(divisors)
