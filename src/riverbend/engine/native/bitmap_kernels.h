@@ -83,59 +83,54 @@ KERNEL void shift_bits(u64 *restrict output, const u64 *input, size_t length, in
 
 #ifdef AVX512
 #define SHIFT_LANES(values, previous, count) _mm512_alignr_epi64(values, previous, 8 - (count))
-#define LAST_LANE(values) _mm512_permutexvar_epi64(_mm512_set1_epi64(7), values)
 
-/* Returns the running sum of eight lanes, and adds it to each lane of total. */
-KERNEL __m512i sum_lanes(__m512i values, __m512i *total) {
-    __m512i zero = _mm512_setzero_si512(), before = *total;
-    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 1));
-    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 2));
-    values = _mm512_add_epi64(values, SHIFT_LANES(values, zero, 4));
-    *total = _mm512_add_epi64(before, LAST_LANE(values));
-    return _mm512_add_epi64(values, before);
-}
-
-/* Each word's extracted bits are shifted into place. The parts of one output word are disjoint, so
+/* Each word's extracted bits are rotated into place. The parts of one output word are disjoint, so
  * it is the difference of their running sum between two word boundaries. */
 KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask, size_t length,
                           int is_sparse) {
-    __m512i zero = _mm512_setzero_si512(), position = zero, total = zero, spill = zero;
+    const __m512i zero = _mm512_setzero_si512();
+    /* The previous register's sums of the last 1, 2 and 4 words, and of all words. */
+    __m512i ones = zero, twos = zero, fours = zero, running = zero, position = zero;
     u64 previous = 0;
-    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
-        size_t size = MIN(WORD_COUNT(length) - first, BATCH_WORD_COUNT), count = 0;
-        u64 extracted[BATCH_WORD_COUNT + 8], sums[BATCH_WORD_COUNT + 16];
-        u64 nonzero_mask[BATCH_WORD_COUNT + 8];
+    for (size_t first = 0; first < WORD_COUNT(length); first += STAGE_WORD_COUNT) {
+        size_t size = MIN(WORD_COUNT(length) - first, STAGE_WORD_COUNT), count = 0;
+        _Alignas(64) u64 bits[STAGE_WORD_COUNT + 8], selected[STAGE_WORD_COUNT + 8];
+        _Alignas(64) u64 begins[STAGE_WORD_COUNT + 8], sums[STAGE_WORD_COUNT + 16];
         const u64 *input = all_input + first, *mask = all_mask + first;
-        if (is_sparse) {
-            size_t nonzero_count = 0;
+        if (is_sparse || size % 8) {
             for (size_t word = 0; word < size; word += 8) {
-                __m512i bits = LOAD(input + word), selected = LOAD(mask + word);
-                __mmask8 lanes = _mm512_mask_test_epi64_mask(_bzhi_u32(255, MIN(size - word, 8)),
-                                                             selected, selected);
-                STORE(extracted + nonzero_count, _mm512_mask_compress_epi64(bits, lanes, bits));
-                STORE(nonzero_mask + nonzero_count,
-                      _mm512_mask_compress_epi64(selected, lanes, selected));
-                nonzero_count += POPCOUNT(lanes);
+                __m512i values = LOAD(input + word), flags = LOAD(mask + word);
+                __mmask8 lanes =
+                    _mm512_mask_test_epi64_mask(_bzhi_u32(255, MIN(size - word, 8)), flags, flags);
+                STORE(bits + count, _mm512_mask_compress_epi64(values, lanes, values));
+                STORE(selected + count, _mm512_mask_compress_epi64(flags, lanes, flags));
+                count += POPCOUNT(lanes);
             }
-            input = extracted, mask = nonzero_mask, size = nonzero_count;
+            STORE(selected + count, zero);
+            input = bits, mask = selected, size = count, count = 0;
         }
-#pragma GCC unroll 8
-        for (size_t word = 0; word < size; word++)
-            extracted[word] = extract_bits(input[word], mask[word]);
         for (size_t word = 0; word < size; word += 8) {
-            __mmask8 is_inside = _bzhi_u32(255, MIN(size - word, 8));
-            __m512i bits = _mm512_maskz_loadu_epi64(is_inside, extracted + word);
-            __m512i counts = _mm512_maskz_popcnt_epi64(is_inside, LOAD(mask + word));
-            __m512i ends = sum_lanes(counts, &position), begins = _mm512_sub_epi64(ends, counts);
-            __m512i high = _mm512_shldv_epi64(zero, bits, begins);
-            __m512i parts = _mm512_or_si512(_mm512_shldv_epi64(bits, zero, begins),
-                                            SHIFT_LANES(high, spill, 1));
+            __m512i total, earlier = count_earlier_bits(LOAD(mask + word), &total);
+            STORE(begins + word, position + earlier);
+            position += total;
+            FOR_EIGHT(lane)
+                ((volatile u64 *)bits)[word + lane] =
+                    extract_bits(input[word + lane], mask[word + lane]);
+        }
+        STORE(begins + (size + 7) / 8 * 8, position);
+        for (size_t word = 0; word < size; word += 8) {
+            __m512i values = LOAD(bits + word), shifts = LOAD(begins + word);
+            __m512i one = _mm512_rolv_epi64(values, shifts);
+            __m512i two = _mm512_add_epi64(one, SHIFT_LANES(one, ones, 1));
+            __m512i four = _mm512_add_epi64(two, SHIFT_LANES(two, twos, 2));
+            running = _mm512_add_epi64(running, _mm512_add_epi64(four, SHIFT_LANES(four, fours, 4)));
+            ones = one, twos = two, fours = four;
+            /* The bits that were rotated past the word's end belong to the next word. */
+            __m512i completed = _mm512_sub_epi64(running, _mm512_shldv_epi64(zero, values, shifts));
             __mmask8 completes =
-                _mm512_test_epi64_mask(_mm512_xor_si512(begins, ends), _mm512_set1_epi64(64));
-            __m512i running = sum_lanes(parts, &total);
-            STORE(sums + 1 + count, _mm512_mask_compress_epi64(running, completes, running));
+                _mm512_test_epi64_mask(shifts ^ LOAD(begins + word + 1), _mm512_set1_epi64(64));
+            STORE(sums + 1 + count, _mm512_mask_compress_epi64(completed, completes, completed));
             count += POPCOUNT(completes);
-            spill = high;
         }
         sums[0] = previous;
         for (size_t word = 0; word < count; word += 8)
@@ -143,28 +138,7 @@ KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask
         previous = sums[count];
         output += count;
     }
-    *output = _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_add_epi64(total, LAST_LANE(spill)))) -
-              previous;
-}
-
-KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
-    __m512i position = _mm512_setzero_si512();
-    for (size_t first = 0; first < WORD_COUNT(length); first += BATCH_WORD_COUNT) {
-        size_t end = MIN(first + BATCH_WORD_COUNT, WORD_COUNT(length));
-        for (size_t word = first; word < end; word += 8) {
-            const u64 *source = input + _mm_cvtsi128_si64(_mm512_castsi512_si128(position)) / 64;
-            __m512i origin = _mm512_srli_epi64(position, 6),
-                    counts = _mm512_popcnt_epi64(LOAD(mask + word));
-            __m512i begins = _mm512_sub_epi64(sum_lanes(counts, &position), counts);
-            __m512i indexes = _mm512_sub_epi64(_mm512_srli_epi64(begins, 6), origin);
-            STORE(output + word,
-                  _mm512_shrdv_epi64(_mm512_permutexvar_epi64(indexes, LOAD(source)),
-                                     _mm512_permutexvar_epi64(indexes, LOAD(source + 1)), begins));
-        }
-#pragma GCC unroll 8
-        for (size_t word = first; word < end; word++)
-            output[word] = deposit_bits(output[word], mask[word]);
-    }
+    *output = running[7] - previous;
 }
 #else
 /* The output's word at index has the bits `current`. `used` is their number less 64, so that an
@@ -201,18 +175,6 @@ KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t
         FOR_EACH_WORD(word) append_bits(output, &writer, input[word], mask[word]);
     }
     output[writer.index] = writer.current;
-}
-
-KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t length) {
-    size_t position = 0;
-#pragma GCC unroll 4
-    FOR_EACH_WORD(word) {
-        u64 selected = mask[word];
-        const u64 *source = input + position / 64;
-        u64 bits = source[0] >> position % 64 | source[1] << 1 << (~position & 63);
-        output[word] = deposit_bits(bits, selected);
-        position += POPCOUNT(selected);
-    }
 }
 #endif
 
@@ -439,7 +401,7 @@ KERNEL void gather_bits(u64 *output, const u64 *table, u32 last, const u32 *inde
 #include "plane_kernels.h"
 #include "range_kernels.h"
 #include "bound_kernels.h"
-#include "tree_kernels.h"
+#include "expansion_kernels.h"
 
 const Kernels KERNELS = {
     .name = NAME,
@@ -452,7 +414,6 @@ const Kernels KERNELS = {
     .shift_bits = shift_bits,
     .compress_bits = compress_bits,
     .expand_bits = expand_bits,
-    .deposit_child = deposit_child,
     .finish_match = finish_match,
     .scan_bits = scan_bits,
     .find_bits = find_bits,

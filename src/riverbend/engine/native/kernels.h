@@ -33,8 +33,16 @@ typedef uint64_t u64;
 #define PLANE_LENGTH (64 * PLANE_WORD_COUNT)
 typedef u64 Plane[PLANE_WORD_COUNT];
 
-/* A result is stored, is stored inverted, or is added to the output modulo 2. */
-enum deposit_mode { DEPOSIT_STORE, DEPOSIT_INVERT, DEPOSIT_ADD };
+/* expand_bits reads its input from `position` on, and deposits it at the set bits of
+ * mask ^ mask_flip. That ^ result_flip, under filter unless that is NULL, replaces the output or, if
+ * is_added, is added to it modulo 2. */
+typedef struct {
+    size_t position;
+    u64 mask_flip, result_flip;
+    const u64 *filter;
+    int is_added;
+} Expansion;
+
 enum scan_operator { SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR };
 /* In the order of DOUBLE_OPCODES in vectors.py. */
 enum double_opcode {
@@ -126,10 +134,8 @@ typedef struct {
     /* If is_sparse, it skips the words of mask that are zero. */
     void (*compress_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length,
                           int is_sparse);
-    void (*expand_bits)(u64 *output, const u64 *input, const u64 *mask, size_t length);
-    /* Deposits the bits of input from position on where the bits of node equal side. */
-    void (*deposit_child)(u64 *output, const u64 *input, size_t position, const u64 *node,
-                          size_t word_count, int side, enum deposit_mode mode);
+    void (*expand_bits)(u64 *output, const u64 *input, const u64 *mask, size_t word_count,
+                        Expansion options);
     /* Shifts bits towards index 0 in place, and keeps those in mask unless it is NULL. */
     void (*finish_match)(u64 *bits, const u64 *mask, size_t length, int shift);
     void (*scan_bits)(u64 *output, const u64 *input, const u64 *starts, size_t length,

@@ -10,6 +10,10 @@
 #define POPCOUNT(word) ((size_t)__builtin_popcountll(word))
 #define EACH_BYTE 0x0101010101010101ull
 #define BATCH_WORD_COUNT 1024
+/* A kernel of several stages passes this many words from one to the next. One loop would have
+ * longer chains of dependent instructions than the processor can overlap. */
+#define STAGE_WORD_COUNT 256
+#define FOR_EIGHT(index) _Pragma("GCC unroll 8") for (size_t index = 0; index < 8; index++)
 /* In cache lines. */
 #define PREFETCH_DISTANCE 64
 
@@ -57,11 +61,22 @@ KERNEL __m512i lookup_bytes(const u8 *table, __m512i indexes) {
     return _mm512_mask_blend_epi8(_mm512_movepi8_mask(indexes), low, high);
 }
 
+/* Lane i has its lowest i bytes set. */
+#define LOWER_BYTES                                                                                \
+    _mm512_set_epi64(0xffffffffffffff, 0xffffffffffff, 0xffffffffff, 0xffffffff, 0xffffff, 0xffff, \
+                     0xff, 0)
+
+/* Returns the number of set bits before each of eight words. Each lane of total counts them all. */
+KERNEL __m512i count_earlier_bits(__m512i words, __m512i *total) {
+    __m512i counts =
+        _mm512_permutexvar_epi8(_mm512_set1_epi64(0x3830282018100800), _mm512_popcnt_epi64(words));
+    *total = _mm512_sad_epu8(counts, _mm512_setzero_si512());
+    return _mm512_sad_epu8(counts & LOWER_BYTES, _mm512_setzero_si512());
+}
+
 /* Byte i of the result is the number of set bits among bits 0 to i. */
 KERNEL __m512i count_prefixes(u64 bits) {
-    __m512i lower_bytes = _mm512_set_epi64(0xffffffffffffff, 0xffffffffffff, 0xffffffffff,
-                                           0xffffffff, 0xffffff, 0xffff, 0xff, 0);
-    __m512i before = _mm512_popcnt_epi64(_mm512_and_si512(_mm512_set1_epi64(bits), lower_bytes));
+    __m512i before = _mm512_popcnt_epi64(_mm512_set1_epi64(bits) & LOWER_BYTES);
     __m512i counts = _mm512_add_epi64(before, _mm512_maskz_set1_epi8(bits, 1));
     return _mm512_mullo_epi64(counts, _mm512_set1_epi64(EACH_BYTE));
 }

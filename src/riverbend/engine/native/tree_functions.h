@@ -1,4 +1,4 @@
-/* The function of module.c that searches a wavelet tree (see snapshot_trees.py). */
+/* The function of module.c that searches a wavelet tree (see storage/trees.py). */
 
 #define MAX_TREE_DEPTH 64
 #define TREE_RANK_WORD_COUNT 16
@@ -41,9 +41,11 @@ static int classify_subtree(const TreeSearch *search, Subtree subtree) {
 }
 
 /* Writes, for the rows in word_count of the node's words from `first` on, whether the row's match
- * differs from is_inverted. Some leaves of subtree match and some do not. */
+ * differs from is_inverted, under filter unless that is NULL. Some leaves of subtree match and some
+ * do not. */
 static enum tree_status match_subtree(const TreeSearch *search, Subtree subtree, u64 *output,
-                                      size_t first, size_t word_count, int is_inverted) {
+                                      size_t first, size_t word_count, int is_inverted,
+                                      const u64 *filter) {
     const TreeNode *node = search->nodes + subtree.index;
     size_t node_size = node[1].first_word - node->first_word;
     if (subtree.depth > MAX_TREE_DEPTH || node->split <= subtree.first_leaf ||
@@ -59,8 +61,8 @@ static enum tree_status match_subtree(const TreeSearch *search, Subtree subtree,
          subtree.depth + 1}};
     int classes[2] = {classify_subtree(search, children[0]), classify_subtree(search, children[1])};
     if (classes[0] >= 0 && classes[1] >= 0) {
-        kernels->combine_bits(output, words, words, 64 * word_count,
-                              classes[1] != is_inverted ? 0b1010 : 0b0101);
+        kernels->match_planes(output, words, words, words, filter, 64 * word_count,
+                              classes[1] != is_inverted ? 0xaa : 0x55);
         return TREE_OK;
     }
     size_t rank = (u32)(rank_tree_word(search, node->first_word + first) - node->rank);
@@ -78,12 +80,9 @@ static enum tree_status match_subtree(const TreeSearch *search, Subtree subtree,
         /* A deposit leaves zeros for the other child. If ones are due, all is inverted twice. */
         int fill = classes[!side] >= 0 && classes[!side] != is_inverted;
         status = match_subtree(search, children[side], buffer, position / 64,
-                               WORD_COUNT(position % 64 + count), is_inverted != fill);
-        if (!status)
-            kernels->deposit_child(output, buffer, position % 64, words, word_count, side,
-                                   side && classes[0] < 0 ? DEPOSIT_ADD
-                                   : fill                 ? DEPOSIT_INVERT
-                                                          : DEPOSIT_STORE);
+                               WORD_COUNT(position % 64 + count), is_inverted != fill, NULL);
+        Expansion options = {position % 64, -(u64)!side, -(u64)fill, filter, side && classes[0] < 0};
+        if (!status) kernels->expand_bits(output, buffer, words, word_count, options);
     }
     free(buffer);
     return status;
@@ -129,11 +128,13 @@ FUNCTION(match_tree) {
     enum tree_status status = TREE_OK;
     COMPUTE(length, 1, {
         u64 *bits = result->data;
+        int is_aligned = root_class < 0 && !shift;
         if (root_class >= 0)
             fill_elements(bits, length, 1, root_class != is_inverted);
         else
-            status = match_subtree(&search, root, bits, first_row / 64, word_count, is_inverted);
-        kernels->finish_match(bits, mask.data, length, root_class < 0 ? shift : 0);
+            status = match_subtree(&search, root, bits, first_row / 64, word_count, is_inverted,
+                                   is_aligned ? mask.data : NULL);
+        if (!is_aligned) kernels->finish_match(bits, mask.data, length, root_class < 0 ? shift : 0);
     });
     if (status) Py_DECREF(result);
     if (status == TREE_NO_MEMORY) return PyErr_NoMemory();

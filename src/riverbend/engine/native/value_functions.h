@@ -176,7 +176,8 @@ FUNCTION(expand_vector) {
     REQUIRE(input.bit_width == 1 ? fill == 0 : get_number_width(fill) <= input.bit_width);
     COMPUTE(length, input.bit_width, {
         if (input.bit_width == 1)
-            kernels->expand_bits(result->data, input.data, mask.data, length);
+            kernels->expand_bits(result->data, input.data, mask.data, WORD_COUNT(length),
+                                 (Expansion){0});
         else
             get_typed(input.bit_width)->expand(result->data, input.data, mask.data, length, fill);
     });
