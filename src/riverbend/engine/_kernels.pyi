@@ -199,8 +199,9 @@ def bound_runs(starts: Vector, offsets: Vector, seeds: Vector, limit: int, /) ->
 
 def bound_patients(
     mask: Vector, offsets: Vector, origin: int, seeds: Vector, limit: int, /
-) -> Vector:
+) -> tuple[Vector, int]:
     """Return mask with only a cyclic window of limit set bits, as in bound_runs, left in each run.
 
     A run is the bits from offset - origin up to the next offset - origin. Lengths never decrease.
+    The second result is the number of runs that lose a bit.
     """

@@ -28,10 +28,11 @@ FUNCTION(bound_patients) {
     u64 limit = arguments[4].number;
     REQUIRE(seeds.bit_width == 16 && limit > 0 && limit <= MAX_LENGTH);
     REQUIRE(offsets.length == length + 1);
+    size_t excess_count;
     COMPUTE(mask.length, 1, {
         memcpy(result->data, mask.data, get_byte_count(mask.length, 1));
-        kernels->bound_patients(result->data, mask.data, mask.length, offsets.data,
-                                arguments[2].number, seeds.data, length, limit);
+        excess_count = kernels->bound_patients(result->data, mask.data, mask.length, offsets.data,
+                                               arguments[2].number, seeds.data, length, limit);
     });
-    return (PyObject *)result;
+    return Py_BuildValue("Nn", result, excess_count);
 }

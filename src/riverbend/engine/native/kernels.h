@@ -162,9 +162,9 @@ typedef struct {
     void (*mark_last_rows)(u64 *output, const u64 *starts, size_t length, u32 count);
     void (*bound_runs)(u64 *output, const u64 *starts, u32 bit_count, const u32 *offsets,
                        const u16 *seeds, size_t run_count, u32 limit);
-    /* output is a copy of mask. */
-    void (*bound_patients)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
-                           u32 origin, const u16 *seeds, size_t patient_count, u32 limit);
+    /* output is a copy of mask. Returns the number of patients who lose a row. */
+    size_t (*bound_patients)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
+                             u32 origin, const u16 *seeds, size_t patient_count, u32 limit);
     /* In both, a mask of NULL selects all rows. */
     void (*match_planes)(u64 *output, const u64 *a, const u64 *b, const u64 *c, const u64 *mask,
                          size_t length, int truth_table);

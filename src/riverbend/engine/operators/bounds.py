@@ -11,35 +11,39 @@ from riverbend.engine.scalars.operands import Operand, Predicate, match_any
 from riverbend.engine.vectors import AND_NOT, find_bits, invert_bits, scatter_vector
 
 
-def find_kept_rows(block: Block, rows: Rows, limit: int) -> Vector | None:
-    """Return at most `limit` rows of each patient as a bitmap, or None if that is all rows."""
+def find_kept_rows(block: Block, rows: Rows, limit: int) -> tuple[Vector | None, int]:
+    """Return at most `limit` rows of each patient, and the number of patients who have more.
+
+    The rows are a bitmap, or None if they are all rows.
+    """
     if rows.length - rows.count_runs() < limit:
-        return None
+        return None, 0
     starts = rows.starts
     long_runs = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
-    if not kernels.count_bits(long_runs):
-        return None
+    if not (excess_count := kernels.count_bits(long_runs)):
+        return None, 0
     if rows.finds_groups_directly:
         patients = rows.find_groups(long_runs)
     else:
         patients = rows.select_groups(kernels.compress_vector(long_runs, starts))
     seeds = kernels.compress_vector(block.read_patient_array("seeds"), patients)
-    return kernels.bound_runs(starts, find_bits(long_runs), seeds, limit)
+    return kernels.bound_runs(starts, find_bits(long_runs), seeds, limit), excess_count
 
 
-def bound_rows(block: Block, rows: Rows, limit: int) -> Rows:
-    """Return at most `limit` rows of each patient."""
+def bound_rows(block: Block, rows: Rows, limit: int) -> tuple[Rows, int]:
+    """Return at most `limit` rows of each patient, and the number of patients who have more."""
     if find_origin(rows) is not block:
-        kept = find_kept_rows(block, rows, limit)
-        return rows if kept is None else Subset(rows, kept)
+        kept, excess_count = find_kept_rows(block, rows, limit)
+        return rows if kept is None else Subset(rows, kept), excess_count
     # Stored rows are bounded in place, with the stored offsets of the large enough patients.
     first = block.count_small_patients(limit)
     if first == block.patient_count:
-        return rows
+        return rows, 0
     patient, count = block.first_patient + first, block.patient_count - first
     offsets = kernels.slice_vector(block.segment.vectors["offsets"], patient, count + 1, 0)
     seeds, mask = block.read_range("seeds", patient, count), find_mask(rows, block)
-    return Subset(block, kernels.bound_patients(mask, offsets, block.first_row, seeds, limit))
+    mask, excess_count = kernels.bound_patients(mask, offsets, block.first_row, seeds, limit)
+    return Subset(block, mask), excess_count
 
 
 def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
@@ -47,15 +51,6 @@ def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
     last_rows = kernels.mark_last_rows(rows.starts, limit)
     long_runs = kernels.combine_bits(AND_NOT, rows.starts, last_rows)
     return kernels.count_bits(last_rows), kernels.count_bits(long_runs)
-
-
-def count_bounded_patients(rows: Rows, bounded: Rows) -> int:
-    """Return how many patients lost a row in `bounded`, which selects from rows or their origin."""
-    if bounded is rows:
-        return 0
-    assert isinstance(bounded, Subset)
-    dropped = kernels.combine_bits(AND_NOT, find_mask(rows, bounded.parent), bounded.mask)
-    return Subset(bounded.parent, dropped).count_runs()
 
 
 def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:

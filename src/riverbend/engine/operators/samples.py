@@ -10,7 +10,6 @@ from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.bounds import (
     bound_rows,
-    count_bounded_patients,
     count_bounded_rows,
     count_matching_patients,
     drop_cells,
@@ -102,12 +101,12 @@ class Sample:
     def _sum_rows(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
         """Return the counts and sums of rows, and the number of patients with too many rows."""
         limit, passes = self._aggregation.max_rows, self._passes
-        source_rows = bounded = rows
+        source_rows, excess_count = rows, 0
         if self._source.max_row_count > limit:
             if passes.only_counts_rows:
                 row_count, excess_count = count_bounded_rows(rows, limit)
                 return [(passes.row_passes[0][0], row_count)], excess_count
-            rows = bounded = bound_rows(block, rows, limit)
+            rows, excess_count = bound_rows(block, rows, limit)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
         additions = []
@@ -117,7 +116,7 @@ class Sample:
                 select = filter_rows if item.shares_sources else filter_origin
                 subset = select(rows, item.conjuncts)
             additions.append((index, item.read_addends(subset)))
-        return additions, count_bounded_patients(source_rows, bounded)
+        return additions, excess_count
 
     def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
         """Return those of the source's rows that satisfy the conjuncts of total."""
@@ -139,10 +138,8 @@ class Sample:
             first_rows is None and min(self._source.max_row_count, cell.encoding.size) > limit
         )
         first_rows = first_rows or select_distinct(rows, [cell], is_sorted)
-        kept = find_kept_rows(block, first_rows, limit) if may_exceed else None
-        excess_count = 0
+        kept, excess_count = find_kept_rows(block, first_rows, limit) if may_exceed else (None, 0)
         if kept is not None:
-            excess_count = count_bounded_patients(first_rows, Subset(first_rows, kept))
             if any(total.conjuncts for total in totals):
                 rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
             first_rows = Subset(first_rows, kept)
