@@ -257,25 +257,36 @@ KERNEL void find_bits(u32 *output, const u64 *input, size_t length) {
 
 /* Neighboring indexes often share a word, so four distant ones are set at a time. */
 KERNEL void set_bits(u64 *output, u32 last, const u32 *indexes, size_t length, u32 origin) {
-    size_t stride = length / 4;
-#define SET_BIT(index)                                                                             \
-    do {                                                                                           \
-        u32 position = MIN(indexes[index] - origin, last);                                         \
-        output[position / 64] |= 1ull << position % 64;                                            \
-    } while (0)
-    for (size_t index = 0; index < stride; index++)
-        for (size_t part = 0; part < 4; part++) SET_BIT(index + part * stride);
-    for (size_t index = 4 * stride; index < length; index++) SET_BIT(index);
+    for (size_t first = 0; first < length; first += 128) {
+        u32 words[128], bits[128], size = MIN(length - first, 128);
+        for (u32 index = 0; index < 128; index++) {
+            u32 position = MIN(indexes[first + index] - origin, last);
+            words[index] = position / 32, bits[index] = (u32)(index < size) << position % 32;
+        }
+#pragma GCC unroll 4
+        for (size_t index = 0; index < 32; index++)
+            for (size_t part = 0; part < 128; part += 32)
+                ((u32 *)output)[words[part + index]] |= bits[part + index];
+    }
 }
 
 KERNEL void rank_bits(u32 *output, const u64 *bits, const u32 *ranks, u32 last, const u32 *indexes,
                       size_t length) {
-    for (size_t index = 0; index < length; index++) {
-        u32 position = MIN(indexes[index], last), ahead = MIN(indexes[index + 32], last) / 64;
-        __builtin_prefetch(bits + ahead);
-        __builtin_prefetch(ranks + ahead);
-        output[index] =
-            ranks[position / 64] + POPCOUNT(bits[position / 64] << (63 - position % 64)) - 1;
+    for (size_t first = 0; first < length; first += 64) {
+        u32 words[64], shifts[64];
+        u64 found[64];
+        for (size_t index = 0; index < 64; index++) {
+            u32 position = MIN(indexes[first + index], last);
+            words[index] = position / 64, shifts[index] = ~position & 63;
+        }
+#pragma GCC unroll 16
+        for (size_t index = 0; index < 64; index++) {
+            size_t word = ((volatile u32 *)words)[index];
+            ((volatile u64 *)found)[index] = bits[word];
+            ((volatile u32 *)words)[index] = ranks[word];
+        }
+        for (size_t index = 0; index < 64; index++)
+            output[first + index] = words[index] + POPCOUNT(found[index] << shifts[index]) - 1;
     }
 }
 

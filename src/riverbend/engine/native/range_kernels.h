@@ -1,7 +1,7 @@
 /* Kernels over ranges of elements, which are clamped to their array. bitmap_kernels.h includes
  * this file. */
 
-#define RANGE_PREFETCH_DISTANCE 16
+#define RANGE_PREFETCH_DISTANCE 32
 
 /* Returns the lowest `count` bits, which is at most 64. */
 KERNEL u64 keep_low_bits(u64 bits, u32 count) {
@@ -32,8 +32,8 @@ KERNEL void copy_byte_ranges(u8 *output, const u8 *input, u32 length, size_t ele
         __builtin_prefetch((const void *)((uintptr_t)input + highs[ahead] * element_size - 1));
         u32 high = MIN(highs[index], length), low = MIN(lows[index], high);
         size_t size = (high - low) * element_size, copied = 0;
-        do memcpy(output + copied, input + low * element_size + copied, 32);
-        while ((copied += 32) < size);
+        do memcpy(output + copied, input + low * element_size + copied, 64);
+        while ((copied += 64) < size);
         output += size;
     }
 }
