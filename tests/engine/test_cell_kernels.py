@@ -44,19 +44,19 @@ def test_the_bound_on_patients_of_ascending_size_keeps_a_cyclic_window(limit):
         mask, starts = generator.random(offsets[-1]) < density, np.zeros(offsets[-1], np.bool_)
         starts[offsets[:-1]] = True
         seeds = draw_values(generator, len(lengths), 16)
-        assert_equal(
-            kernels.bound_patients(
-                from_numpy(mask), from_numpy(offsets + 5), 5, from_numpy(seeds), limit
-            ),
-            keep_cyclic_windows(mask, starts, seeds, limit)[0],
+        expected, counts = keep_cyclic_windows(mask, starts, seeds, limit)
+        bounded, excess_count = kernels.bound_patients(
+            from_numpy(mask), from_numpy(offsets + 5), 5, from_numpy(seeds), limit
         )
+        assert_equal(bounded, expected)
+        assert excess_count == (counts > limit).sum()
         # Damaged offsets give a wrong result, but AddressSanitizer sees no access outside the mask.
         damaged = offsets + draw_values(generator, len(offsets), 32) * (
             seeds[0] % 3 == offsets % 97
         )
         for vector, origin in ((damaged, 0), (offsets, 2**31), (offsets * 2, 9)):
             arguments = from_numpy(vector), origin, from_numpy(seeds), limit
-            result = to_numpy(kernels.bound_patients(from_numpy(mask), *arguments))
+            result = to_numpy(kernels.bound_patients(from_numpy(mask), *arguments)[0])
             assert not (result & ~mask).any()
 
 

@@ -98,3 +98,27 @@ def test_a_batch_computes_a_window_without_parameters_once(snapshot, monkeypatch
     monkeypatch.setattr(kernels, "sort_runs", Mock(wraps=kernels.sort_runs))
     executor.prepare_statistic(plan, snapshot).execute_batch([{"age": age} for age in (9, 50, 70)])
     assert sum(call.args[0].length for call in kernels.sort_runs.mock_calls) == snapshot.row_count
+
+
+@pytest.mark.parametrize("run_count", [2, 7, 20])
+@pytest.mark.parametrize(
+    "outputs",
+    [
+        "sex, age // 10, avg(systolic_bp)",
+        "year(admit_date), visit_type, count(*), count(*) FILTER (discharge_status = 'died')",
+        "discharge_status, stddev(length_of_stay), sum(total_cost)",
+        "date_trunc('week', admit_date), sex, count(*)",
+    ],
+)
+def test_the_runs_of_a_batch_share_passes_over_stored_rows(
+    outputs, run_count, snapshot, monkeypatch
+):
+    sql = f"SELECT {outputs} FROM visits WHERE age BETWEEN $age AND $age + 40 GROUP BY ALL"
+    plan = compile_sql(sql, 3, parameters={"age": DOMAINS["age"]})
+    prepared = executor.prepare_statistic(plan, snapshot)
+    batch = [{"age": 37 * index % 100} for index in range(run_count)]
+    monkeypatch.setattr(kernels, "accumulate_cells", Mock(wraps=kernels.accumulate_cells))
+    expected = [prepared.execute(parameters) for parameters in batch]
+    separate_count = kernels.accumulate_cells.call_count
+    np.testing.assert_array_equal(prepared.execute_batch(batch), expected)
+    assert kernels.accumulate_cells.call_count - separate_count < separate_count

@@ -4,7 +4,9 @@
 #define MAX_KEY_COUNT 4
 #define MAX_VALUE_COUNT 4
 #define INPUT_ARGUMENT_COUNT 8
-#define MAX_REPLICATED_CELL_COUNT 1024
+#define MAX_REPLICATED_CELL_COUNT 4096
+/* An odd number of cache lines, so that the replicas of a cell do not alias modulo 4 KB. */
+#define REPLICA_STRIDE(cell_count) (((cell_count) + 7) / 16 * 16 + 8)
 
 typedef struct {
     u64 *totals;
@@ -16,8 +18,8 @@ typedef struct {
     Input inputs[MAX_KEY_COUNT + MAX_VALUE_COUNT];
     /* The counts of count_supersets. */
     _Alignas(64) u64 superset_counts[MAX_PLANE_CELL_COUNT][8];
-    /* Four replicas of the counts, and of the sums of each value. */
-    u64 replicas[1 + MAX_VALUE_COUNT][4 * MAX_REPLICATED_CELL_COUNT];
+    /* Eight replicas of the counts, and of the sums of each value. */
+    u64 replicas[1 + MAX_VALUE_COUNT][8 * REPLICA_STRIDE(MAX_REPLICATED_CELL_COUNT)];
     /* Each points to one of the chunks. read_input alternates between the two of `codes`. */
     Chunk *cells, *codes[2], *spare;
     Chunk chunks[4];
@@ -155,17 +157,17 @@ static void accumulate_by_passes(Accumulator *state) {
 /* Moves the replicas to the totals. If count_shift is not 0, the first sums have the counts from
  * that bit on. */
 static void flush_replicas(Accumulator *state, int count_shift) {
-    size_t cell_count = state->cell_count;
+    size_t cell_count = state->cell_count, stride = REPLICA_STRIDE(cell_count);
     for (int index = count_shift > 0; index <= state->value_count; index++) {
         u64 *replicas = state->replicas[index];
         for (size_t cell = 0; cell < cell_count; cell++) {
-            u64 sum = replicas[cell] + replicas[cell_count + cell] +
-                      replicas[2 * cell_count + cell] + replicas[3 * cell_count + cell];
+            u64 sum = 0;
+            for (size_t replica = 0; replica < 8; replica++) sum += replicas[replica * stride + cell];
             u64 count = count_shift && index == 1 ? sum >> count_shift : 0;
             state->totals[cell] += count;
             state->totals[index * cell_count + cell] += sum - (count << count_shift);
         }
-        memset(replicas, 0, 4 * cell_count * sizeof(u64));
+        memset(replicas, 0, 8 * stride * sizeof(u64));
     }
 }
 
@@ -174,13 +176,13 @@ static void flush_replicas(Accumulator *state, int count_shift) {
 static void accumulate_by_rows(Accumulator *state) {
     const Input *values = state->inputs + state->key_count;
     size_t cell_count = state->cell_count, pending_count = 0;
-    size_t stride =
-        cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16) ? cell_count : 0;
+    int is_replicated = cell_count <= MIN(MAX_REPLICATED_CELL_COUNT, state->row_count / 16);
+    size_t stride = is_replicated ? REPLICA_STRIDE(cell_count) : 0;
     int cell_width = cell_count <= 1 << 16 ? 16 : 32;
     int first_index = stride && state->value_count && get_code_width(values) <= 32;
     int count_shift = first_index ? 32 + (get_bit_count(values->size - 1) + 1) / 2 : 0;
     for (int index = first_index; index <= state->value_count; index++)
-        memset(state->replicas[index], 0, 4 * stride * sizeof(u64));
+        memset(state->replicas[index], 0, 8 * stride * sizeof(u64));
     FOR_EACH_CHUNK(rows) {
         if ((pending_count += rows.row_count) > ~0ull >> count_shift) {
             flush_replicas(state, count_shift);

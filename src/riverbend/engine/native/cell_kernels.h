@@ -128,31 +128,35 @@ KERNEL void count_supersets(u64 (*counts)[8], size_t cell_count, const u64 *cons
     }
 }
 
-/* Adds addend, and each value unless values is NULL, to its cell. Consecutive rows often share a
- * cell, so they add to four tables that lie stride apart. */
+/* Adds an expression of `index` to each row's cell. Consecutive rows often share a cell, and an
+ * addition waits for the previous one to its address. So they go to eight tables, stride apart. */
+#define ADD_ROWS(cells, addend)                                                                    \
+    do {                                                                                           \
+        u64 *tables[8];                                                                            \
+        size_t index = 0;                                                                          \
+        FOR_EIGHT(row) {                                                                           \
+            tables[row] = totals + row * stride;                                                   \
+            /* This keeps each address in a register. */                                           \
+            __asm__("" : "+r"(tables[row]));                                                       \
+        }                                                                                          \
+        while (index + 8 <= length) FOR_EIGHT(row) tables[row][(cells)[index]] += addend, index++; \
+        for (; index < length; index++) totals[(cells)[index]] += addend;                          \
+    } while (0)
+
+/* Adds each value plus addend to its cell or, if values is NULL, 1. */
 KERNEL void accumulate_narrow(u64 *totals, size_t stride, const u16 *cells, const u32 *values,
                               u64 addend, size_t length) {
-    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
-    size_t index = 0;
-    for (; index + 8 <= length; index += 8)
-        for (int row = 0; row < 8; row++)
-            tables[row % 4][cells[index + row]] += (values ? values[index + row] : 0) + addend;
-    for (; index < length; index++) totals[cells[index]] += (values ? values[index] : 0) + addend;
+    if (values)
+        ADD_ROWS(cells, values[index] + addend);
+    else
+        ADD_ROWS(cells, 1);
 }
 
-/* Like accumulate_narrow, for cells of 16 or 32 bits. It adds each value, or 1 if values is NULL,
- * which requires cells of 32 bits. */
+/* Like accumulate_narrow, for cells of 16 or 32 bits. If values is NULL, cells have 32 bits. */
 KERNEL void accumulate_wide(u64 *totals, size_t stride, const void *cells, int cell_width,
                             const u64 *values, size_t length) {
-    u64 *tables[4] = {totals, totals + stride, totals + 2 * stride, totals + 3 * stride};
-    size_t index = 0;
-    if (cell_width == 32) {
-        for (; index < length; index++)
-            totals[((const u32 *)cells)[index]] += values ? values[index] : 1;
-        return;
-    }
-    for (; index + 8 <= length; index += 8)
-        for (int row = 0; row < 8; row++)
-            tables[row % 4][((const u16 *)cells)[index + row]] += values[index + row];
-    for (; index < length; index++) totals[((const u16 *)cells)[index]] += values[index];
+    if (cell_width == 32)
+        ADD_ROWS((const u32 *)cells, values ? values[index] : 1);
+    else
+        ADD_ROWS((const u16 *)cells, values[index]);
 }

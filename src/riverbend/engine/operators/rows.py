@@ -6,7 +6,7 @@ aggregate, the runs and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING
+from typing import Protocol, TypeVar
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -24,14 +24,36 @@ from riverbend.engine.vectors import (
     is_full,
 )
 
-if TYPE_CHECKING:
-    from riverbend.engine.operators.sharing import SharedRows
-
 # The first element of a row's order key, as a row number in the segment.
 ROW = create_column(get_integer_encoding(0, 2**31, False))
 ROW.stored_name = ROW_NAME
 # Selected rows are copied out, before more is computed on them, if they are at most this share.
 MAX_SPARSE_SHARE = 0.25
+
+
+class DeferredWork(Protocol):
+    """Work that several runs of a batch hand in, so that it is done once for all of them."""
+
+    def flush(self) -> None:
+        """Do the work that has been handed in."""
+
+
+Work = TypeVar("Work", bound=DeferredWork)
+
+
+class Sharing(Protocol):
+    """What the runs of a batch share within one block. sharing.py implements it."""
+
+    def reuse_rows(self, key: object, create: Callable[[], "Rows"]) -> "Rows":
+        """Return create(), which depends only on key and the block."""
+
+    def filter_rows(
+        self, rows: "Rows", predicates: Sequence[Predicate], mask: Vector | None
+    ) -> "Rows":
+        """Implement filter_rows for shared rows."""
+
+    def get_deferred_work(self, key: object, create: Callable[[], Work]) -> Work:
+        """Return the block's one create() for key. It is flushed after the block's last run."""
 
 
 class Rows:
@@ -42,7 +64,7 @@ class Rows:
     # False if a group can have several runs, in any order. `groups` then does not index the runs.
     is_in_row_order = True
     # Set if the other runs of a batch read the same object.
-    sharing: "SharedRows | None" = None
+    sharing: Sharing | None = None
 
     def __init__(self) -> None:
         self.vectors: dict[Operand, Vector] = {}
@@ -466,6 +488,8 @@ def find_holder(rows: Rows, operands: Sequence[Operand], may_read: bool = True) 
         if holder is rows or not may_read:
             return rows
         for operand in operands:
+            if operand in holder.vectors:
+                continue
             if isinstance(operand, Predicate):
                 for conjunct in operand.conjuncts or (operand,):
                     if not holder.is_stored(conjunct.source):

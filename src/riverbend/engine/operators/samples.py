@@ -26,7 +26,7 @@ from riverbend.engine.operators.rows import (
     find_mask,
     find_origin,
 )
-from riverbend.engine.operators.totals import Addends, Total, add_addends
+from riverbend.engine.operators.totals import Addends, PassResult, Total
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import Operand, Predicate, list_conjuncts
@@ -66,7 +66,7 @@ class Sample:
             partial(bind_outputs, binder, aggregation, sample, cells.number),
             facts=cells.number,
         )
-        self._results = [np.zeros(item.size, np.uint64) for item in self._passes.passes]
+        self._results = list(map(PassResult, self._passes.passes))
         self._indexed_sources = {
             total: source.find_indexed_filter([*self._conjuncts, *total.conjuncts])
             for total in self._passes.patient_totals
@@ -94,7 +94,7 @@ class Sample:
     def add_block(self, additions: Sequence[Addition], cutoff_counts: Sequence[int]) -> None:
         """Add what evaluate_block returned. This cannot fail."""
         for index, addends in additions:
-            add_addends(self._results[index], addends)
+            self._results[index].add_addends(addends)
         for index, count in enumerate(cutoff_counts):
             self.cutoff_counts[index] += count
 
@@ -160,11 +160,12 @@ class Sample:
     def collect_values(self) -> dict[int, Values]:
         """Return the values of each of the sample's components, by its index in the table."""
         table, indexes, results = self._aggregation.table, self._cells.indexes, {}
+        totals = [item.collect_totals() for item in self._results]
         for index, output in zip(self._sample.component_indexes, self._outputs, strict=True):
             component, (terms, first_bin) = table.components[index], output
             addends = []
             for total, factor in terms:
-                array = self._passes.get_total(total, self._results)
+                array = self._passes.get_total(total, totals)
                 addends.append(array if factor == 1 else array * np.uint64(factor % 2**64))
             bins = reduce(np.add, addends).view(np.int64)
             # The last row receives the numbers that are not cells.

@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Any
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.operators.rows import Rows, Subset, apply_predicates, find_mask
+from riverbend.engine.operators.rows import Rows, Subset, Work, apply_predicates, find_mask
 from riverbend.engine.scalars.operands import Predicate
 from riverbend.engine.vectors import AND
 
@@ -34,7 +35,15 @@ class SharedRows:
         # The entries that the current run has read, and the others that the previous run read.
         self._entries: dict[object, _Entry] = {}
         self._previous_entries: dict[object, _Entry] = {}
+        self._deferred_work: dict[object, Any] = {}
         block.sharing = self
+
+    def get_deferred_work(self, key: object, create: Callable[[], Work]) -> Work:
+        """Return the block's one create() for key, which close flushes."""
+        work: Work | None = self._deferred_work.get(key)
+        if work is None:
+            work = self._deferred_work[key] = create()
+        return work
 
     def reuse_rows(self, key: object, create: Callable[[], Rows]) -> Rows:
         """Return create(), which depends only on key and the block."""
@@ -73,6 +82,8 @@ class SharedRows:
         self._previous_entries, self._entries = self._entries, {}
 
     def close(self) -> None:
-        """Break the reference cycles, so that the block's vectors are freed with the block."""
+        """Flush the deferred work, and break the reference cycles that keep the block's vectors."""
+        while self._deferred_work:
+            self._deferred_work.popitem()[1].flush()
         del self._block
         self._previous_entries.clear()

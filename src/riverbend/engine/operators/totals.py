@@ -2,6 +2,7 @@
 
 import collections
 from collections.abc import Sequence
+from functools import partial, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -9,13 +10,30 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.cells import CellNumber
-from riverbend.engine.operators.rows import Rows, find_holder, find_mask, locate_planes, read_planes
+from riverbend.engine.operators.rows import (
+    Rows,
+    Subset,
+    find_holder,
+    find_mask,
+    find_origin,
+    locate_planes,
+    read_planes,
+)
 from riverbend.engine.scalars.arrays import Values
-from riverbend.engine.scalars.operands import Operand, Predicate, get_lookup, match_all
+from riverbend.engine.scalars.encodings import BIT
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    create_column,
+    get_lookup,
+    match_all,
+)
+from riverbend.engine.vectors import OR
 
 Conjuncts = tuple[Predicate, ...]
-# The arguments of accumulate_cells after its totals, or else the number of rows.
-Addends = list[Vector | int] | int
+# The arguments of accumulate_cells after its totals, or the number of rows, or rows that several
+# runs share and this run's mask of them.
+Addends = list[Vector | int] | int | tuple[Rows, Vector]
 
 # The limits of accumulate_cells.
 _MAX_VALUE_COUNT = 4
@@ -23,6 +41,12 @@ _MAX_PASS_PLANE_COUNT = 8
 # Each condition that becomes a plane doubles the cells of a pass.
 _MAX_CONDITION_COUNT = 3
 _MAX_CONDITIONAL_CELL_COUNT = 1 << 13
+# So does each run that shares a pass. The kernel has replicas of 4,096 cells, and without them a
+# sum takes a second addition.
+_MAX_SHARED_SUM_COUNT = 1 << 12
+_MAX_SHARED_CELL_COUNT = 1 << 16
+# The masks of the runs that share a pass.
+_RUN_MASKS = [create_column(BIT, is_bitmap=True) for _ in range(_MAX_PASS_PLANE_COUNT)]
 
 
 class Total(NamedTuple):
@@ -52,6 +76,7 @@ class Pass:
         self.cell_count = cell.size << len(conditions)
         self.size = (1 + len(values)) * self.cell_count
         self._planes = [*conditions, *cell.planes]
+        self.plane_count = len(self._planes)
         self._key_count = len(cell.keys)
         self.sources: list[Operand] = []
         self._arguments: list[tuple[Vector | int, ...]] = []
@@ -59,30 +84,42 @@ class Pass:
             lookup = get_lookup(operand)
             self.sources.append(lookup.source)
             self._arguments.append((*lookup[1:], operand.encoding.size))
-        self._operands = [*self._planes, *self.sources]
+        # The sources, and the source of each plane.
+        self._columns = [*self.sources, *_list_columns(self._planes)]
+        # How many runs of a batch can share it.
+        self.max_run_count = 1
+        if self.sources and self.cell_count > 1:
+            limit = _MAX_SHARED_SUM_COUNT if values else _MAX_SHARED_CELL_COUNT
+            self.max_run_count = min(
+                _MAX_PASS_PLANE_COUNT - self.plane_count,
+                (limit // self.cell_count).bit_length() - 1,
+            )
 
     def list_columns(self) -> list[Operand | None]:
         """Return the sources, and the source of each conjunct, which is None if it has several."""
-        columns: list[Operand | None] = [*self.sources]
-        for item in (*self._planes, *self.conjuncts):
-            if isinstance(item, Predicate):
-                columns += (conjunct.source for conjunct in item.conjuncts or (item,))
-            else:
-                columns.append(item)
-        return columns
+        return [*self._columns, *_list_columns(self.conjuncts)]
 
     def read_addends(self, rows: Rows) -> Addends:
-        """Return what add_addends needs for rows, which satisfy the conjuncts."""
-        if not self._operands:
+        """Return what PassResult.add_addends needs for rows, which satisfy the conjuncts."""
+        if not self._columns:
             return rows.length
-        holder = find_holder(rows, self._operands, may_read=not self.shares_sources)
+        if self.max_run_count > 1 and not self.shares_sources:
+            origin = find_origin(rows)
+            if origin.sharing and all(map(origin.is_stored, self._columns)):
+                return origin, find_mask(rows, origin)
+        return self.read_arguments(rows, ())
+
+    def read_arguments(self, rows: Rows, run_masks: Sequence[Operand]) -> list[Vector | int]:
+        """Return the arguments of accumulate_cells, with run_masks as the highest planes."""
+        operands = [*self._planes, *run_masks]
+        holder = find_holder(rows, operands + self.sources, may_read=not self.shares_sources)
         mask: Vector | int = 0
         addends: list[Vector | int]
         if holder is not rows:
             mask = find_mask(rows, holder)
-            planes = read_planes(holder, self._planes, mask)
-        elif self._planes:
-            mask, planes = locate_planes(rows, self._planes)
+            planes = read_planes(holder, operands, mask)
+        elif operands:
+            mask, planes = locate_planes(rows, operands)
         else:
             planes = []
         if holder is rows and self.sources and not isinstance(mask, int):
@@ -98,12 +135,78 @@ class Pass:
         return addends
 
 
-def add_addends(totals: Values, addends: Addends) -> None:
-    """Add to the totals of a pass. It cannot raise BlockTooLargeError, as all vectors exist."""
-    if isinstance(addends, int):
-        totals.data[0] += addends
-    else:
-        kernels.accumulate_cells(totals, *addends)
+def _list_columns(bitmaps: Sequence[Operand]) -> list[Operand | None]:
+    columns: list[Operand | None] = []
+    for item in bitmaps:
+        if isinstance(item, Predicate):
+            columns += (conjunct.source for conjunct in item.conjuncts or (item,))
+        else:
+            columns.append(item)
+    return columns
+
+
+class PassResult:
+    """The totals of one pass in one run."""
+
+    def __init__(self, cell_pass: Pass) -> None:
+        self._pass = cell_pass
+        self.totals = np.zeros(cell_pass.size, np.uint64)
+        # The totals of shared passes, by the ids of the results that share them.
+        self.shared_totals: dict[tuple[int, ...], Values] = {}
+
+    def add_addends(self, addends: Addends) -> None:
+        """Add to the totals. It cannot raise BlockTooLargeError, as it reads only stored arrays."""
+        if isinstance(addends, int):
+            self.totals.data[0] += addends
+        elif isinstance(addends, list):
+            kernels.accumulate_cells(self.totals, *addends)
+        else:
+            rows, mask = addends
+            assert rows.sharing is not None
+            key = self._pass, rows
+            rows.sharing.get_deferred_work(key, partial(_SharedPass, *key)).add_run(self, mask)
+
+    def collect_totals(self) -> Values:
+        """Return the totals, including this run's part of the shared ones."""
+        while self.shared_totals:
+            ids, totals = self.shared_totals.popitem()
+            weights = np.arange(1 << len(ids), dtype=np.uint64) >> ids.index(id(self)) & 1
+            shape = -1, len(weights), 1 << self._pass.plane_count
+            self.totals += (weights @ totals.reshape(shape)).ravel()
+        return self.totals
+
+
+class _SharedPass:
+    """Adds stored rows for several runs at once: by cell, and by the runs that select them."""
+
+    def __init__(self, cell_pass: Pass, rows: Rows) -> None:
+        self._pass = cell_pass
+        self._rows = rows
+        self._masks: dict[PassResult, Vector] = {}
+
+    def add_run(self, result: PassResult, mask: Vector) -> None:
+        """Add the rows in mask to result, now or in flush."""
+        self._masks[result] = mask
+        if len(self._masks) == self._pass.max_run_count:
+            self.flush()
+
+    def flush(self) -> None:
+        """Add the rows of the waiting runs."""
+        masks, self._masks = self._masks, {}
+        if not masks:
+            return
+        first, run_masks = next(iter(masks)), []
+        totals = first.totals
+        if len(masks) > 1:
+            ids, run_masks = tuple(map(id, masks)), _RUN_MASKS[: len(masks)]
+            if ids not in first.shared_totals:
+                totals = np.zeros(self._pass.size << len(masks), np.uint64)
+                for result in masks:
+                    result.shared_totals[ids] = totals
+            totals = first.shared_totals[ids]
+            self._rows.vectors.update(zip(run_masks, masks.values(), strict=True))
+        union = Subset(self._rows, reduce(partial(kernels.combine_bits, OR), masks.values()))
+        kernels.accumulate_cells(totals, *self._pass.read_arguments(union, run_masks))
 
 
 class Location(NamedTuple):
