@@ -3,20 +3,6 @@
 New users found the main paths working, and the others misleading: a page said what was asked for, not
 what happened. These are the decisions behind the fixes. None of them is a speed trade-off, so none was timed.
 
-## Caveats in exports
-
-A CSV file of a result from one of three hospitals looked complete.
-
-| Option | Verdict |
-|---|---|
-| Comment lines above the header | `csv.DictReader` and `read_csv` take the first as the header |
-| Renaming `NAME_low` to say "noise" | Breaks programs that follow the 0.1 documentation |
-| `DataFrame.attrs` alone | Neither displayed nor written by `to_csv()` |
-| Constant columns at the end of each row | Chosen: survives sorting, filtering and concatenation |
-
-CSV always has the columns, so its header is stable. A data frame gets one only for an exclusion or a
-detected cut-off, because text in every frame would break `sum()` and `to_numpy()` for no reason.
-
 ## The same question
 
 The hub's lookup by fingerprint missed a list in another order, and a run that names only the hospitals
@@ -41,20 +27,14 @@ revocation or a timeout. One function words the outcome for Python, the terminal
 A confirmation is checked again when the form arrives, since the budget or a cap may have changed. A script
 is not asked: that would stop every existing one.
 
-## Named caps
-
-`Policy` is part of hashed ledger records. With a default of `{}`, replaying a 0.1 record would encode one
-more field and change its hash, so the field is absent while empty. Each name is a field of its own for
-changes, so that concurrent edits, and edits on both sides of a restore, all stand.
-
 ## Drafts and the Back button
 
 Pages are `no-store`, so Back to the reply of a form gave ERR_CACHE_MISS. Every form now redirects, and the
 console keeps the last 100 outcomes in memory. Unsent text is in `sessionStorage`. `localStorage` would
 outlive the console, on a port that another local user can take.
 
-## Views
+## Related decisions
 
-`views` imported the client's models, which imported it for `_repr_html_`, `plot()` and `to_csv()`. Those
-methods are public, so `views` moved below the client and takes plain values. A report is a list of blocks
-with one HTML and one terminal renderer, and a chart is a list of shapes that SVG and Matplotlib both paint.
+- [Caveats in exports](export-caveats.md)
+- [Caps for named researchers](named-caps.md)
+- [Views below the client](views-layer.md)

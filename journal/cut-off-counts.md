@@ -11,28 +11,6 @@ Four defaults gave wrong answers with narrow intervals.
 | A readmission rate of 14.6% instead of 17.1% | A bound of 3 stays, and nothing in the result about it |
 | 5 patients in a self-join instead of 10 | Patients with over 4,096 stored rows were left out before any filter |
 
-## Bins
-
-| Bins, at most 512, over 10^9 cents | Width at 191.00 | |
-|---|--:|---|
-| Equal | 20,000.00 | |
-| Refuse a quantile without bounds | | Moves the guess to the researcher, who cannot see the data |
-| Geometric | about 7.00 | Needs a search or a logarithm per row, and logarithms need not agree between executors |
-| 19 equal bins per octave, with widths that are powers of two | 5.12 | Chosen: two table lookups per row |
-
-The estimate is interpolated in its bin, and was within 1% on log-normal costs. Each replicate takes one end of
-its bin. Alternating the ends would cancel in an interquartile range, so the choice is drawn per measure and cell.
-
-A range over 2^30 units is rounded first. OMOP's `value_as_number` spans 2 × 10^12, so its median would have been 0 with
-an interval of 0 to 0. Such a quantile now needs bounds, and any rounding widens the interval by half a unit.
-
-## Samples
-
-One sample per aggregate turns 3 readmissions in 30 stays into 100%. One sample for all aggregates, as before, makes
-a filtered count depend on its neighbours in the `SELECT`. So the compiler traces the measures through the output plan,
-and those that meet in an expression share a sample. A ratio that the researcher computes afterwards from two separate columns
-is not covered, nor one of two different aggregations; the denominator's cut-off count then shows the bias.
-
 ## Counts
 
 A count of the dropped rows has no bounded sensitivity, so the counts are of patients. They are a last cell table without
@@ -46,14 +24,6 @@ rank reads the cells, where they change a number.
 With the same bounds, the 41 examples took 16% more CPU time with the counts (63 to 72 ms in all, on 10 million rows, on a shared
 machine). Counting only among the patients with enough stored rows left 10%, and counting those who lost a row to the bound 7%.
 A clamping count reads its column a second time, and each sample is bounded separately.
-
-## Join limit
-
-The limit is now on the product of the rows on the two sides of a join. Testing it inside the join would be cheapest, but the
-engine narrows patients and pushes filters according to the dataset's selectivities. Whether a patient reached the test would then
-depend on other patients. Instead the join's inputs are evaluated separately, and only for patients whose stored rows could
-pass the limit. One limit per plan replaced a limit of n rows per input: a code list joined to visits would otherwise have
-inherited the 4,096 rows of a self-join elsewhere in the plan.
 
 ## Examples
 
@@ -72,3 +42,9 @@ cell, so it now takes each patient's first stay.
 
 An owner requires that the SQL compiles to the approved release, so the earlier rules stay, selected by the absence of
 `Statistic.version`. The field is in the statistic, not the request, so that no cache keyed by statistic can confuse the two.
+
+## Related decisions
+
+- [Bins for skewed values](quantile-bins.md)
+- [Which aggregates share a sample](shared-samples.md)
+- [The rows that count against a join limit](join-limit.md)

@@ -118,7 +118,7 @@ claims, of which 1,113 were repeats.
 ## Findings
 
 - **Admission control refused a burst that fitted.** A rehearsal with 200 small hospitals had 882 of 5,000 runs
-  refused. [scale.md](scale.md#overload) has the cause and the change. The final rule refused none in Growth.
+  refused. [scale.md](overload.md) has the cause and the change. The final rule refused none in Growth.
 - **A hub machine that is gone silently costs about 0.8 s of p99** for as long as it is gone. The median is unchanged.
   The likely cause is that a new client tries it first and waits for its hedge. Killing the hub leader's process did not
   raise the p99.

@@ -45,39 +45,6 @@ of a median of decimals, and the rounding in a variance of doubles.
 The kernels and the reference executor agreed on 486 of 488 plans from the same statements, with row bounds
 of 2 and 1,000. The kernels pass the other two to DuckDB by design.
 
-## A failure that revealed one patient
-
-**Problem.** Import admits 100,000 rows of one patient, and the compiler admits a join of visits with
-visits. The kernels pass a patient with over 2^25 pairs to DuckDB, which ran out of memory. The run then
-showed `failed` and was not charged. With a filter that selects one person, that is a free and exact bit.
-A patient of 20,000 rows reproduced it under a limit of 4 GB.
-
-| Option | Verdict |
-|---|---|
-| Lower the import limit | It would have to be 204 rows for the largest accepted join, and would refuse real data for every statistic |
-| Catch the error and skip the patient | Whether she fits depends on what else is in memory. Removing one patient could then change the contribution of others |
-| Keep her first rows | Both executors would have to cut patients in the middle, including in projections and stored bitmaps |
-| **Leave her out, by her stored row count** | Chosen. It depends on that patient alone, so the sensitivity is unchanged |
-
-The compiler already bounds each operator's rows by a polynomial in a patient's row count n. It now solves
-for the largest n at which none holds more than 2^24 rows: 4,096 for a self-join. Patients are stored in
-ascending order of row count, so the kernels need one binary search per segment, and only in a snapshot
-that has such a patient. Synthetic patients have at most 1,500 rows.
-
-| Self-join, one large patient; CPU time on a shared machine, one run | Time | Peak memory of the process |
-|---|--:|--:|
-| 20,000 rows, before | fails after 8.8 s | 4,105 MB |
-| 20,000 rows, after | under 0.01 s | 195 MB |
-| 4,096 rows, kernels | 0.19 s | 310 MB |
-| 4,096 rows, DuckDB | 7.7 s | 1,558 MB |
-
-**Wrong guess.** The first version exempted every `EXISTS`, expecting DuckDB to stream it. With 400 million
-pairs and a limit of 450 MB, semi joins, anti joins and correlated means did stream. An `EXISTS` under `OR`
-ran out of memory, so it counts as a join.
-
-**What remained.** The limit counted rows, not bytes; `memory-bound.md` closes that. A streamed join stays slow
-(12 s for that mean). A dry run does not count the patients that are left out.
-
 ## Defects outside SQL
 
 | Defect | Now |
@@ -131,57 +98,7 @@ an unknown version, which its workers then refused. Nothing tested that files wr
 checkpoint; four were killed, and replay their logs. The test requires that none reports damage, since a
 replica that cannot read its files would otherwise recover from a peer unnoticed.
 
-## The fourth review
+## Related decisions
 
-It read the changes since 4e38fe4, about 5,700 added lines of `src` and 2,000 of tests, and most of `engine/native`
-and `engine/operators`. Of the older kernels it did not read `selection_kernels.h` or most of `bitmap_kernels.h` and
-`typed_kernels.h`, nor the operators in `unions.py` and `constants.py`. It did not read the benchmarks.
-`owner/release.py` and `privacy` did not change.
-
-| Check, on commits between the start and the end of that work | Cases | Differences |
-|---|--:|--:|
-| Generated statistics against the engine of 4e38fe4, on about 100,000 and 400,000 rows, alone and in batches, in three instruction sets | 1,421 | 0 |
-| Generated statistics against DuckDB and in batches, on about 27,000 and 70,000 rows | 1,688 | 0 |
-| A snapshot's values against the sum over three snapshots that split its patients, one of them a single patient. This shows that the bound ignores the other patients. | 661 | 0 |
-| Batches of statistics that use the indexes, against separate runs | 7,577 | 0 |
-
-Nearly half of the cases in the second and third rows were all zeros.
-
-**What it missed.** Runs of a batch shared the entries of several partitions, which are not in row order. Once one
-run had cached their patients, the next could count the wrong ones. The review read that commit and ran the first
-two checks on it; a separate check found the defect. The general generator rarely combines such an index with a
-parameter that filters nothing. The last check was written afterwards, and with the fix undone it fails on 11 of 766
-batches. `tests/engine/test_engine_batches.py` is a short form of it.
-
-| Found | Now |
-|---|---|
-| Under contention, one stuck job limited its hospital to one round of jobs per 0.5 s: 14 jobs of 20 ms took 3.6 s on a simulated clock | A job counts against the limit for only 0.5 s |
-| Verification added a narrow array's base with wrapping and the cell kernel without, so a crafted snapshot could pass with a value beyond the public range | An overflowing code is refused |
-| A refusal while closing an overdue run would have ended the hub's process | It fails that batch of reports |
-| A verification in progress could list a snapshot that had just been removed | Removal takes the installation lock |
-| A node did not start if the slab allocator's range could not be reserved | It starts without slabs |
-| `bound_runs` took any mask and had its own AVX-512 form, but its one caller passed all ones | One scalar kernel |
-| Two functions each chose and built a lookup in registers | `lookup_functions.h` serves both |
-
-| Changed test | Verdict |
-|---|---|
-| Consensus scenarios subscribe their followers instead of setting `announces_commits` | As strict. The campaign now draws that per replica, which changes what each seed does. |
-| The test of NumPy's share of a block uses remainders instead of doubles | As strict: doubles no longer use NumPy |
-| The test of `bound_runs` has no masks | As strict: the argument is gone, and `bound_patients` is tested with masks |
-| The test of projections names their arrays by column | As strict: it also decodes packed arrays |
-| The check of lost envelopes keeps them over a second restore | Stricter |
-| The fault tests' proxy ignores a broken pipe or a reset during its own `CONNECT` exchange | As strict for the nodes: tunnels, the tap and the nodes' logs are checked as before |
-
-**Left.**
-
-- The hub confirms a revocation list after waiting for two heartbeats, not for each follower's answer. A follower
-  that is paused or cut off accepts the certificate until it applies the list, as it did before.
-- `node/_allocator.c` is a hand-written allocator. `footprint.md` compares it with ready-made ones.
-- `accumulate_cells` takes eight positional arguments for each key or value.
-- A replica hashes replaced snapshots at its start too, and a damaged one twice before it fetches a copy.
-- The stored release has no trees or packed arrays. It shows that snapshots without them still open.
-
-A further reading covered the selection, bitmap and typed kernels, unions, constants and the changes to the benchmarks. It found no
-wrong result and no dead code. Left as they are: `engine_traffic.py` repeats one constant of the kernels, `constants.py` computes
-its offsets twice, and two kernels have a similar batching loop. With `--batch-size` above 1, `benchmarks.engine` does not check
-the batched results and keeps the roofline and DuckDB's time unbatched; no figure in `docs/` uses that option.
+- [A failure that revealed one patient](failure-as-a-leak.md)
+- [Design review of the engine](design-review-of-the-engine.md)

@@ -10,7 +10,7 @@ the owner or the consensus code. Later changes to its rules are under Findings a
 ## Rules
 
 [The guarantees](../docs/guarantees.md#promises) map each promise to its rules and tests. These are the first 48 rules;
-[the check under Burst](independent-checks.md#histories-under-burst) added twelve.
+[the check under Burst](histories-under-burst.md) added twelve.
 
 | Module | Rules |
 |---|---|

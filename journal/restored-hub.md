@@ -24,35 +24,6 @@ withdrawal that its own history replaced.
 The first version recorded decisions while a request was in doubt, and only postponed the outcome. A power loss under load then
 showed a request as `withdrawn` with decisions that implied another outcome. Decisions are now deferred whole.
 
-## Runs
-
-Recovering results was rejected. A hospital keeps a settled debit's values but not its envelope, which is bound to a run
-document that the hub has lost, so it would have to seal a second one. Refusing is enough to keep the promise.
-
-The first version admitted a run once one of its hospitals was synced. A script that repeated its idempotency keys then got a
-second result: `{B}` became `{A}`, and A was charged although the first result excluded it. Two soaks of 90 s had 22 such
-charges. A key of the caller now waits for all of the run's hospitals. A key that the call has just generated does not, so one
-absent hospital still stops no ordinary run after a power loss.
-
-The first version also counted a removed hospital as synced. Removing the only hospital that knew of a rejection let the request
-be integrated. Such a request now stays in doubt. Showing it as pending but never integrating it was rejected, because a
-withdrawal could then follow `integrated`.
-
-## Lost verdicts
-
-Take a hospital that sent an envelope and heard nothing. In one history the hub accepted it and showed the result. In the other
-the report was lost, and the hub showed the exclusion. After a restore the hub's and that hospital's disks are equal in both.
-
-| Rule for such a debit | Breaks |
-|---|---|
-| Charge it, as 0.1 did | "Owners that miss the deadline are not charged" |
-| Void it against the escrow allowance | "Each released partial has exactly one debit" |
-| Show a result only after its hospitals have settled | A round trip in every run, and a paused hospital stalls it |
-| **Let other hospitals commit the exclusion, and charge only without one** | Chosen. It costs only runs that reach their deadline. |
-
-A run must also end when no other hospital answers, so it closes after 0.25 s without a witness. That exclusion can still turn
-into a charge, which is the safe direction.
-
 ## Checks
 
 `tests/simulation/hub_loss_campaign.py` restores the hub from a backup of all disks or of one, in a third of the seeds together
@@ -69,3 +40,8 @@ They also showed two limits. A hub cannot wait for a hospital that its backup do
 a run's deadline has passed, so with a slow clock it can accept a claim before the witness has reported.
 
 With the three fixes, and with the checker allowing for these limits, seeds 0 to 9,599 at c4ce0b0 had no failure.
+
+## Related decisions
+
+- [Runs that a restored hub has lost](lost-runs.md)
+- [Verdicts that a restored hub has lost](lost-verdicts.md)

@@ -1,7 +1,7 @@
 """Combines a run's partials, in a child process if a command has forked one for that.
 
 NumPy's import is a quarter of a command's time, and a command learns only at its end whether it
-needs NumPy. A child imports it on another core meanwhile. See journal/commands.md.
+needs NumPy. A child imports it on another core meanwhile. See journal/commands-numpy-fork.md.
 """
 
 import contextlib
