@@ -8,6 +8,7 @@ and refused cases as JSON. Any other outcome ends the process with the case's se
 
 import collections
 import faulthandler
+import functools
 import gzip
 import hashlib
 import io
@@ -126,11 +127,11 @@ def fuzz_schema(rng, directory):
     return "accepted"
 
 
-def fuzz_snapshot(rng, directory):
+def fuzz_snapshot(schema, row_count, rng, directory):
     """The hashes are recomputed after the mutation, so that they do not hide the other checks."""
     original = directory.parent / "original"
     if not original.exists():
-        snapshot_id = create_synthetic_snapshot(SCHEMA, 300, 0, directory)
+        snapshot_id = create_synthetic_snapshot(schema, row_count, 0, directory)
         (directory / snapshot_id).rename(original)
     manifest = json.loads((original / "manifest.json").read_bytes())
     content = bytearray((original / "segment-0000.bin").read_bytes())
@@ -177,7 +178,12 @@ def fuzz_import(rng, directory):
     return "accepted"
 
 
-TARGETS = {"schema": fuzz_schema, "snapshot": fuzz_snapshot, "import": fuzz_import}
+TARGETS = {
+    "schema": fuzz_schema,
+    "snapshot": functools.partial(fuzz_snapshot, SCHEMA, 300),
+    "tables": functools.partial(fuzz_snapshot, load_schema(SCHEMA_DIRECTORY / "omop.toml"), 1000),
+    "import": fuzz_import,
+}
 
 
 def run_cases(target, seeds, directory):

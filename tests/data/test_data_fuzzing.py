@@ -7,7 +7,8 @@ import pytest
 
 
 @pytest.mark.parametrize(
-    ("target", "case_count"), [("schema", 400), ("snapshot", 1000), ("import", 300)]
+    ("target", "case_count"),
+    [("schema", 400), ("snapshot", 1000), ("tables", 500), ("import", 300)],
 )
 def test_mutated_file_is_read_or_refused(pytestconfig, tmp_path, target, case_count):
     process = subprocess.run(
