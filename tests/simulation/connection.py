@@ -30,8 +30,8 @@ class SimulatedConnection:
     def peer(self):
         return SimpleNamespace(name=self._server.name, serial_number=self._server.name)
 
-    def has_calls(self):
-        return bool(self._futures)
+    def get_call_count(self):
+        return len(self._futures)
 
     def ping(self, body, checks_health):
         """The reply is empty: owners get the revocation list from their pulls."""

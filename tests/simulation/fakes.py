@@ -140,7 +140,7 @@ def _create_credentials(config):
     return FakeCredentials(config.name, "hub" if config.group == "hub" else "owner", config.group)
 
 
-async def _dial(address, credentials, group, proxy):
+async def _dial(address, credentials, group, proxy, choose_condition):
     process = get_process()
     return process.deployment.connect(process, str(address), credentials.identity)
 

@@ -25,9 +25,11 @@ class Replica:
     def __init__(self, address):
         self.address = address
         self.calls = []
+        self.handshake_count = 0
         self.is_answering = True
 
     def accept_connection(self, connection):
+        self.handshake_count += 1
         connection.on_message = self._handle_call
 
     def _handle_call(self, connection, call_id, _body):
@@ -134,6 +136,49 @@ def test_a_dead_address_is_not_waited_for_and_its_cancelled_dial_gets_no_handsha
         assert not do_handshake.called
 
     uvloop.run(check())
+
+
+@pytest.mark.parametrize(("keeps_standby", "expected"), [(False, [0, 0, 1]), (True, [0, 1, 1])])
+def test_concurrent_first_calls_share_one_handshake_and_only_a_node_makes_a_second(
+    identities, monkeypatch, keeps_standby, expected
+):
+    server, user = identities
+    monkeypatch.setattr(endpoint, "PING_TIMEOUT_SECONDS", 600)
+    for name in ("_HANDSHAKE_MARGIN_SECONDS", "STANDBY_TIMEOUT_SECONDS", "DEFAULT_HEDGE_SECONDS"):
+        monkeypatch.setattr(group, name, 600)
+
+    async def count_handshakes():
+        replicas = [Replica(address) for address in choose_addresses(3)]
+        for item in replicas:
+            await sockets.listen(sockets.bind_socket(item.address), server, item.accept_connection)
+        with contextlib.ExitStack() as stack:
+            client = GroupClient([item.address for item in replicas], user, "hub")
+            stack.callback(client.close)
+            if keeps_standby:
+                stack.callback(asyncio.create_task(client.maintain_connections()).cancel)
+            await asyncio.gather(*(client.call(Vouch(), 30, 30) for _ in range(3)))
+            await asyncio.sleep(0.1)
+        return sorted(item.handshake_count for item in replicas)
+
+    assert uvloop.run(count_handshakes()) == expected
+
+
+def test_a_call_during_a_conditional_dial_gets_a_connection(identities):
+    server, user = identities
+
+    async def check():
+        replica = Replica(*choose_addresses(1))
+        listener = sockets.bind_socket(replica.address)
+        with contextlib.closing(endpoint.Endpoint(replica.address, user, "hub")) as client:
+            has_chosen = asyncio.Event()
+            client.start_dial(lambda _: has_chosen.set() or True)
+            await has_chosen.wait()
+            call = asyncio.create_task(client.call(Vouch(), 30))
+            await sockets.listen(listener, server, replica.accept_connection)
+            await call
+        assert (replica.handshake_count, len(replica.calls)) == (1, 1)
+
+    asyncio.run(check())
 
 
 def test_two_slow_handshakes_of_three_replicas_cause_no_third(identities, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from pathlib import Path
 from unittest import mock
 
@@ -90,6 +91,69 @@ def test_a_client_that_is_pinned_to_a_revoked_node_learns_from_another(servers):
         asyncio.run(call())
 
 
+@pytest.mark.parametrize("has_list", [False, True])
+def test_a_conditional_handshake_completes_only_for_a_newer_list(servers, has_list):
+    user = Credentials(servers.user_files)
+    if has_list:
+        user.adopt_revocations(servers.revocations)
+
+    async def dial():
+        await servers.start()
+        with contextlib.closing(Endpoint(servers.addresses[1], user, "hub")) as endpoint:
+            endpoint.start_dial(lambda _: True)
+            while check := endpoint.get_pending_list_check():
+                await asyncio.wait([check])
+            return endpoint.has_declined, endpoint.is_connected
+
+    assert asyncio.run(dial()) == (has_list, not has_list)
+    assert user.revocations == servers.revocations
+
+
+def test_a_revoked_node_that_declines_is_not_its_own_second_source(servers, monkeypatch):
+    monkeypatch.setattr(group.random, "shuffle", list.reverse)
+    has_revoked_node_replied = asyncio.Event()
+
+    def accept_connection(name, connection):
+        def send_name(link, call_id, _body):
+            link.reply(call_id, encode(name))
+            has_revoked_node_replied.set()
+
+        connection.on_message = send_name
+
+    async def call():
+        listeners = [sockets.bind_socket(address) for address in servers.addresses]
+        client = GroupClient(servers.addresses, Credentials(servers.user_files), "hub")
+        with contextlib.closing(client):
+            reply = asyncio.create_task(client.call(GetName(), 30))
+            for listener, credentials in zip(listeners, servers.credentials, strict=True):
+                on_open = functools.partial(accept_connection, credentials.identity.name)
+                await sockets.listen(listener, credentials, on_open)
+                await asyncio.wait_for(has_revoked_node_replied.wait(), 30)
+                await asyncio.sleep(0.1)
+            return await reply
+
+    assert asyncio.run(call()) == "hub-2"
+
+
+def test_a_node_that_keeps_declining_does_not_hide_a_third_nodes_list(servers, monkeypatch):
+    monkeypatch.setattr(group.random, "shuffle", lambda _: None)
+    for name in ("_STANDBY_REFRESH_SECONDS", "_IDLE_SECONDS", "REVOCATION_REFRESH_SECONDS"):
+        monkeypatch.setattr(group, name, 0)
+
+    async def check():
+        await servers.start()
+        (declining_address,) = choose_addresses(1)
+        await sockets.listen(sockets.bind_socket(declining_address), servers.credentials[0], None)
+        user, others = Credentials(servers.user_files), [declining_address, servers.addresses[1]]
+        client = GroupClient(servers.addresses[:1], user, "hub", "", others)
+        with contextlib.closing(client):
+            assert await client.call(GetName(), 30) == "hub-1"
+            with pytest.raises(UnavailableError, match="hub-1 is revoked"):
+                await client.call(GetName(), 3)
+
+    asyncio.run(check())
+
+
 def test_an_open_connection_ends_with_the_revocation_and_no_older_list_is_adopted(servers):
     async def check():
         await servers.start()
@@ -113,7 +177,8 @@ def test_a_list_of_another_authority_is_not_adopted(servers, tmp_path):
         await servers.start()
         endpoint = Endpoint(servers.addresses[0], user, "hub")
         endpoint.start_dial()
-        await endpoint.wait_for_revocations()
+        while check := endpoint.get_pending_list_check():
+            await asyncio.wait([check])
         return endpoint.is_connected
 
     assert not asyncio.run(ask_for_list())

@@ -49,6 +49,7 @@ class StreamPair:
         while not self.server.handshake.done():
             self.server.data_received(self.client_socket.take_output())
             self.client.data_received(self.server_socket.take_output())
+            self.client.write(b"")
 
     def encrypt_data(self, data):
         self.client.write(data)

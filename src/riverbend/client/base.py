@@ -24,7 +24,7 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.text import quote_value
-from riverbend.transport.endpoint import Endpoint, discard_outcome
+from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS, Endpoint, discard_outcome
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 from riverbend.transport.identity import Credentials, Role
 
@@ -109,10 +109,13 @@ class BaseClient:
         return self._hospital
 
     async def call_hub(
-        self, call: Call[Reply], hedge_seconds: float = DEFAULT_HEDGE_SECONDS
+        self,
+        call: Call[Reply],
+        hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
+        ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
     ) -> Reply:
         """Make one of protocol.hub_calls."""
-        return await self._hub.call(call, self._timeout_seconds, hedge_seconds)
+        return await self._hub.call(call, self._timeout_seconds, hedge_seconds, ping_delay_seconds)
 
     async def call_hospital(self, call: Call[Reply], max_seconds: float = math.inf) -> Reply:
         """Make one of protocol.owner_calls to the profile's hospital."""

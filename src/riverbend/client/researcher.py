@@ -48,6 +48,8 @@ if TYPE_CHECKING:
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
 _RUN_PAGE_SIZE = 500
+# Hospitals need longer than this to leave a silent hub replica, so an earlier ping gains little.
+_MIN_RESULT_PING_DELAY_SECONDS = 0.2
 
 
 class ResearcherClient(BaseClient):
@@ -365,7 +367,9 @@ class ResearcherClient(BaseClient):
                     wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
                     waits = not provisional or run is not None
                     call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
-                    status = await self.call_hub(call, wait_seconds + WAIT_MARGIN_SECONDS)
+                    hedge_seconds = wait_seconds + WAIT_MARGIN_SECONDS
+                    ping_delay_seconds = max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS)
+                    status = await self.call_hub(call, hedge_seconds, ping_delay_seconds)
                     run = self._read_run(run_id, status)
                     if run.state in states:
                         break

@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import math
+from collections.abc import Callable
+from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
@@ -10,12 +12,14 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import dial
+from riverbend.transport.tls import HandshakeDeclinedError
 
 # A call is preceded by a ping, for a newer revocation list, if the last ping is older than this.
 REVOCATION_REFRESH_SECONDS = 1.0
 # Outstanding calls cause a ping after a silence of _DELAY_FACTOR times the last call's age or the
-# round trip, within these bounds. So a slow or overloaded group gets few pings.
-_MIN_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
+# round trip, within these bounds. So a slow or overloaded group gets few pings. A call whose reply
+# is not due soon raises the lower bound.
+DEFAULT_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
 # A ping times out after this long, plus _DELAY_FACTOR round trips, plus the time for queued calls.
 PING_TIMEOUT_SECONDS = 0.1
 _DELAY_FACTOR = 2
@@ -49,15 +53,22 @@ class Endpoint:
 
     def __init__(self, address: str, credentials: Credentials, group: str, proxy: str = "") -> None:
         self.address = address
+        # When the replica last sent its revocation list, or said that it has no newer one.
+        self.list_check_time = -math.inf
+        # When the last dial got its socket connected.
+        self.socket_time = -math.inf
+        self.has_declined = False
         self._credentials = credentials
         self._dial_arguments = (address, credentials, group, proxy)
         self._connection: Connection | None = None
-        self._dialing: asyncio.Task[Connection] | None = None
+        self._dialing: asyncio.Task[Connection | None] | None = None
+        self._is_dial_optional: Callable[[Endpoint], bool] | None = None
         self._dial_waiter_count = 0
         self._is_dial_abandoned = False
         self._ping: asyncio.Future[bytes] | None = None
         self._ping_time = self._call_time = self._check_time = -math.inf
         self._round_trip_seconds = 0.0
+        self._ping_delay_seconds = DEFAULT_PING_DELAY_SECONDS
         # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
         self._drain_time = self._ping_drain_time = -math.inf
         self._silence: asyncio.Future[None] | None = None
@@ -101,10 +112,19 @@ class Endpoint:
         if self._dialing and not self._dial_waiter_count:
             self._dialing.cancel()
 
-    def start_dial(self) -> "asyncio.Task[Connection]":
-        """Open a connection in the background, unless that is in progress."""
+    def start_dial(
+        self, is_optional: "Callable[[Endpoint], bool] | None" = None
+    ) -> "asyncio.Task[Connection | None]":
+        """Open a connection in the background, unless that is in progress.
+
+        If is_optional(self) holds once the socket is connected, a replica without a newer
+        revocation list declines the handshake, and the task returns None.
+        """
         self._is_dial_abandoned = False
+        if is_optional is None:
+            self._is_dial_optional = None
         if not self._dialing or self._dialing.done() or self._dialing.cancelling():
+            self._is_dial_optional, self.has_declined = is_optional, False
             self._dialing = asyncio.create_task(self._dial())
             self._dialing.add_done_callback(discard_outcome)
         return self._dialing
@@ -119,12 +139,11 @@ class Endpoint:
         elif asyncio.get_running_loop().time() - self._ping_time >= REVOCATION_REFRESH_SECONDS:
             self._send_ping(connection)
 
-    async def wait_for_revocations(self) -> None:
-        """Wait until the dial and the ping that are in progress have ended."""
-        if self._dialing and not self._dialing.done():
-            await asyncio.wait([self._dialing])
-        if self._ping:
-            await asyncio.wait([self._ping])
+    def get_pending_list_check(self) -> "asyncio.Future[Any] | None":
+        """Return the dial or the ping in progress, after which the replica's list may be known."""
+        return next(
+            (item for item in (self._dialing, self._ping) if item and not item.done()), None
+        )
 
     def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
         """Return the future of the encoded reply. A link failure gives UnavailableError."""
@@ -145,13 +164,19 @@ class Endpoint:
                 f"{self.address} did not answer within {timeout_seconds:g} s"
             ) from None
 
-    def watch_silence(self) -> "asyncio.Future[None]":
+    def watch_silence(
+        self, ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS
+    ) -> "asyncio.Future[None]":
         """Ping while calls are outstanding. Return a future that an overdue ping resolves."""
         loop = asyncio.get_running_loop()
         if not self._silence or (self._silence.done() and not self.is_connected):
             self._silence = loop.create_future()
-        if not self._silence_timer or self._check_time > loop.time() + 2 * _MIN_PING_DELAY_SECONDS:
-            self._schedule_silence_check(_MIN_PING_DELAY_SECONDS)
+        # Concurrent calls get the shortest of their delays.
+        if self._connection and self._connection.get_call_count() > 1 + bool(self._ping):
+            ping_delay_seconds = min(ping_delay_seconds, self._ping_delay_seconds)
+        delay_seconds = self._ping_delay_seconds = min(ping_delay_seconds, _MAX_PING_DELAY_SECONDS)
+        if not self._silence_timer or self._check_time > loop.time() + 2 * delay_seconds:
+            self._schedule_silence_check(delay_seconds)
         return self._silence
 
     def close(self) -> None:
@@ -175,18 +200,29 @@ class Endpoint:
                 self._dial_waiter_count -= 1
                 if self._is_dial_abandoned and not self._dial_waiter_count:
                     dialing.cancel()
-            if dialing.cancelled():
+            if dialing.cancelled() or not (connection := dialing.result()):
                 raise UnavailableError(f"the connection to {self.address} was closed")
-            connection = dialing.result()
         reply = await connection.call(body)
         if error := self.enforce_revocations():
             raise error
         return reply
 
-    async def _dial(self) -> Connection:
+    def _choose_condition(self) -> int | None:
+        self.socket_time = asyncio.get_running_loop().time()
+        is_optional = self._is_dial_optional and self._is_dial_optional(self)
+        return self._credentials.revocations.number if is_optional else None
+
+    async def _dial(self) -> Connection | None:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        connection = self._connection = await dial(*self._dial_arguments)
+        try:
+            connection = await dial(*self._dial_arguments, self._choose_condition)
+        except HandshakeDeclinedError:
+            self.list_check_time = loop.time()
+            self.has_declined = self._is_dial_optional is not None
+            # A call may have come to need the connection meanwhile.
+            return None if self.has_declined else await self._dial()
+        self._connection = connection
         # A slow handshake does not count against the first call's hedge delay.
         connection.progress_notice_time = self._call_time = loop.time()
         self._round_trip_seconds = (loop.time() - start_time) / 2
@@ -224,9 +260,14 @@ class Endpoint:
                 revocations = credentials.verifier.load_revocation_list(ping.result())
             except RiverbendError as error:
                 connection.close(UnavailableError(f"{self.address}: {error}"))
-            else:
-                credentials.adopt_revocations(revocations)
-                self.enforce_revocations()
+                return
+            credentials.adopt_revocations(revocations)
+            self.enforce_revocations()
+        self.list_check_time = now
+        if self._silence_timer and connection.get_call_count():
+            # Saves the wake-up at this ping's deadline.
+            self._silence_timer.cancel()
+            self._check_silence(is_extended=False)
 
     def _schedule_silence_check(self, delay_seconds: float, is_extended: bool = False) -> None:
         loop = asyncio.get_running_loop()
@@ -240,14 +281,14 @@ class Endpoint:
     def _check_silence(self, is_extended: bool) -> None:
         self._silence_timer = None
         connection, silence = self._connection, self._silence
-        if not connection or not connection.has_calls() or not silence or silence.done():
+        if not connection or not connection.get_call_count() or not silence or silence.done():
             return
         now = asyncio.get_running_loop().time()
         silence_start_time = now - connection.get_silence_seconds()
         if not self._ping:
             age_seconds = max(silence_start_time - self._call_time, self._round_trip_seconds)
             delay_seconds = min(_DELAY_FACTOR * age_seconds, _MAX_PING_DELAY_SECONDS)
-            ping_time = silence_start_time + max(delay_seconds, _MIN_PING_DELAY_SECONDS)
+            ping_time = silence_start_time + max(delay_seconds, self._ping_delay_seconds)
             if now < ping_time:
                 self._schedule_silence_check(ping_time - now)
                 return

@@ -1,8 +1,9 @@
 """Calls to a replicated group, with failover.
 
-Any replica answers any call, and every call is idempotent. A client connects to two replicas. It
-calls the first that accepts, and keeps the other as a standby and as a second source of the
-revocation list, which a revoked replica would withhold.
+Any replica answers any call, and every call is idempotent. A client dials two replicas, and calls
+the one whose socket connects first. The other is a second source of the revocation list, which a
+revoked replica would withhold. It completes its handshake only if its list is newer than the
+client's. See journal/one-handshake.md.
 
 A call that fails moves on to the next address at once. A call to a replica that leaves a ping
 unanswered, or the call itself for hedge_seconds, stays outstanding while it is repeated at the next
@@ -11,16 +12,17 @@ load of a group that is already saturated.
 """
 
 import asyncio
-import contextlib
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.transport.endpoint import (
+    DEFAULT_PING_DELAY_SECONDS,
+    REVOCATION_REFRESH_SECONDS,
     Endpoint,
     compute_lag_extension,
     discard_outcome,
@@ -29,14 +31,16 @@ from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 DEFAULT_HEDGE_SECONDS = 1.0
-# The first replies of a new or idle client wait for the standby's revocation list, until this long
-# after their calls were sent.
+# The first replies of a new or idle client wait for a second replica's revocation list, until that
+# replica has been silent for this long since their calls were sent.
 STANDBY_TIMEOUT_SECONDS = 0.1
 _IDLE_SECONDS = 10.0
 _STANDBY_REFRESH_SECONDS = 5.0
 _KEEPALIVE_SECONDS = 4.0
 # Two silent replicas of three are overloaded rather than dead, and a third handshake adds load.
 _MAJORITY_DIAL_SECONDS = 4.0
+# A replica that has declined is dialed again if the other's handshake takes this much longer.
+_HANDSHAKE_MARGIN_SECONDS = 0.06
 _RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 0.25
 # For this long after a connected address has been silent, prefer_address ignores it.
@@ -75,6 +79,8 @@ class GroupClient:
         self._dial_times = dict.fromkeys(self._shuffled_endpoints, -math.inf)
         self._standby_refresh_time = -math.inf
         self._standby_check: asyncio.Task[None] | None = None
+        self._keeps_standby = False
+        self._connecting: asyncio.Task[None] | None = None
 
     def prefer_address(self, address: str) -> None:
         """Move later calls to address once it is connected, if it is a configured, healthy one."""
@@ -93,6 +99,7 @@ class GroupClient:
         call: Call[Reply],
         timeout_seconds: float,
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
+        ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
     ) -> Reply:
         """Return the first reply, or raise UnavailableError after timeout_seconds."""
         loop = asyncio.get_running_loop()
@@ -115,7 +122,7 @@ class GroupClient:
                 # After a refusal, the outstanding attempts get the chance to be refused too.
                 if endpoint not in attempts.values() and not (is_refused and attempts):
                     attempts[endpoint.send_call(body)] = endpoint
-                    silence = endpoint.watch_silence()
+                    silence = endpoint.watch_silence(ping_delay_seconds)
                 # Two slow replicas mean overload, which a quick third attempt would multiply.
                 silence = silence if len(attempts) == 1 else None
                 wait_seconds = hedge_seconds * max(len(attempts) - 1, 1)
@@ -155,7 +162,8 @@ class GroupClient:
         )
 
     async def maintain_connections(self) -> None:
-        """Until cancelled, stay connected without calls, so a first call needs no handshake."""
+        """Until cancelled, stay connected to two replicas, so that no call needs a handshake."""
+        self._keeps_standby = True
         while True:
             self._current.refresh_connection()
             self._current.watch_silence()
@@ -166,17 +174,23 @@ class GroupClient:
 
     def close(self) -> None:
         """Close every connection."""
-        if self._standby_check:
-            self._standby_check.cancel()
+        for task in filter(None, (self._standby_check, self._connecting)):
+            task.cancel()
+        self._connecting = None
         self._standby_refresh_time = -math.inf
         for endpoint in self._shuffled_endpoints:
             endpoint.close()
 
     def _rank_endpoints(self) -> list[Endpoint]:
-        """Sort by responsive, unconnected and silent, and then by least recently dialed."""
+        """Sort by responsive, declining, unconnected and silent, then by least recently dialed."""
         return sorted(
             self._shuffled_endpoints,
-            key=lambda item: (not item.is_responsive, item.is_connected, self._dial_times[item]),
+            key=lambda item: (
+                not item.is_responsive,
+                item.is_connected,
+                not item.has_declined,
+                self._dial_times[item],
+            ),
         )
 
     def _choose_next_endpoint(self, failed: Endpoint, tried_endpoints: list[Endpoint]) -> Endpoint:
@@ -189,55 +203,112 @@ class GroupClient:
         return endpoint
 
     async def _connect(self, timeout_seconds: float) -> None:
-        """Make a responsive endpoint the current one. If there is none, dial two at once."""
+        """Make a responsive endpoint the current one. Concurrent calls share their dials."""
+        if len(self.endpoints) > 1 and not self._has_responsive_endpoint():
+            if not self._connecting or self._connecting.done():
+                self._connecting = asyncio.create_task(self._race_dials(timeout_seconds))
+            await asyncio.wait([self._connecting], timeout=timeout_seconds)
+        if not self._current.is_responsive:
+            self._current = next(item for item in self._rank_endpoints() if item in self.endpoints)
+
+    def _has_responsive_endpoint(self) -> bool:
+        return any(item.is_responsive for item in self.endpoints)
+
+    async def _race_dials(self, timeout_seconds: float) -> None:
+        """Dial two endpoints at once, until one is responsive or all have failed."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
-        candidates = [item for item in self._rank_endpoints() if item in self.endpoints]
-        undialed = [item for item in candidates if not item.is_connected and len(candidates) > 1]
-        dials: list[asyncio.Task[Connection]] = []
-        while loop.time() < deadline and not any(item.is_responsive for item in candidates):
-            while undialed and len(dials) < 2:
-                self._dial_times[undialed[0]] = loop.time()
-                dials.append(undialed.pop(0).start_dial())
-            if not dials:
-                break
-            await asyncio.wait(
-                dials, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
-            )
-            dials = [item for item in dials if not item.done()]
-        if not self._current.is_responsive:
-            self._current = next(item for item in self._rank_endpoints() if item in candidates)
+        undialed = [e for e in self._rank_endpoints() if e in self.endpoints and not e.is_connected]
+        dials: dict[asyncio.Task[Connection | None], Endpoint] = {}
+        first: Endpoint | None = None
 
-    def _dial_in_background(self, endpoint: Endpoint) -> None:
+        def is_optional(endpoint: Endpoint) -> bool:
+            nonlocal first
+            if not first or not (first.is_dialing or first.is_connected):
+                first = endpoint
+            return endpoint is not first and not self._keeps_standby
+
+        while loop.time() < deadline and not self._has_responsive_endpoint():
+            dials = {task: e for task, e in dials.items() if not task.done() or e.has_declined}
+            while undialed and len(dials) < 2:
+                endpoint = undialed.pop(0)
+                dials[self._start_dial(endpoint, is_optional)] = endpoint
+            pending = [task for task in dials if not task.done()]
+            wake_time = deadline
+            if declining := next((e for e in dials.values() if e.has_declined), None):
+                wake_time = min(wake_time, self._compute_redial_time(declining))
+                if not pending or loop.time() >= wake_time:
+                    # The kernel also accepts connections for a paused process.
+                    dials[declining.start_dial()] = declining
+                    if undialed:
+                        self._start_dial(undialed[0], lambda _: True)
+                    continue
+            if not pending:
+                return
+            timeout = wake_time - loop.time()
+            await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+
+    def _compute_redial_time(self, declining: Endpoint) -> float:
+        """Allow the other replica more time if this one, or this process, was overloaded."""
+        connect_seconds = declining.socket_time - self._dial_times[declining]
+        queue_seconds = declining.list_check_time - declining.socket_time - connect_seconds
+        extension_seconds = compute_lag_extension(queue_seconds)
+        return declining.list_check_time + _HANDSHAKE_MARGIN_SECONDS + extension_seconds
+
+    def _start_dial(
+        self, endpoint: Endpoint, is_optional: Callable[[Endpoint], bool] | None
+    ) -> "asyncio.Task[Connection | None]":
+        self._dial_times[endpoint] = asyncio.get_running_loop().time()
+        return endpoint.start_dial(is_optional)
+
+    def _dial_in_background(
+        self, endpoint: Endpoint, is_optional: Callable[[Endpoint], bool] | None = None
+    ) -> None:
         now = asyncio.get_running_loop().time()
         is_due = now - self._dial_times[endpoint] >= _BACKGROUND_DIAL_INTERVAL_SECONDS
-        if is_due and not endpoint.is_connected:
-            self._dial_times[endpoint] = now
-            endpoint.start_dial()
+        if (is_due or endpoint.has_declined) and not endpoint.is_connected:
+            self._start_dial(endpoint, is_optional)
 
     def _refresh_standby(self) -> None:
-        """Keep a second replica connected, and ask it for its revocation list."""
+        """Ask a second replica for its revocation list."""
         now = asyncio.get_running_loop().time()
         age_seconds = now - self._standby_refresh_time
         if age_seconds < _STANDBY_REFRESH_SECONDS or len(self._shuffled_endpoints) == 1:
             return
         self._standby_refresh_time = now
-        others = [item for item in self._rank_endpoints() if item is not self._current]
-        # A dial that _connect has just started needs no third handshake beside it.
-        recent_time = now - _STANDBY_REFRESH_SECONDS
-        dialed = (e for e in others if e.is_dialing and self._dial_times[e] > recent_time)
-        standby = others[0] if others[0].is_responsive else next(dialed, others[0])
+        others = [item for item in self._shuffled_endpoints if item is not self._current]
+        if _has_checked_list(others, now):
+            return
+        # The replicas take turns, so that no single one can keep declining.
+        others.sort(key=lambda e: (not e.is_responsive, e.is_connected, self._dial_times[e]))
+        standby = others[0]
         standby.refresh_connection()
-        standby.watch_silence()
-        self._dial_in_background(standby)
+        if standby.is_connected or self._keeps_standby:
+            standby.watch_silence()
+        # A dial that _connect has just started needs no third one beside it.
+        recent_time = now - _STANDBY_REFRESH_SECONDS
+        if not any(item.is_dialing and self._dial_times[item] > recent_time for item in others):
+            self._dial_in_background(standby, lambda _: not self._keeps_standby)
         if age_seconds > _IDLE_SECONDS:
-            self._standby_check = asyncio.create_task(_wait_for_standby(standby))
+            self._standby_check = asyncio.create_task(_wait_for_list_check(others, now))
 
 
-async def _wait_for_standby(standby: Endpoint) -> None:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(STANDBY_TIMEOUT_SECONDS):
-            await standby.wait_for_revocations()
+def _has_checked_list(endpoints: list[Endpoint], call_time: float) -> bool:
+    return any(item.list_check_time > call_time - REVOCATION_REFRESH_SECONDS for item in endpoints)
+
+
+async def _wait_for_list_check(endpoints: list[Endpoint], call_time: float) -> None:
+    """Wait until the list of one of endpoints is known, or all have failed or become silent."""
+    loop = asyncio.get_running_loop()
+    while not _has_checked_list(endpoints, call_time):
+        checks = {check: item for item in endpoints if (check := item.get_pending_list_check())}
+        times = [max(item.socket_time, item.get_progress_notice_time()) for item in checks.values()]
+        # Connecting, the handshake and the ping each get the timeout.
+        progress_time = min(max([call_time, *times]), call_time + 2 * STANDBY_TIMEOUT_SECONDS)
+        timeout_seconds = progress_time + STANDBY_TIMEOUT_SECONDS - loop.time()
+        if not checks or timeout_seconds <= 0:
+            return
+        await asyncio.wait(checks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def _wait_for_attempts(

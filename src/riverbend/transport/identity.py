@@ -26,10 +26,11 @@ from riverbend.protocol.encoding import Signed
 from riverbend.system.configuration import IdentityFiles, NodeConfig
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.system.files import read_file, replace_file
-from riverbend.transport.tls import create_context
+from riverbend.transport.tls import create_context, decline_unneeded_handshakes
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)
+NODE_ROLES: tuple[Role, ...] = ("hub", "owner")
 DocumentKind = Literal["request", "decision", "endorsement", "run", "partial", "receipt", "audit"]
 
 # The role that may sign each kind of document.
@@ -229,7 +230,10 @@ class Credentials:
     def tls_context(self) -> SSL.Context:
         """The context for new connections."""
         certificate = x509.load_der_x509_certificate(self.certificate)
-        return create_context(self._files.ca_certificate, certificate, self._private_key)
+        context = create_context(self._files.ca_certificate, certificate, self._private_key)
+        if self.identity.role in NODE_ROLES:
+            decline_unneeded_handshakes(context, lambda: self._revocations.number)
+        return context
 
 
 @functools.lru_cache(maxsize=16)

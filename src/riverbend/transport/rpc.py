@@ -170,9 +170,9 @@ class Connection(asyncio.Protocol):
         """Queue a ping, and return the future of its reply."""
         return self._queue_call(FrameKind.HEALTH_CHECK if checks_health else FrameKind.PING, body)
 
-    def has_calls(self) -> bool:
-        """Return whether a call or a ping awaits its reply."""
-        return bool(self._calls)
+    def get_call_count(self) -> int:
+        """Return the number of calls and pings that await their reply."""
+        return len(self._calls)
 
     def _queue_call(self, kind: FrameKind, body: bytes) -> "asyncio.Future[bytes]":
         future: asyncio.Future[bytes] = self._loop.create_future()

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from riverbend.protocol.encoding import decode
 from riverbend.system.configuration import split_address
 from riverbend.system.errors import InvalidRequestError, UnavailableError
-from riverbend.transport.identity import Credentials
+from riverbend.transport.identity import NODE_ROLES, Credentials
 from riverbend.transport.rpc import Connection
-from riverbend.transport.tls import TlsStream
+from riverbend.transport.tls import ConditionChooser, HandshakeDeclinedError, TlsStream
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 _ACCEPT_TIMEOUT_SECONDS = 30.0
@@ -110,12 +110,23 @@ async def listen(
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 
-async def dial(address: str, credentials: Credentials, group: str, proxy: str = "") -> Connection:
-    """Connect to a node of the given group, or raise UnavailableError."""
+async def dial(
+    address: str,
+    credentials: Credentials,
+    group: str,
+    proxy: str = "",
+    choose_condition: ConditionChooser | None = None,
+) -> Connection:
+    """Connect to a node of the given group, or raise UnavailableError.
+
+    A conditional handshake may also raise HandshakeDeclinedError.
+    """
     host, port = split_address(address)
     loop = asyncio.get_running_loop()
     connection = Connection()
-    stream = TlsStream(credentials.tls_context, connection, False, CONNECT_TIMEOUT_SECONDS)
+    stream = TlsStream(
+        credentials.tls_context, connection, False, CONNECT_TIMEOUT_SECONDS, choose_condition
+    )
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if proxy:
@@ -130,11 +141,13 @@ async def dial(address: str, credentials: Credentials, group: str, proxy: str = 
         raise
     except OSError as error:
         stream.discard()
+        if stream.is_conditional and isinstance(error, HandshakeDeclinedError):
+            raise
         cause = str(error) or type(error).__name__
         raise UnavailableError(f"cannot connect to {address}: {cause}") from None
     if (
         connection.is_closed
-        or connection.peer.role not in ("hub", "owner")
+        or connection.peer.role not in NODE_ROLES
         or connection.peer.group != group
     ):
         connection.close()

@@ -2,10 +2,15 @@
 
 The standard library links the system's OpenSSL, whose 3.0 series needs four times the CPU for a
 connection. pyOpenSSL uses the current one that cryptography bundles. See journal/tls.md.
+
+A conditional handshake names the number of the client's revocation list in its ALPN extension. A
+server without a newer list declines it, before any key exchange or signature.
 """
 
 import asyncio
 import contextlib
+import re
+from collections.abc import Callable
 from typing import Any, cast
 
 from cryptography import x509
@@ -18,6 +23,17 @@ _MODE_NO_AUTO_CHAIN = 0x8
 # This is also the most plaintext that a record holds.
 _SLICE_BYTES = 2**14
 _READ_BYTES = 2 * _SLICE_BYTES
+_CONDITION_PREFIX = b"riverbend-if-list-after-"
+_CONDITION_PATTERN = re.compile(_CONDITION_PREFIX + rb"([0-9]+)")
+# OpenSSL's text for the alert that follows an error of the server's ALPN callback.
+_DECLINED_REASON = "tlsv1 alert no application protocol"
+
+# Runs once the socket is connected. Returns a list number, or None for an unconditional handshake.
+ConditionChooser = Callable[[], int | None]
+
+
+class HandshakeDeclinedError(ConnectionError):
+    """The server says that it has no newer revocation list. This is not authenticated."""
 
 
 def create_context(
@@ -40,8 +56,22 @@ def create_context(
     return context
 
 
+def decline_unneeded_handshakes(context: SSL.Context, get_list_number: Callable[[], int]) -> None:
+    """Make a server decline a conditional handshake unless get_list_number() is higher."""
+
+    def select_protocol(_: SSL.Connection, protocols: list[bytes]) -> Any:
+        match = _CONDITION_PATTERN.fullmatch(protocols[0])
+        if match and get_list_number() <= int(match[1]):
+            raise SSL.Error
+        return SSL.NO_OVERLAPPING_PROTOCOLS
+
+    context.set_alpn_select_callback(select_protocol)
+
+
 def _describe_error(error: SSL.Error) -> ConnectionError:
     reasons = error.args[0] if error.args and isinstance(error.args[0], list) else []
+    if any(item[-1] == _DECLINED_REASON for item in reasons):
+        return HandshakeDeclinedError("TLS: the handshake was declined")
     return ConnectionError("TLS: " + ("; ".join(item[-1] for item in reasons) or "closed"))
 
 
@@ -52,7 +82,12 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     """
 
     def __init__(
-        self, context: SSL.Context, inner: asyncio.Protocol, is_server: bool, timeout_seconds: float
+        self,
+        context: SSL.Context,
+        inner: asyncio.Protocol,
+        is_server: bool,
+        timeout_seconds: float,
+        choose_condition: ConditionChooser | None = None,
     ) -> None:
         super().__init__()
         self._tls = SSL.Connection(context)
@@ -61,6 +96,8 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         else:
             self._tls.set_connect_state()
         self._inner = inner
+        self._choose_condition = choose_condition
+        self.is_conditional = False
         self._socket: asyncio.Transport
         self._is_established = False
         self._error: ConnectionError | None = None
@@ -77,6 +114,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
                 self.abort()
 
         self.handshake.add_done_callback(finish_handshake)
+        if self._choose_condition and (list_number := self._choose_condition()) is not None:
+            self.is_conditional = True
+            self._tls.set_alpn_protos([b"%s%d" % (_CONDITION_PREFIX, list_number)])
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
@@ -105,12 +145,15 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def _continue_handshake(self) -> None:
         try:
             self._tls.do_handshake()
-        finally:
+        except SSL.WantReadError:
             self._send_ciphertext()
+            raise
         self._is_established = True
-        self._inner.connection_made(self)
         if not self.handshake.done():
             self.handshake.set_result(None)
+        self._inner.connection_made(self)
+        # A client's last flight shares a write with the first frames of inner and of the dialer.
+        self.handshake.get_loop().call_soon(self.write, b"")
 
     def _take_ciphertext(self) -> bytes:
         chunks: list[bytes] = []
@@ -146,7 +189,7 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         if self.is_closing():
             return
         records = []
-        for offset in range(0, len(data), _SLICE_BYTES):
+        for offset in range(0, len(data) or 1, _SLICE_BYTES):
             self._tls.sendall(data[offset : offset + _SLICE_BYTES])
             records.append(self._take_ciphertext())
         self._socket.write(b"".join(records))
