@@ -58,6 +58,8 @@ def generate_command(rng, state):
         (rng.randint(1, state.ledger.position), rng.choice(list(Outcome)), rng.random() < 0.5)
         for _ in range(6)
     ]
+    hold = commands.Hold(NOW, terms, {"a": "1"}, "snapshot", candidate, rng.random() < 0.5)
+    settle = commands.Settle(NOW, outcomes, state.ledger.position)
     weights_by_command = [
         (commands.StartChange(NOW, ledger.ChangeStartEntry("operator", rng.randbytes(16))), 3),
         (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY), 1),
@@ -66,8 +68,9 @@ def generate_command(rng, state):
         (commands.OpenYear(NOW, state.budgets.year + 1), 1),
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (build_integration(request), 2),
-        (commands.Hold(NOW, terms, {"a": "1"}, "snapshot", candidate, rng.random() < 0.5), 8),
-        (commands.Settle(NOW, outcomes, state.ledger.position), 4),
+        (hold, 8),
+        (settle, 4),
+        (commands.DebitBatch(settle, [hold, hold]), 3),
     ]
     return rng.choices(*zip(*weights_by_command, strict=True))[0]
 

@@ -2,6 +2,7 @@
 
 import sqlite3
 
+from riverbend.consensus.state_machine import WriteBackState
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError
 
@@ -31,6 +32,9 @@ class ReplicaPair:
         self._restarted_state.open(self.databases[1])
         result = self.state.apply(self.index, encode(command))
         other_result = self._restarted_state.apply(self.index, encode(command))
+        if isinstance(self.state, WriteBackState):
+            self.state.flush()
+            self._restarted_state.flush()
         name = type(command).__name__
         assert repr(result) == repr(other_result), f"{name}: the results differ"
         tables, other_tables = map(dump_tables, self.databases)

@@ -7,6 +7,7 @@ import sqlite3
 from riverbend.model.request_file import load_request_draft
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
+from riverbend.owner.state.release import build_claim
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Outcome
@@ -60,6 +61,7 @@ class OwnerHarness:
             self.publish_dataset("a")
 
     def copy(self):
+        self.state.flush()
         self.database.commit()
         database = sqlite3.connect(":memory:")
         self.database.backup(database)
@@ -105,8 +107,8 @@ class OwnerHarness:
 
     def list_claims(self):
         return {
-            position: self.state.release.build_claim(debit, may_send=True, may_have_left=False)
-            for position, debit in self.state.debits.outbox.debits.items()
+            position: build_claim(debit, may_send=True, may_have_left=False)
+            for position, debit in self.state.debits.outbox.items()
         }
 
     def answer_claims(self, outcome=Outcome.ACCEPTED):

@@ -15,7 +15,7 @@ from tests.owner.test_restored_changes import list_records, recover_ledger
 def owner():
     harness = OwnerHarness()
     harness.integrate()
-    harness.state.apply(1, encode(commands.CreateNoiseSecret(bytes(32))))
+    harness.state.apply(1, encode(commands.PrepareSession(bytes(32))))
     return harness
 
 
@@ -98,9 +98,10 @@ def test_a_voided_debit_from_the_backup_shows_no_total_above_the_cap(owner):
     owner.answer_claims(Outcome.REFUSED)
     assert owner.hold("open", 4 * UNIT) == "held"
     recover_ledger(restored, list_records(owner, position), position)
-    debit = list(restored.state.debits.outbox.debits.values())[-1]
-    restored.apply(commands.RestorePartial, debit.position, debit.entry.commitment, b"partial")
-    assert not restored.state.debits.outbox.valueless_positions
+    debit = list(restored.state.debits.outbox.values())[-1]
+    command = commands.RestorePartial(debit.position, debit.entry.commitment, b"partial")
+    restored.state.apply(1, encode(command))
+    assert not restored.state.debits.has_valueless_debit()
     assert not restored.state.restoration.are_budgets_current(epoch=0)
     restored.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [])
     assert restored.state.restoration.are_budgets_current(epoch=0)

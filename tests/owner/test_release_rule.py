@@ -220,7 +220,8 @@ def test_receipted_debit_supersedes_a_restored_debit_with_another_value(owner, e
     restored.answer_claims()
     assert list_debits(restored) == [("run", "settled", None)]
     assert (restored.get_budget().spent, restored.get_budget().held) == (epsilon, 0)
-    assert restored.state.governance.get_request_record(owner.request_id, DATASET).debit_count == 1
+    assert restored.state.governance.requests[owner.request_id, DATASET].debit_count == 1
+    restored.state.flush()
     assert b"plaintext-uncommitted".hex().upper() not in "".join(restored.database.iterdump())
     # A second restore, to the first branch, replays these records and must keep the released value.
     records = [record for _, record in restored.state.ledger.list_reported_records(position, 100)]

@@ -72,8 +72,8 @@ def test_a_removed_data_owner_achieves_nothing_before_the_recovery(owner):
     positions = [restored.decide(name, "approve", DEPUTY) for name in ("pending", "approved")]
     recover_ledger(restored, list_records(owner, position), position)
     assert restored.get_budget().policy == Policy(researcher_cap=UNIT)
-    assert not restored.state.governance.get_request_record("pending", DATASET).approval_position
-    assert restored.state.governance.get_request_record("approved", DATASET).approval_position
+    assert not restored.state.governance.requests["pending", DATASET].approval_position
+    assert restored.state.governance.requests["approved", DATASET].approval_position
     assert not set(positions) & dict(list_records(restored, position)).keys()
 
 
@@ -104,10 +104,10 @@ def test_a_recovered_policy_continues_in_a_year_that_the_backup_opened_early(own
 def send_receipts(owner, position):
     """Return the receipts that a new session sends."""
     builder = ReceiptBuilder(
-        owner.state, lambda _, payload: Signed(payload, b"", b""), b"", position, []
+        owner.state, lambda _, payload: Signed(payload, b"", b""), position, []
     )
     receipts = []
-    while signed := builder.build_receipt().signed:
+    while signed := builder.build_report(session=1, number=1).receipt:
         receipts.append(decode(signed.payload, ReceiptDocument))
     return receipts
 

@@ -5,6 +5,7 @@ import datetime
 from functools import partial
 from typing import NamedTuple
 
+from riverbend.consensus.state_machine import WriteBackState
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.hub_calls import Report
@@ -60,7 +61,7 @@ class NodeProcess(Process):
         self.activate()
         self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
         if group.name != HUB_GROUP:
-            self.node.hub_link.client.call = partial(self._call_hub, self.node.hub_link.client.call)
+            self.node.hub.call = partial(self._call_hub, self.node.hub.call)
         self.replica.on_start, self.replica.on_crash = self._start_serving, self._handle_crash
         for callback_name in ("on_applied", "on_role_change", "on_restored"):
             setattr(self.replica, callback_name, partial(self._notify, callback_name))
@@ -79,6 +80,10 @@ class NodeProcess(Process):
         else:
             self._checker.observe_owner_apply(self._group_name, index, command, result, state)
         return result
+
+    def flush(self):
+        if isinstance(self.node.state, WriteBackState):
+            self.node.state.flush()
 
     def begin_epoch(self):
         if self._group_name == HUB_GROUP:

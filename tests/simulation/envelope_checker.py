@@ -46,7 +46,7 @@ class EnvelopeChecker:
         """Tell whether a running node has yet to answer for an envelope that it never sent."""
         debits = node.state.debits
         return any(
-            sender == node.hub_link.settlements.sender.id
+            sender == node.debit_queue.sender.id
             and debits.read_debit(position).entry.run_id not in self._sent_ids[owner]
-            for position, sender in debits.outbox.refused_senders.items()
+            for position, sender in debits.refused_senders.items()
         )

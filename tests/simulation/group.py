@@ -82,5 +82,7 @@ class SimulatedGroup:
         """Require convergence, with equal databases on all members."""
         is_converged = self.simulation.run_until(self.is_converged, CONVERGENCE_TIMEOUT_SECONDS)
         assert is_converged, f"{self.name} did not converge"
+        for replica in self.get_members():
+            replica.flush_state()
         dumps = {tuple(sorted(replica.database.iterdump())) for replica in self.get_members()}
         assert len(dumps) == 1, f"the databases of {self.name} differ"

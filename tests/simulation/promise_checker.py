@@ -215,12 +215,14 @@ class PromiseChecker:
             return
         self._applied_indexes[owner] = index
         model = self.ledgers[owner]
-        previous_position = model.position
+        previous_position, previous_debit_count = model.position, len(model.debits)
         command = decode_union(encoded_command, owner_commands.OwnerCommand)
         self.observe_owner_state(owner, state, command)
-        if model.position == previous_position:
-            if isinstance(command, owner_commands.Hold):
-                self._path_counts[f"candidate dropped: {result}"] += 1
+        if isinstance(command, owner_commands.DebitBatch):
+            self._path_counts.update(f"candidate dropped: {item}" for item in result)
+            self._path_counts["candidate dropped: held"] -= len(model.debits) - previous_debit_count
+        elif model.position == previous_position:
+            return
         elif isinstance(command, owner_commands.PublishDataset):
             if not self._budget_changes[owner]:
                 self._observe_budget_change(owner, command.budget)
@@ -496,6 +498,7 @@ class PromiseChecker:
                     assert spent <= compute_limit(policy, policy.budget), "the budget is overspent"
                 budget = state.budgets.get_budget(f"{owner}/visits", year)
                 assert (budget.spent, budget.held) == (spent, 0), "the totals contradict the ledger"
+            state.flush()
             dump = "\n".join(self._deployment.groups[owner].find_leader().database.iterdump())
             for run_id in model.debits.keys() - charged.keys():
                 plaintext = self._plaintexts[model.debits[run_id].hold.commitment]

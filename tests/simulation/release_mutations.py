@@ -7,12 +7,12 @@ from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.owner import api
-from riverbend.owner.leader import session
+from riverbend.owner.leader import reports, session
+from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.recovery import Recovery
+from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
-from riverbend.owner.leader.session import HubSession
-from riverbend.owner.leader.settlements import Settlements
 from riverbend.owner.state import release
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
@@ -38,11 +38,11 @@ RELEASE_BUGS = {
         (
             RunServer,
             "_try_run",
-            "hold = commands.Hold(",
+            "hold = Hold(",
             "from riverbend.protocol.hub_calls import Answer, Report; "
             "report = Report(0, answers=[Answer(terms.run_id, partial=candidate.partial)]); "
-            "self._task_group.create_task(self._integrator._call_hub(report)); "
-            "hold = commands.Hold(",
+            "self._link.tasks.create_task(self._link.call_hub(report)); "
+            "hold = Hold(",
         ),
     ),
     "checking the budget at proposal": ("exceed the budget", _skip_obstacle("budget_exhausted")),
@@ -50,24 +50,24 @@ RELEASE_BUGS = {
     "voiding on a timeout": (
         "voided without the hub's refusal",
         (
-            HubSession,
+            ReportStream,
             "_send_report",
-            "outcomes = await self._link.client.call(report, timeout_seconds)",
-            "call = self._tasks.create_task(self._link.call_hub(report)); "
-            "done, _ = await asyncio.wait([call], timeout=1); "
-            "outcomes = call.result() if done else [2] * len(report.answers)",
+            "outcomes = await self._link.client.call(call, timeout_seconds)",
+            "task = self._link.tasks.create_task(self._link.call_hub(call)); "
+            "done, _ = await __import__('asyncio').wait([task], timeout=1); "
+            "outcomes = task.result() if done else [2] * len(call.answers)",
         ),
     ),
     "noising again on retry": (
         "a second value was sent|two values of one run",
         (FakeWorker, "_create_candidate", "task.noise_secret", "self._simulation.now"),
-        (RunServer, "_try_run", "if obstacle:", "if obstacle and obstacle != release.HELD:"),
+        (RunServer, "_try_run", "if result is None:", "if result in (None, release.HELD):"),
         (
             ReleaseRule,
             "hold_debit",
             "return obstacle",
-            "self._debits._execute('UPDATE outbox SET partial = ? WHERE position = (SELECT "
-            "position FROM debits WHERE run_id = ?)', (hold.candidate.partial, run.run_id)); "
+            "[setattr(debit, 'partial', hold.candidate.partial) for debit in "
+            "self._debits.outbox.values() if debit.entry.run_id == run.run_id]; "
             "return obstacle",
         ),
     ),
@@ -94,7 +94,7 @@ RELEASE_BUGS = {
     ),
     "sending a strict partial with its claim": (
         "before its settlement",
-        (ReleaseRule, "build_claim", "debit.entry.is_escrow or debit.is_settled", "True"),
+        (reports, "build_claim", "debit.entry.is_escrow or debit.is_settled", "True"),
     ),
     "forgetting voided escrow": (
         "exceed the allowance",
@@ -110,7 +110,7 @@ RELEASE_BUGS = {
     ),
     "refunding in the new year": (
         "totals contradict|exceed the budget|malformed",
-        (Debits, "_adjust_budget", "entry.dataset, entry.year", "entry.dataset"),
+        (Debits, "adjust_budget", "entry.dataset, entry.year", "entry.dataset"),
     ),
     "lowering a budget below what is spent": (
         "set below what is spent",
@@ -126,7 +126,7 @@ RELEASE_BUGS = {
     ),
     "acknowledging a change before the hub": (
         "acknowledged change of .* was undone",
-        (api.OwnerApi, "_commit_change", "state.reported_position >=", "2**62 >="),
+        (api.OwnerApi, "_wait_for_receipt", "self._state.reported_position >=", "2**62 >="),
     ),
     "applying a delayed change over a recovered one": (
         "acknowledged change of .* was undone",
@@ -138,7 +138,7 @@ RELEASE_BUGS = {
     ),
     "applying a change that started in a lost history": (
         "acknowledged change of .* was undone",
-        (Changes, "_is_stale", "self._has_start_record(command.nonce)", "True"),
+        (Changes, "_is_stale", "not has_start or", ""),
     ),
     "keeping the escrow allowance in a recovery": (
         "lost envelope is outside the allowance",
@@ -158,7 +158,7 @@ RELEASE_BUGS = {
     ),
     "answering for no envelope as a follower": (
         "refund of every unsent envelope",
-        (Settlements, "commit_verdicts", "outbox.refused_senders | ", ""),
+        (DebitQueue, "_take_verdicts", "debits.refused_senders | ", ""),
     ),
     "reading a budget before the recovery": (
         "budget omits a released partial",

@@ -6,6 +6,7 @@ import sqlite3
 
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import DiskStatus
+from riverbend.consensus.state_machine import WriteBackState
 from riverbend.system.errors import UnavailableError
 from tests.simulation.disk import Disk
 
@@ -284,9 +285,14 @@ class SimulatedReplica:
         self.pass_crash_point("after the witness")
         self.node.core.handle_synced()
 
+    def flush_state(self):
+        if isinstance(self.state_machine, WriteBackState):
+            self.state_machine.flush()
+
     def write_checkpoint(self):
         node = self.node
         self.disk.snapshot = node.describe_snapshot()
+        self.flush_state()
         self.disk.database_image = self.database.serialize()
         self.pass_crash_point("before a compaction", 20)
         if not node.can_compact_log():

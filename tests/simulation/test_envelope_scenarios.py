@@ -6,8 +6,9 @@ from unittest import mock
 
 import pytest
 
-from riverbend.owner.leader.envelopes import OpenRuns, Sender
-from riverbend.owner.leader.reports import ReportBuilder
+from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.restoration import Restoration
 from riverbend.protocol.encoding import decode, encode
@@ -170,13 +171,13 @@ BUGS = {
     "sending an envelope without evidence": (
         "paused hospital",
         "left after its run had closed",
-        (OpenRuns, "is_run_open", "return ", "return True or "),
+        (HubLink, "is_run_open", "return ", "return True or "),
     ),
     "sending the envelope of another process": (
         "lost envelope of the next leader",
         "refunded envelope was sent",
         (Sender, "may_send", "return is_allowed and", "return"),
-        (ReportBuilder, "record_reply", "Outcome.OPEN and is_own", "Outcome.OPEN"),
+        (ReportStream, "_interpret_outcome", "Outcome.OPEN and is_own", "Outcome.OPEN"),
     ),
     "noising an earlier run under new inputs": (
         "restore and import",
@@ -186,7 +187,7 @@ BUGS = {
     "sending an envelope before the hub knows its inputs": (
         "import and restore",
         "two values of one run",
-        (ReportBuilder, "_may_send_envelope", "return is_traceable and", "return"),
+        (ReportStream, "_is_traceable", "return ", "return True or "),
     ),
 }
 

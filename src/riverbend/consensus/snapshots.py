@@ -9,7 +9,7 @@ import msgspec
 
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import PeerNetwork, SnapshotRequest, wait_for_reply
-from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.state_machine import StateMachine, WriteBackState
 from riverbend.consensus.storage import Storage
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -107,6 +107,9 @@ class SnapshotManager:
         """Make the applied state the snapshot, and compact the log."""
         async with self.file_lock:
             snapshot = self._node.describe_snapshot()
+            has_changes = self._state.database.in_transaction
+            if has_changes and isinstance(self._state_machine, WriteBackState):
+                self._state_machine.flush()
             if not self._state.commit_transaction(snapshot):
                 await asyncio.sleep(_APPLY_SLICE_SECONDS)
                 return

@@ -27,6 +27,14 @@ class StateMachine(Protocol):
 
 
 @runtime_checkable
+class WriteBackState(Protocol):
+    """A state machine that keeps some changes only in memory until a checkpoint."""
+
+    def flush(self) -> None:
+        """Write those changes. Called inside the transaction, just before it is committed."""
+
+
+@runtime_checkable
 class EpochObserver(Protocol):
     """A state machine that must know where its log may have lost committed entries."""
 

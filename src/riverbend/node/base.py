@@ -6,8 +6,8 @@ import gc
 import logging
 import signal
 import time
-from collections.abc import Coroutine
-from typing import Any, Protocol
+from collections.abc import Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, Protocol
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
@@ -34,6 +34,7 @@ from riverbend.transport.identity import ROLES, Credentials, Identity
 _logger = logging.getLogger(__name__)
 # A burst allocates many short-lived objects, and few cycles.
 GC_THRESHOLDS = (50_000, 20, 20)
+_Fields = ParamSpec("_Fields")
 
 
 class NodeState(StateMachine, Protocol):
@@ -45,6 +46,24 @@ class NodeState(StateMachine, Protocol):
 def get_unix_milliseconds() -> int:
     """Return the wall clock, as commands and ledger records carry it."""
     return time.time_ns() // 1_000_000
+
+
+async def commit_command(replica: Replica, command: Command) -> Any:
+    """Commit a command, and return its result or raise its refusal."""
+    result = await replica.propose(encode(command))
+    if isinstance(result, RiverbendError):
+        raise result
+    return result
+
+
+async def record_command(
+    replica: Replica,
+    command_type: Callable[Concatenate[int, _Fields], Command],
+    *fields: _Fields.args,
+    **named: _Fields.kwargs,
+) -> Any:
+    """Commit a command whose first field is the wall clock."""
+    return await commit_command(replica, command_type(get_unix_milliseconds(), *fields, **named))
 
 
 def create_gauge(name: str, description: str, value: float) -> Metric:
@@ -136,11 +155,8 @@ class Node(abc.ABC):
         ]
 
     async def commit_command(self, command: Command) -> Any:
-        """Commit a command, and return its result or raise its refusal."""
-        result = await self.replica.propose(encode(command))
-        if isinstance(result, RiverbendError):
-            raise result
-        return result
+        """Commit a command in this node's group."""
+        return await commit_command(self.replica, command)
 
     async def commit_revocations(self, pem: bytes) -> None:
         """Verify a revocation list and commit it."""

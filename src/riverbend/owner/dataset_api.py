@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 import msgspec
 
@@ -10,9 +10,8 @@ from riverbend.consensus.replica import Replica
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
-from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.base import record_command
 from riverbend.node.service import Service
-from riverbend.node.store import Command
 from riverbend.owner.api import check_own_dataset
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
@@ -22,34 +21,20 @@ from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.protocol import owner_calls
 from riverbend.protocol.ledger import SaltedDatasetEntry
-from riverbend.system.errors import (
-    ConflictError,
-    InvalidRequestError,
-    UnavailableError,
-)
+from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.transport.identity import Identity
 
 
+@dataclass
 class DatasetApi:
     """Only this hospital's operators and replicas reach these handlers."""
 
-    def __init__(
-        self,
-        name: str,
-        replica: Replica,
-        snapshots: SnapshotStore,
-        peers: Peers,
-        approved_code: ApprovedCode,
-        workers: WorkerSupervisor,
-        commit_command: Callable[[Command], Awaitable[object]],
-    ) -> None:
-        self._name = name
-        self._replica = replica
-        self._snapshots = snapshots
-        self._peers = peers
-        self._approved_code = approved_code
-        self._workers = workers
-        self._commit_command = commit_command
+    _name: str
+    _replica: Replica
+    _snapshots: SnapshotStore
+    _peers: Peers
+    _approved_code: ApprovedCode
+    _workers: WorkerSupervisor
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
@@ -62,8 +47,7 @@ class DatasetApi:
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
-        snapshots = self._snapshots
-        await snapshots.write_chunk(call.snapshot_id, call.file_name, call.offset, call.data)
+        await self._snapshots.write_chunk(call)
 
     async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
         self._snapshots.touch_snapshot(call.snapshot_id)
@@ -85,9 +69,7 @@ class DatasetApi:
         entry = SaltedDatasetEntry(
             caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
         )
-        await self._commit_command(
-            commands.PublishDataset(get_unix_milliseconds(), call.nonce, entry, call.budget)
-        )
+        await record_command(self._replica, commands.PublishDataset, call.nonce, entry, call.budget)
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
         task = call.task
@@ -110,7 +92,4 @@ class DatasetApi:
         return tasks.PeerStatus(worker_count, self._snapshots.list_snapshot_ids(), time.time())
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
-        try:
-            return await self._snapshots.read_chunk(call)
-        except OSError as error:
-            raise InvalidRequestError(f"cannot read {call.file_name}: {error}") from None
+        return await self._snapshots.read_chunk(call)

@@ -1,7 +1,6 @@
 """One replica of a hospital: its state machine, API and workers and, as leader, the hub link."""
 
 import asyncio
-import collections
 import contextlib
 import logging
 from pathlib import Path
@@ -9,18 +8,17 @@ from pathlib import Path
 from riverbend.consensus.witness import Witness
 from riverbend.node.base import Node, create_gauge
 from riverbend.node.service import limit_connection
-from riverbend.node.waiters import Waiters
 from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.dataset_api import DatasetApi
+from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.runs import RUN_RESULTS
-from riverbend.owner.leader.session import HubSession, serve_as_leader
-from riverbend.owner.leader.settlements import Settlements
+from riverbend.owner.leader.session import HubSession
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
@@ -37,7 +35,7 @@ _logger = logging.getLogger(__name__)
 _MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
 _MAX_STALL_SECONDS = 5.0
-_SNAPSHOT_RETRY_SECONDS = 0.5
+_SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
 # A replaced snapshot is deleted after this long, unless it has just been uploaded again.
 _SNAPSHOT_GRACE_SECONDS = 600.0
 
@@ -48,42 +46,27 @@ class OwnerNode(Node):
     def __init__(self, config_path: str, config: NodeConfig) -> None:
         self.state = OwnerState()
         super().__init__(config_path, config, self.state)
-        self.waiters = Waiters()
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
         self.workers = WorkerSupervisor(config_path, config.worker_count or count_cores())
-        self.approved_code = ApprovedCode(
-            lambda *key: self.state.governance.read_integrated_request(*key)
-        )
+        code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
         self.compute = ComputeDriver(
-            self.state, self.replica, self.approved_code, self.workers, self.peers, self.snapshots
+            self.state, self.replica, code, self.workers, self.peers, self.snapshots
         )
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
-        self.hub_link = HubLink(
-            GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy),
-            Settlements(self.state, self.replica.propose, Sender(witness)),
-            collections.Counter(dict.fromkeys(RUN_RESULTS, 0)),
-        )
-        api = OwnerApi(
-            self.state, self.replica, self.credentials, self.waiters, self.commit_command
-        )
+        self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
+        self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
+        self._api = OwnerApi(self.state, self.replica, self.credentials)
+        self._api.register_calls(self.service)
+        api = DatasetApi(config.name, self.replica, self.snapshots, self.peers, code, self.workers)
         api.register_calls(self.service)
-        DatasetApi(
-            config.name,
-            self.replica,
-            self.snapshots,
-            self.peers,
-            self.approved_code,
-            self.workers,
-            self.commit_command,
-        ).register_calls(self.service)
+        self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._worker_tasks: list[asyncio.Task[None]] = []
-        self._led_since = 0.0
-        self._seen_position = 0
+        self._lacks_snapshot = asyncio.Event()
         self.replica.on_role_change = self._handle_role_change
         self.replica.on_restored = self.handle_applied
-        self.workers.on_change = self.compute.update_workers
+        self.workers.on_change = self.peers.on_status = self.compute.update_workers
 
     async def run_until_stopped(self) -> int:
         """Also verify the snapshots, while the replica verifies and replays its own files."""
@@ -92,7 +75,7 @@ class OwnerNode(Node):
 
     async def start_serving(self) -> None:
         """Listen on the API address, and start the workers."""
-        self.hub_link.settlements.sender.load_predecessors()
+        self.debit_queue.sender.load_predecessors()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         self._server = await listen(listener, self.credentials, self._accept_connection)
         self._worker_tasks = [
@@ -100,7 +83,9 @@ class OwnerNode(Node):
             for index in range(self.workers.worker_count)
         ]
         self.start_task(self._maintain_snapshots())
-        self.start_task(self.hub_link.client.maintain_connections())
+        self.start_task(self._remove_replaced_snapshots())
+        self.start_task(self.debit_queue.commit_batches())
+        self.start_task(self.hub.maintain_connections())
         self._handle_role_change()
 
     def stop_serving(self) -> None:
@@ -114,27 +99,24 @@ class OwnerNode(Node):
     def reload_children(self) -> None:
         """Make the workers, and the next connection to the hub, use the new certificate."""
         self.workers.reload_certificate()
-        self.hub_link.client.close()
+        self.hub.close()
         for peer in self.peers.list_peers():
             peer.endpoint.close()
 
     def handle_applied(self) -> None:
         """Wake whatever waits for the ledger."""
         super().handle_applied()
-        self.waiters.notify_key("applied")
-        self.hub_link.settlements.check_refusals()
-        if self.state.ledger.position != self._seen_position:
-            self._seen_position = self.state.ledger.position
-            self.hub_link.on_ledger_change()
-            self.peers.resume_polling()
-            if self._list_missing_snapshots():
-                self.waiters.notify_key("datasets")
+        self._api.has_applied.set()
+        self.debit_queue.has_news.set()
+        self.debit_queue.check_refusals()
+        if self._list_missing_snapshots():
+            self._lacks_snapshot.set()
 
     def get_hub_silence_seconds(self) -> float | None:
         """Return the time since the hub answered this leader, or since it began to lead."""
         if not self._leader_tasks:
             return None
-        return asyncio.get_running_loop().time() - max(self.hub_link.answered_at, self._led_since)
+        return asyncio.get_running_loop().time() - self._session.answered_at
 
     def get_problems(self) -> list[str]:
         """Add the datasets, the workers, the hub link and the queue."""
@@ -157,19 +139,14 @@ class OwnerNode(Node):
         """Name the datasets whose escrow allowance is low."""
         return list_escrow_warnings(self._list_current_budgets())
 
-    def are_budgets_current(self) -> bool:
-        """Tell whether no restore can have left the debits out of date."""
-        return self.state.restoration.are_budgets_current(self.replica.epoch)
-
     def _list_current_budgets(self) -> list[BudgetStatus]:
-        datasets = self.state.governance.datasets if self.are_budgets_current() else {}
+        is_current = self.state.restoration.are_budgets_current(self.replica.epoch)
+        datasets = self.state.governance.datasets if is_current else {}
         return [self.state.budgets.get_budget(dataset) for dataset in datasets]
 
     def collect_metrics(self) -> list[Metric]:
         """Add the budgets, the queue and the hub link."""
-        results = [
-            Sample(count, {"result": name}) for name, count in self.hub_link.run_results.items()
-        ]
+        results = [Sample(count, {"result": name}) for name, count in self._run_results.items()]
         queue_age_seconds = self.compute.get_queue_age_seconds()
         silence_seconds = self.get_hub_silence_seconds() or 0
         return [
@@ -193,28 +170,40 @@ class OwnerNode(Node):
 
     def _handle_role_change(self) -> None:
         if self.replica.is_leader and not self._leader_tasks:
-            self._led_since = asyncio.get_running_loop().time()
+            self._session = self._create_session(asyncio.get_running_loop().time())
             self.compute.clear_slots()
-            watch = self.peers.watch_peers(self.compute.update_workers, self._list_snapshot_ids)
-            sessions = serve_as_leader(self._create_session, self.start_task)
-            coroutines = (sessions, watch, self.compute.plan_statistics())
+            watch = self.peers.watch_peers(self._list_snapshot_ids)
+            coroutines = (self._serve_sessions(), watch, self.compute.plan_statistics())
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
                 task.cancel()
             self._leader_tasks = []
 
-    def _create_session(self) -> HubSession:
+    def _create_session(self, answered_at: float) -> HubSession:
         return HubSession(
             self.state,
             self.replica,
+            HubLink(self.hub),
             self.credentials,
-            self.hub_link,
             self.compute,
+            self.debit_queue,
             self.peers.list_clocks,
-            self.commit_command,
-            self.commit_revocations,
+            self._run_results,
+            answered_at,
         )
+
+    async def _serve_sessions(self) -> None:
+        while True:
+            # A task group swallows a cancellation that coincides with a child's error, so the
+            # session runs in a task of its own, and this one always sees the cancellation.
+            task = self.start_task(self._session.run_until_error())
+            try:
+                await asyncio.wait([task])
+            finally:
+                task.cancel()
+            await asyncio.sleep(_SESSION_RETRY_SECONDS)
+            self._session = self._create_session(self._session.answered_at)
 
     def _list_snapshot_ids(self) -> set[str]:
         return {entry.snapshot_id for entry in self.state.governance.datasets.values()}
@@ -223,20 +212,25 @@ class OwnerNode(Node):
         return [name for name in self._list_snapshot_ids() if not self.snapshots.has_snapshot(name)]
 
     async def _maintain_snapshots(self) -> None:
-        """Verify or fetch each published snapshot, and delete the replaced ones."""
-        expired_ids: set[str] = set()
+        """Verify or fetch each published snapshot."""
         while True:
+            self._lacks_snapshot.clear()
             for snapshot_id in self._list_missing_snapshots():
                 if await self._obtain_snapshot(snapshot_id):
                     self.compute.update_workers()
             if self._list_missing_snapshots():
                 await asyncio.sleep(_SNAPSHOT_RETRY_SECONDS)
-            elif not await self.waiters.wait_for_key("datasets", _SNAPSHOT_GRACE_SECONDS):
-                replaced_ids = self.state.governance.list_replaced_snapshots()
-                for snapshot_id in replaced_ids & expired_ids if self.replica.is_active else ():
-                    if (self.snapshots.get_age_seconds(snapshot_id) or 0) > _SNAPSHOT_GRACE_SECONDS:
-                        await self.snapshots.remove_snapshot(snapshot_id)
-                expired_ids = replaced_ids
+            else:
+                await self._lacks_snapshot.wait()
+
+    async def _remove_replaced_snapshots(self) -> None:
+        while True:
+            replaced_ids = self.state.governance.list_replaced_snapshots()
+            await asyncio.sleep(_SNAPSHOT_GRACE_SECONDS)
+            for snapshot_id in replaced_ids & self.state.governance.list_replaced_snapshots():
+                is_old = self.snapshots.get_age_seconds(snapshot_id) > _SNAPSHOT_GRACE_SECONDS
+                if is_old and self.replica.is_active and not self._list_missing_snapshots():
+                    await self.snapshots.remove_snapshot(snapshot_id)
 
     async def _obtain_snapshot(self, snapshot_id: str) -> bool:
         if await self.snapshots.install_snapshot(snapshot_id):

@@ -4,17 +4,17 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from riverbend.consensus.replica import Replica
-from riverbend.node.waiters import Waiters
 from riverbend.owner.compute import tasks
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
 
-_STATUS_INTERVAL_SECONDS = 0.1
+# How often a peer that is not ready is asked, and how often the others are checked for silence.
+_STATUS_INTERVAL_SECONDS, _CHECK_INTERVAL_SECONDS = 0.1, 0.25
 # A peer that is ready is asked this rarely, unless it has left a task unanswered for the second.
 _MAX_STATUS_AGE_SECONDS, _MAX_SILENCE_SECONDS = 5.0, 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
@@ -33,15 +33,16 @@ class Peer:
         return bool(status and status.worker_count and snapshot_ids <= status.snapshot_ids)
 
 
+@dataclass
 class Peers:
     """Follows the group's membership."""
 
-    def __init__(self, config: NodeConfig, credentials: Credentials, replica: Replica) -> None:
-        self._config = config
-        self._credentials = credentials
-        self._replica = replica
-        self._peers: dict[str, Peer] = {}
-        self._waiters = Waiters()
+    _config: NodeConfig
+    _credentials: Credentials
+    _replica: Replica
+    # Called when a peer has answered a status call, or failed to.
+    on_status: Callable[[], None] = lambda: None
+    _peers: dict[str, Peer] = field(default_factory=dict)
 
     def list_peers(self) -> list[Peer]:
         """Return the current members other than this replica."""
@@ -58,14 +59,12 @@ class Peers:
         """Return the future of a peer's encoded reply."""
         if address not in self._peers:
             raise UnavailableError(f"{address} is no longer a member")
-        self.resume_polling()
         return self._peers[address].endpoint.send_call(body)
 
     def discard_status(self, address: str) -> None:
         """Count a peer as down until it answers the next status call."""
         if peer := self._peers.get(address):
             peer.status = None
-            self.resume_polling()
 
     def list_clocks(self) -> list[float]:
         """Return this replica's Unix time, and the last that each live peer reported."""
@@ -75,37 +74,22 @@ class Peers:
         """Ask every peer for its status."""
         await asyncio.gather(*map(self._refresh_status, self.list_peers()))
 
-    def resume_polling(self) -> None:
-        """End the idle interval of watch_peers."""
-        self._waiters.notify_key("activity")
-
-    async def watch_peers(
-        self, on_refresh: Callable[[], None], list_snapshot_ids: Callable[[], set[str]]
-    ) -> None:
+    async def watch_peers(self, list_snapshot_ids: Callable[[], set[str]]) -> None:
         """Keep the statuses current, until cancelled."""
-        loop = asyncio.get_running_loop()
-        expiry_time = 0.0
+        loop, expiry_time = asyncio.get_running_loop(), 0.0
         try:
             while True:
-                peers, snapshot_ids = self.list_peers(), list_snapshot_ids()
                 if is_expired := loop.time() >= expiry_time:
                     expiry_time = loop.time() + _MAX_STATUS_AGE_SECONDS
-                if due_peers := [
+                peers = [
                     peer
-                    for peer in peers
+                    for peer in self.list_peers()
                     if is_expired
-                    or not peer.is_ready(snapshot_ids)
+                    or not peer.is_ready(list_snapshot_ids())
                     or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
-                ]:
-                    await asyncio.gather(*map(self._refresh_status, due_peers))
-                on_refresh()
-                snapshot_ids = list_snapshot_ids()
-                if all(
-                    peer.is_ready(snapshot_ids) and not peer.endpoint.get_silence_seconds()
-                    for peer in peers
-                ):
-                    await self._waiters.wait_for_key("activity", expiry_time - loop.time())
-                await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+                ]
+                await asyncio.gather(*map(self._refresh_status, peers))
+                await asyncio.sleep(_STATUS_INTERVAL_SECONDS if peers else _CHECK_INTERVAL_SECONDS)
         finally:
             for peer in self._peers.values():
                 peer.status = None
@@ -118,3 +102,4 @@ class Peers:
             # Closing fails the tasks that a paused peer holds, so they are computed elsewhere.
             peer.endpoint.close()
         peer.status = status
+        self.on_status()

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from riverbend.owner.compute import tasks
-from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName
+from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName, WriteSnapshotChunk
 from riverbend.storage.format import (
     MANIFEST_NAME,
     Manifest,
@@ -26,7 +26,7 @@ from riverbend.storage.format import (
     verify_segment_hashes,
 )
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.errors import NotFoundError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_boot_id, sync_path
 from riverbend.transport.endpoint import Endpoint
 
@@ -72,7 +72,7 @@ class SnapshotStore:
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
         snapshot_ids = [path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)]
-        for snapshot_id in sorted(snapshot_ids, key=lambda name: self.get_age_seconds(name) or 0):
+        for snapshot_id in sorted(snapshot_ids, key=self.get_age_seconds):
             await self.install_snapshot(snapshot_id)
 
     async def install_snapshot(self, snapshot_id: str) -> bool:
@@ -119,22 +119,21 @@ class SnapshotStore:
             self._verification_directory.mkdir(exist_ok=True)
             record_path.write_bytes(record)
 
-    async def write_chunk(self, snapshot_id: str, file_name: str, offset: int, data: bytes) -> None:
+    async def write_chunk(self, chunk: WriteSnapshotChunk) -> None:
         """Write into the staging directory. The manifest is written last."""
+        path = self._directory / f"{_STAGING_PREFIX}{chunk.snapshot_id}" / chunk.file_name
 
         def write() -> None:
-            staging_path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
-            staging_path.mkdir(exist_ok=True)
-            descriptor = os.open(staging_path / file_name, os.O_WRONLY | os.O_CREAT, 0o600)
-            with open(descriptor, "wb") as file:
+            path.parent.mkdir(exist_ok=True)
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 # Without holes, verifying a file takes no more time or memory than its upload.
-                if offset > (size := file.seek(0, os.SEEK_END)):
-                    raise OSError(f"offset {offset} is past the {size} bytes of {file_name}")
-                file.seek(offset)
-                file.write(data)
+                if chunk.offset > (size := file.seek(0, os.SEEK_END)):
+                    raise OSError(f"offset {chunk.offset} is past the {size} bytes of {path.name}")
+                file.seek(chunk.offset)
+                file.write(chunk.data)
 
         try:
-            if snapshot_id not in self._manifests:
+            if chunk.snapshot_id not in self._manifests:
                 await asyncio.to_thread(write)
         except OSError as error:
             raise UnavailableError(f"cannot store the snapshot: {error}") from None
@@ -148,28 +147,31 @@ class SnapshotStore:
                 return file.read(SNAPSHOT_CHUNK_BYTES)
 
         self.get_manifest(call.snapshot_id)
-        return await asyncio.to_thread(read)
+        try:
+            return await asyncio.to_thread(read)
+        except OSError as error:
+            raise InvalidRequestError(f"cannot read {call.file_name}: {error}") from None
 
     async def fetch_snapshot(self, snapshot_id: str, peer: Endpoint) -> bool:
         """Copy a snapshot from a peer, and tell whether it is now here."""
 
-        async def read_chunks(file_name: str) -> AsyncIterator[tuple[int, bytes]]:
+        async def read_chunks(file_name: str) -> AsyncIterator[WriteSnapshotChunk]:
             for offset in itertools.count(0, SNAPSHOT_CHUNK_BYTES):
                 call = tasks.ReadSnapshotChunk(snapshot_id, file_name, offset)
-                chunk = await peer.call(call, _CHUNK_TIMEOUT_SECONDS)
-                yield offset, chunk
-                if len(chunk) < SNAPSHOT_CHUNK_BYTES:
+                data = await peer.call(call, _CHUNK_TIMEOUT_SECONDS)
+                yield WriteSnapshotChunk(snapshot_id, file_name, offset, data)
+                if len(data) < SNAPSHOT_CHUNK_BYTES:
                     return
 
-        content = b"".join([chunk async for _, chunk in read_chunks(MANIFEST_NAME)])
+        content = b"".join([chunk.data async for chunk in read_chunks(MANIFEST_NAME)])
         try:
             manifest = _parse_manifest(content, snapshot_id)
         except (ValueError, msgspec.DecodeError):
             return False
         for segment in manifest.segments:
-            async for offset, chunk in read_chunks(segment.file_name):
-                await self.write_chunk(snapshot_id, segment.file_name, offset, chunk)
-        await self.write_chunk(snapshot_id, MANIFEST_NAME, 0, content)
+            async for chunk in read_chunks(segment.file_name):
+                await self.write_chunk(chunk)
+        await self.write_chunk(WriteSnapshotChunk(snapshot_id, MANIFEST_NAME, 0, content))
         return await self.install_snapshot(snapshot_id)
 
     async def remove_snapshot(self, snapshot_id: str) -> None:
@@ -180,12 +182,12 @@ class SnapshotStore:
             (self._verification_directory / snapshot_id).unlink(missing_ok=True)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
-    def get_age_seconds(self, snapshot_id: str) -> float | None:
-        """Return the time since the snapshot was installed or touched, or None if it is absent."""
+    def get_age_seconds(self, snapshot_id: str) -> float:
+        """Return the time since the snapshot was installed or touched, or 0 if it is absent."""
         try:
             return time.time() - (self._directory / snapshot_id).stat().st_mtime
         except OSError:
-            return None
+            return 0.0
 
     def touch_snapshot(self, snapshot_id: str) -> None:
         """Reset a snapshot's age, because it is about to be published."""

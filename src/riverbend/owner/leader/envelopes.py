@@ -1,56 +1,15 @@
-"""When an envelope may leave, and the record of those that have left this process."""
+"""The record of the envelopes that have left this process."""
 
 import math
 import os
 import struct
-from collections.abc import Callable
 
 from riverbend.consensus.witness import Witness
-from riverbend.owner.state.outbox import ANY_SENDER, OpenDebit, Outbox
+from riverbend.owner.state.debits import ANY_SENDER, Debit, Debits
 
-# An answer of the hub is evidence for this long after the hub can have written it.
-_FRESHNESS_SECONDS = 1.0
-_PURGE_INTERVAL_SECONDS = 10.0
 # A sender's id, and the last ledger position whose envelope it has sent.
 _SENDER_RECORD = struct.Struct("!16sQ")
 _SENDER_RECORD_COUNT = 8
-
-
-class OpenRuns:
-    """One session's evidence that runs are open. All times are those of clock."""
-
-    def __init__(self, clock: Callable[[], float], is_connected: Callable[[], bool]) -> None:
-        self._clock = clock
-        self._is_connected = is_connected
-        self._answered_at = -math.inf
-        self._expiry_times: dict[str, float] = {}
-        self._purged_at = clock()
-
-    def record_answer(self, answered_at: float) -> bool:
-        """Note a reply that the hub wrote no earlier than answered_at. Tell whether it is fresh."""
-        self._answered_at = max(self._answered_at, answered_at)
-        if answered_at > self._purged_at + _PURGE_INTERVAL_SECONDS:
-            items = self._expiry_times.items()
-            self._expiry_times = {key: time for key, time in items if time > self._purged_at}
-            self._purged_at = answered_at
-        return self._clock() - answered_at <= _FRESHNESS_SECONDS
-
-    def record_deadline(self, run_id: str, deadline: float) -> None:
-        """Note that a pulled run takes answers until deadline."""
-        self._expiry_times[run_id] = deadline
-
-    def record_acceptance(self, run_id: str) -> None:
-        """Note that the hub awaits the envelope of a strict claim, which has no deadline."""
-        if self.is_hub_fresh():
-            self._expiry_times[run_id] = self._clock() + _FRESHNESS_SECONDS
-
-    def is_hub_fresh(self) -> bool:
-        """Tell whether the hub has just answered, and has not gone since."""
-        return self._clock() - self._answered_at <= _FRESHNESS_SECONDS and self._is_connected()
-
-    def is_run_open(self, run_id: str) -> bool:
-        """Tell whether an envelope that is sent now can be expected to be accepted."""
-        return self.is_hub_fresh() and self._clock() < self._expiry_times.get(run_id, -math.inf)
 
 
 class Sender:
@@ -75,12 +34,12 @@ class Sender:
         self._predecessors = dict(records[: _SENDER_RECORD_COUNT - 1])
         self._write_witness()
 
-    def may_send(self, debit: OpenDebit) -> bool:
+    def may_send(self, debit: Debit) -> bool:
         """Tell whether the log allows this process to send a debit's envelope."""
         is_allowed = debit.sender in (self.id, ANY_SENDER)
         return is_allowed and debit.position not in self._withheld_positions
 
-    def may_have_left(self, debit: OpenDebit) -> bool:
+    def may_have_left(self, debit: Debit) -> bool:
         """Tell whether this or another process may have sent a debit's envelope."""
         return not self._is_unsent(debit.position, debit.sender)
 
@@ -91,16 +50,16 @@ class Sender:
             self._last_sent_position = position
             self._write_witness()
 
-    def withhold_envelopes(self, senders: dict[int, bytes]) -> list[int]:
-        """Return the positions in senders whose envelope has not left, and now never will."""
-        positions = [key for key, sender in senders.items() if self._is_unsent(key, sender)]
-        self._withheld_positions.update(positions)
-        return positions
+    def withhold_envelopes(self, senders: dict[int, bytes]) -> list[tuple[int, bytes]]:
+        """Return the (position, sender) items whose envelope has not left, and now never will."""
+        unsent = [item for item in senders.items() if self._is_unsent(*item)]
+        self._withheld_positions.update(position for position, _ in unsent)
+        return unsent
 
-    def forget_finished(self, outbox: Outbox) -> None:
+    def forget_finished(self, debits: Debits) -> None:
         """Drop the positions about which the log can no longer ask."""
         for positions in (self._sent_positions, self._withheld_positions):
-            positions -= positions.difference(outbox.debits).difference(outbox.refused_senders)
+            positions -= positions.difference(debits.outbox).difference(debits.refused_senders)
 
     def _is_unsent(self, position: int, sender: bytes) -> bool:
         if sender == self.id:

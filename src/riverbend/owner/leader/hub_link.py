@@ -1,35 +1,49 @@
-"""What a replica keeps of its contact with the hub from one session to the next."""
+"""One session's contact with the hub, and its evidence that runs are open."""
 
-import collections
-import functools
+import asyncio
 import math
-from collections.abc import Callable
-from dataclasses import dataclass
 
-from riverbend.owner.leader.settlements import Settlements
 from riverbend.protocol.calls import Call, Reply
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.group import GroupClient
 
 CALL_TIMEOUT_SECONDS = 10.0
+# An answer of the hub is evidence for this long after the hub can have written it.
+FRESHNESS_SECONDS = 1.0
+_PURGE_INTERVAL_SECONDS = 10.0
 
 
-@dataclass
 class HubLink:
-    """The current session updates answered_at and run_results, and sets on_ledger_change."""
+    """All times are on the event loop's clock."""
 
-    client: GroupClient
-    settlements: Settlements
-    run_results: collections.Counter[str]
-    # On the event loop's clock.
-    answered_at: float = -math.inf
-    on_ledger_change: Callable[[], None] = lambda: None
-
-    def is_connected(self) -> bool:
-        """Tell whether some hub replica is connected and answers pings."""
-        return any(endpoint.is_responsive for endpoint in self.client.endpoints)
+    def __init__(self, client: GroupClient) -> None:
+        self.client = client
+        self.get_time = asyncio.get_running_loop().time
+        # The session ends when one of these fails.
+        self.tasks = asyncio.TaskGroup()
+        # How many pulls, and how many reports, may be outstanding.
+        self.window_size = 1
+        # Until when each run is expected to accept an envelope, by run id.
+        self.expiry_times: dict[str, float] = {}
+        self._answered_at = self._purged_at = -math.inf
 
     async def call_hub(self, call: Call[Reply]) -> Reply:
         """Call the hub until it answers."""
-        attempt = functools.partial(self.client.call, call, CALL_TIMEOUT_SECONDS)
-        return await retry_while_unavailable(attempt)
+        return await retry_while_unavailable(lambda: self.client.call(call, CALL_TIMEOUT_SECONDS))
+
+    def record_answer(self, answered_at: float) -> None:
+        """Note a reply that the hub wrote no earlier than answered_at."""
+        self._answered_at = max(self._answered_at, answered_at)
+        if answered_at > self._purged_at + _PURGE_INTERVAL_SECONDS:
+            items = self.expiry_times.items()
+            self.expiry_times = {key: time for key, time in items if time > answered_at}
+            self._purged_at = answered_at
+
+    def is_hub_fresh(self) -> bool:
+        """Tell whether the hub has just answered, and some replica of it still answers pings."""
+        is_connected = any(endpoint.is_responsive for endpoint in self.client.endpoints)
+        return is_connected and self.get_time() - self._answered_at <= FRESHNESS_SECONDS
+
+    def is_run_open(self, run_id: str) -> bool:
+        """Tell whether an envelope that is sent now can be expected to be accepted."""
+        return self.get_time() < self.expiry_times.get(run_id, -math.inf) and self.is_hub_fresh()

@@ -4,11 +4,14 @@ A change starts with a ledger record, whose position and hash are its nonce. It 
 ledger that has this record, and only if its subject has not changed since.
 """
 
+from dataclasses import dataclass
+
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry
 from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, build_nonce, get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
 
@@ -18,16 +21,21 @@ CREATE TABLE nonces (nonce BLOB PRIMARY KEY, position INTEGER, refusal TEXT) WIT
 """
 
 
+def get_subject(change: DataOwnerEntry | DatasetEntry | PolicyEntry | commands.SetPolicy) -> str:
+    """Return a name for what changes, which is equal for changes that undo each other."""
+    if isinstance(change, DataOwnerEntry):
+        return f"data_owner/{change.name}"
+    return f"{'snapshot' if isinstance(change, DatasetEntry) else 'policy'}/{change.dataset}"
+
+
+@dataclass
 class Changes:
     """The outcome of every change, by nonce."""
 
-    def __init__(
-        self, store: Store, ledger: Ledger, governance: Governance, budgets: Budgets
-    ) -> None:
-        self._store = store
-        self._ledger = ledger
-        self._governance = governance
-        self._budgets = budgets
+    _store: Store
+    _ledger: Ledger
+    _governance: Governance
+    _budgets: Budgets
 
     def start_change(self, command: commands.StartChange) -> bytes:
         """Apply StartChange, and return the nonce."""
@@ -37,15 +45,16 @@ class Changes:
         """Apply a change once. A refusal is final too, so that a delayed copy cannot apply."""
         if self.find_position(command.nonce):
             return
+        subject = get_subject(command if isinstance(command, commands.SetPolicy) else command.entry)
         try:
-            if self._is_stale(command):
+            if self._is_stale(command.nonce, subject):
                 raise ConflictError(STALE_CHANGE_MESSAGE)
             self._make_change(command)
         except RiverbendError as error:
-            self._save_outcome(command.nonce, 0, str(error))
+            self.save_outcome(command.nonce, 0, str(error))
             raise
-        self.mark_changed(command.get_subject())
-        self._save_outcome(command.nonce, self._ledger.position, None)
+        self.mark_changed(subject)
+        self.save_outcome(command.nonce, self._ledger.position)
 
     def find_position(self, nonce: bytes) -> int:
         """Return the position of a change, or 0 if it is new. Raise its refusal if it has one."""
@@ -55,36 +64,23 @@ class Changes:
             raise ConflictError(refusal)
         return int(position)
 
-    def find_nonce(self, position: int) -> bytes | None:
-        """Return the nonce of the change whose record is at position."""
+    def find_nonce(self, position: int) -> bytes:
+        """Return the nonce of the change whose record is at position, or no bytes."""
         query = "SELECT nonce FROM nonces WHERE position = ?"
-        row = self._store.execute(query, (position,)).fetchone()
-        return bytes(row[0]) if row else None
+        return self._store.fetch_value(query, position) or b""
 
     def mark_changed(self, subject: str) -> None:
         """Make every change of subject that has started so far stale."""
         self._store.set_setting(f"changed_at/{subject}", self._ledger.position)
 
-    def move_change(self, nonce: bytes, position: int) -> None:
-        """Note that a recovery has repeated a change at position."""
-        self._save_outcome(nonce, position, None)
+    def save_outcome(self, nonce: bytes, position: int, refusal: str | None = None) -> None:
+        """Note where a change is recorded or, with position 0, why it was refused or undone."""
+        self._store.execute("REPLACE INTO nonces VALUES (?, ?, ?)", (nonce, position, refusal))
 
-    def cancel_change(self, nonce: bytes) -> None:
-        """Note that a recovery has undone an unacknowledged change. Its caller starts again."""
-        self._save_outcome(nonce, 0, STALE_CHANGE_MESSAGE)
-
-    def _save_outcome(self, nonce: bytes, position: int, refusal: str | None) -> None:
-        query = "INSERT OR REPLACE INTO nonces VALUES (?, ?, ?)"
-        self._store.execute(query, (nonce, position, refusal))
-
-    def _is_stale(self, command: commands.Change) -> bool:
-        position = get_nonce_position(command.nonce)
-        changed_position = self._store.get_setting(f"changed_at/{command.get_subject()}")
-        return position < changed_position or not self._has_start_record(command.nonce)
-
-    def _has_start_record(self, nonce: bytes) -> bool:
+    def _is_stale(self, nonce: bytes, subject: str) -> bool:
         position = min(get_nonce_position(nonce), self._ledger.position)
-        return nonce == build_nonce(position, self._ledger.find_record_hash(position))
+        has_start = nonce == build_nonce(position, self._ledger.find_record_hash(position))
+        return not has_start or position < self._store.get_setting(f"changed_at/{subject}")
 
     def _make_change(self, command: commands.Change) -> None:
         match command:

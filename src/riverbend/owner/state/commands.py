@@ -9,18 +9,9 @@ import msgspec
 
 from riverbend.model.statistic import EncodedParameters
 from riverbend.node.store import Command, StoreRevocations
+from riverbend.protocol import ledger
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import Outcome
-from riverbend.protocol.ledger import (
-    ChangeStartEntry,
-    DataOwnerEntry,
-    DatasetEntry,
-    DeclineEntry,
-    EarlierRunsEntry,
-    IntegrationEntry,
-    OutcomeEntry,
-    SaltedDatasetEntry,
-)
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 
 
@@ -30,69 +21,44 @@ class RecordedCommand(Command, frozen=True):
     recorded_at: Count
 
 
-class CreateNoiseSecret(Command, frozen=True):
-    """Store the random secret from which all of the hospital's noise derives, unless it has one."""
+class PrepareSession(Command, frozen=True):
+    """Fence the RecordOutcomes of earlier sessions, and adopt noise_secret unless there is one."""
 
-    secret: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    # Random. All of the hospital's noise derives from it.
+    noise_secret: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
 
 class StartChange(RecordedCommand, frozen=True):
     """Record the start of a Change, and return its nonce."""
 
-    entry: ChangeStartEntry
+    entry: ledger.ChangeStartEntry
 
 
-def get_data_owner_subject(name: str) -> str:
-    """Return the subject of the changes of a data owner's listing."""
-    return f"data_owner/{name}"
-
-
-def get_policy_subject(dataset: str) -> str:
-    """Return the subject of the changes of a dataset's policy."""
-    return f"policy/{dataset}"
-
-
-class Change(RecordedCommand, frozen=True):
-    """A command that a later one can undo. Its nonce keeps it from applying twice."""
-
-    nonce: Nonce
-
-    def get_subject(self) -> str:
-        """Return a name for what changes, which is equal for changes that undo each other."""
-        raise NotImplementedError
-
-
-class SetDataOwner(Change, frozen=True):
+class SetDataOwner(RecordedCommand, frozen=True):
     """List or remove a data owner."""
 
-    entry: DataOwnerEntry
-
-    def get_subject(self) -> str:
-        return get_data_owner_subject(self.entry.name)
+    nonce: Nonce
+    entry: ledger.DataOwnerEntry
 
 
-class PublishDataset(Change, frozen=True):
+class PublishDataset(RecordedCommand, frozen=True):
     """Point a dataset at a snapshot. budget applies if the dataset is new."""
 
-    entry: DatasetEntry | SaltedDatasetEntry
+    nonce: Nonce
+    entry: ledger.DatasetEntry | ledger.SaltedDatasetEntry
     budget: Count
 
-    def get_subject(self) -> str:
-        return f"snapshot/{self.entry.dataset}"
 
-
-class SetPolicy(Change, frozen=True):
+class SetPolicy(RecordedCommand, frozen=True):
     """Change some fields of a dataset's policy, for the open year and later ones."""
 
+    nonce: Nonce
     data_owner: Name
     public_key: bytes
     dataset: Name
     changes: PolicyChanges
     # False in the log entries of release 0.1, which refused a move to zCDP in a year with debits.
     allows_move: bool = False
-
-    def get_subject(self) -> str:
-        return get_policy_subject(self.dataset)
 
 
 class OpenYear(RecordedCommand, frozen=True):
@@ -112,7 +78,7 @@ class Decide(RecordedCommand, frozen=True):
 class Integrate(RecordedCommand, frozen=True):
     """Allow a verified request to run, if this ledger holds its approval for dataset."""
 
-    entry: IntegrationEntry
+    entry: ledger.IntegrationEntry
     dataset: Name
 
 
@@ -149,7 +115,7 @@ class Hold(RecordedCommand, frozen=True):
     candidate: Candidate
     # False waits for room in the escrow allowance instead of falling back to strict release.
     allows_strict: bool = False
-    # The only process that may send the envelope; see outbox.py.
+    # The only process that may send the envelope; see debits.py.
     sender: bytes = b""
     # See earlier_runs.py.
     inputs_id: str = ""
@@ -169,15 +135,18 @@ class Settle(RecordedCommand, frozen=True):
     unsent_envelopes: list[tuple[Count, bytes]] = []
 
 
-class FenceOutcomes(RecordedCommand, frozen=True):
-    """Refuse every RecordOutcomes of an earlier session."""
+class DebitBatch(Command, frozen=True):
+    """Apply settle and then each hold, and return the results of the holds."""
+
+    settle: Settle
+    holds: list[Hold]
 
 
 class RecordOutcomes(RecordedCommand, frozen=True):
-    """Append outcomes and declines, unless a FenceOutcomes has replaced fence."""
+    """Append outcomes and declines, unless a PrepareSession has replaced fence."""
 
     fence: Count
-    entries: list[OutcomeEntry | DeclineEntry]
+    entries: list[ledger.OutcomeEntry | ledger.DeclineEntry]
 
 
 class RecoverRecords(RecordedCommand, frozen=True):
@@ -203,7 +172,7 @@ class RaiseSlot(RecordedCommand, frozen=True):
     microseconds: Count
 
 
-class RestorePartial(RecordedCommand, frozen=True):
+class RestorePartial(Command, frozen=True):
     """Give a recovered debit its partial again, if commitment is the receipted one."""
 
     position: Count
@@ -215,27 +184,13 @@ class ConfirmLedger(RecordedCommand, frozen=True):
     """Note that in a consensus epoch the ledger covers the receipts, up to resume_position."""
 
     epoch: Count
-    open_runs: EarlierRunsEntry
+    open_runs: ledger.EarlierRunsEntry
     resume_position: Count
 
 
-OwnerCommand = (
-    StartChange
-    | SetDataOwner
-    | PublishDataset
-    | SetPolicy
-    | OpenYear
-    | Decide
-    | Integrate
-    | Hold
-    | Settle
-    | FenceOutcomes
-    | RecordOutcomes
-    | RecoverRecords
-    | FinishRecovery
-    | RestorePartial
-    | ConfirmLedger
-    | CreateNoiseSecret
-    | RaiseSlot
-    | StoreRevocations
-)
+# The commands that a later one can undo. Their nonce keeps them from applying twice.
+Change = SetDataOwner | PublishDataset | SetPolicy
+_GovernanceCommand = StartChange | Change | OpenYear | Decide | Integrate | StoreRevocations
+_RunCommand = Hold | Settle | DebitBatch | RecordOutcomes | RaiseSlot
+_SessionCommand = PrepareSession | RecoverRecords | FinishRecovery | RestorePartial | ConfirmLedger
+OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand

@@ -1,6 +1,11 @@
-"""The bookkeeping of debits. release.py decides when each operation applies."""
+"""The bookkeeping of debits. release.py decides when each operation applies.
 
-from collections.abc import Iterable, Iterator
+A sender is a random id of one replica process. While a debit names one, no other process may send
+its envelope, so that process alone can tell whether the envelope has left.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,11 +14,10 @@ from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.owner.state.outbox import ANY_SENDER, OpenDebit, Outbox, decode_debit
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry
-from riverbend.protocol.owner_calls import DebitRow, DebitState, ListDebits
+from riverbend.protocol.owner_calls import DebitRow, ListDebits
 
 # A debit's position is that of its HoldEntry.
 TABLES = """
@@ -22,13 +26,36 @@ CREATE TABLE debits (
     researcher TEXT, is_escrow INTEGER, state TEXT
 );
 CREATE TABLE plaintexts (position INTEGER PRIMARY KEY, plaintext BLOB);
+CREATE TABLE outbox (position INTEGER PRIMARY KEY, partial BLOB);
 """
+MIGRATION = """
+ALTER TABLE outbox ADD COLUMN sender BLOB DEFAULT x'';
+ALTER TABLE outbox ADD COLUMN inputs_id TEXT DEFAULT '';
+CREATE TABLE refused_envelopes (position INTEGER PRIMARY KEY, sender BLOB);
+"""
+ANY_SENDER = b""
 _PAGE_BYTES = 8 * 2**20
-# The only expression through which a stored value is read for a user.
-_SETTLED_PLAINTEXT = (
-    "(SELECT plaintext FROM plaintexts WHERE plaintexts.position = ledger.position"
-    " AND debits.state = 'settled')"
-)
+
+
+@dataclass(slots=True)
+class Debit:
+    """partial is empty if a restore has lost it. The debit then declines its run."""
+
+    position: int
+    held_at: int
+    is_recovered: bool
+    entry: HoldEntry
+    is_settled: bool
+    partial: bytes = b""
+    sender: bytes = ANY_SENDER
+    inputs_id: str = ""
+
+
+def _decode_debit(encoded_record: bytes, state: str, *outbox_columns: Any) -> Debit:
+    record = decode(encoded_record, LedgerRecord)
+    assert isinstance(record.entry, HoldEntry)
+    fields = (record.position, record.recorded_at, record.is_recovered, record.entry)
+    return Debit(*fields, state == "settled", *outbox_columns)
 
 
 class Debits:
@@ -37,65 +64,74 @@ class Debits:
     def __init__(
         self, store: Store, ledger: Ledger, governance: Governance, budgets: Budgets
     ) -> None:
-        self._execute = store.execute
+        self._store = store
         self._ledger = ledger
         self._governance = governance
         self._budgets = budgets
-        self.outbox = Outbox(store)
-
-    def find_state(self, run_id: str) -> DebitState | None:
-        """Return the state of a run's debit."""
-        row = self._execute("SELECT state FROM debits WHERE run_id = ?", (run_id,)).fetchone()
-        return row[0] if row else None
-
-    def read_debit(self, position: int) -> OpenDebit:
-        """Return the debit at position, which need not be in the outbox."""
-        query = "SELECT record, state FROM debits JOIN ledger USING (position) WHERE position = ?"
-        record, state = self._execute(query, (position,)).fetchone()
-        debit = decode_debit(record)
-        debit.is_settled = state == "settled"
-        return debit
-
-    def add_debit(
-        self,
-        entry: HoldEntry,
-        plaintext: bytes | None,
-        partial: bytes,
-        sender: bytes = ANY_SENDER,
-        inputs_id: str = "",
-    ) -> None:
-        """Record a held debit, and charge its budget."""
-        position, held_at = self._ledger.append_entry(entry), self._ledger.recorded_at
-        row = (position, entry.run_id, entry.dataset, entry.request_id, entry.researcher)
-        self._execute(
-            "INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow)
+        rows = store.execute(
+            "SELECT position, record, state, partial, sender, inputs_id FROM outbox"
+            " CROSS JOIN debits USING (position) CROSS JOIN ledger USING (position) ORDER BY 1"
         )
-        self._execute("INSERT INTO plaintexts VALUES (?, ?)", (position, plaintext))
-        debit = OpenDebit(position, held_at, entry, sender, inputs_id)
-        debit.is_recovered = self._ledger.is_recovering
-        self.outbox.add_debit(debit, partial)
-        self._governance.count_debit(entry.request_id, entry.dataset)
-        self._budgets.add_spending(entry, held_at, entry.cost)
-        self._adjust_budget(entry, spent=1, held=1, voided=0)
+        # The debits that await their verdict or a strict delivery, by ascending position.
+        self.outbox: dict[int, Debit] = {position: _decode_debit(*row) for position, *row in rows}
+        # The sender of each refused debit whose envelope may never have left, by position.
+        self.refused_senders: dict[int, bytes] = store.open_table("refused_envelopes", bytes)
 
-    def settle_debit(self, debit: OpenDebit) -> None:
+    def flush_outbox(self) -> None:
+        """Store the outbox. Most debits leave it between two checkpoints, and cost no write."""
+        rows = [(key, row.partial, row.sender, row.inputs_id) for key, row in self.outbox.items()]
+        self._store.execute("DELETE FROM outbox")
+        self._store.execute_many("INSERT INTO outbox VALUES (?, ?, ?, ?)", rows)
+
+    def find_state(self, run_id: str) -> str:
+        """Return the DebitState of a run, or "" if it has no debit."""
+        return self._store.fetch_value("SELECT state FROM debits WHERE run_id = ?", run_id) or ""
+
+    def read_debit(self, position: int) -> Debit:
+        """Return the debit at position, without its partial. It need not be in the outbox."""
+        query = "SELECT record, state FROM debits JOIN ledger USING (position) WHERE position = ?"
+        return _decode_debit(*self._store.execute(query, (position,)).fetchone())
+
+    def has_valueless_debit(self) -> bool:
+        """Tell whether a debit that a restore has left without a partial awaits its verdict."""
+        return not all(debit.partial for debit in self.outbox.values())
+
+    def list_held_debits(self) -> list[Debit]:
+        """Return the debits that await the hub's verdict."""
+        return [debit for debit in self.outbox.values() if not debit.is_settled]
+
+    def add_debit(self, entry: HoldEntry, plaintext: bytes | None) -> Debit:
+        """Record a held debit, charge its budget, and return it for the caller to add a partial."""
+        ledger, execute = self._ledger, self._store.execute
+        position = ledger.append_entry(entry)
+        row = (position, entry.run_id, entry.dataset, entry.request_id, entry.researcher)
+        execute("INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow))
+        execute("INSERT INTO plaintexts VALUES (?, ?)", (position, plaintext))
+        self._governance.count_debit(entry, 1)
+        self._budgets.add_spending(entry, ledger.recorded_at, entry.cost)
+        self.adjust_budget(entry, spent=1, held=1)
+        self.outbox[position] = Debit(
+            position, ledger.recorded_at, ledger.is_recovering, entry, is_settled=False
+        )
+        return self.outbox[position]
+
+    def settle_debit(self, debit: Debit) -> None:
         """Keep a held debit."""
         debit.is_settled = True
-        self._execute("UPDATE debits SET state = 'settled' WHERE position = ?", (debit.position,))
-        self._adjust_budget(debit.entry, spent=0, held=-1, voided=0)
+        self._set_state(debit.position, "settled")
+        self.adjust_budget(debit.entry, held=-1)
 
-    def void_debit(self, debit: OpenDebit) -> None:
+    def void_debit(self, debit: Debit) -> None:
         """Refund a debit in its own year, and erase its value."""
-        self._execute("UPDATE debits SET state = 'voided' WHERE position = ?", (debit.position,))
-        self._execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
+        self._set_state(debit.position, "voided")
+        self._store.execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
         self._budgets.add_spending(debit.entry, debit.held_at, -debit.entry.cost)
-        self._adjust_budget(debit.entry, spent=-1, held=0 if debit.is_settled else -1, voided=1)
+        self.adjust_budget(debit.entry, spent=-1, held=0 if debit.is_settled else -1, voided=1)
         if debit.is_recovered and debit.entry.is_escrow:
             self._budgets.reduce_forfeiture(debit.entry)
 
-    def refund_allowance(self, debit: OpenDebit) -> None:
-        """Stop counting a voided debit against the escrow allowance."""
-        self._adjust_budget(debit.entry, spent=0, held=0, voided=-1)
+    def _set_state(self, position: int, state: str) -> None:
+        self._store.execute("UPDATE debits SET state = ? WHERE position = ?", (state, position))
 
     def supersede_debit(self, receipted: HoldEntry) -> None:
         """Remove a held debit of receipted's run that has another value. The caller adds receipted.
@@ -104,75 +140,61 @@ class Debits:
         commits it. Its value must not be sent, and no receipt may carry it to a later recovery.
         """
         query = "SELECT position FROM debits WHERE run_id = ?"
-        row = self._execute(query, (receipted.run_id,)).fetchone()
-        debit = self.outbox.debits.get(row[0]) if row else None
+        debit = self.outbox.get(self._store.fetch_value(query, receipted.run_id))
         if debit is None or debit.is_settled or debit.entry.commitment == receipted.commitment:
             return
-        self.void_debit(debit)
-        self.outbox.remove_debit(debit.position)
-        self._execute("DELETE FROM debits WHERE position = ?", (debit.position,))
-        self._governance.count_debit(debit.entry.request_id, debit.entry.dataset, -1)
+        self.void_debit(self.outbox.pop(debit.position))
+        self._store.execute("DELETE FROM debits WHERE position = ?", (debit.position,))
+        self._governance.count_debit(debit.entry, -1)
         self._ledger.exclude_from_receipts(debit.position)
         self._ledger.append_entry(SupersessionEntry(receipted.run_id))
 
-    def _adjust_budget(self, entry: HoldEntry, *, spent: int, held: int, voided: int) -> None:
+    def adjust_budget(
+        self, entry: HoldEntry, *, spent: int = 0, held: int = 0, voided: int = 0
+    ) -> None:
         """Add the given multiples of a debit's cost to its budget's totals."""
         budget = self._budgets.get_budget(entry.dataset, entry.year)
         escrow_cost = entry.cost if entry.is_escrow else 0
-        self._budgets.save_budget(
-            replace(
-                budget,
-                spent=budget.spent + spent * entry.cost,
-                held=budget.held + held * entry.cost,
-                escrow_held=budget.escrow_held + held * escrow_cost,
-                escrow_voided=budget.escrow_voided + voided * escrow_cost,
-                debit_count=budget.debit_count + (spent > 0),
-            )
+        self._budgets.statuses[budget.dataset, budget.year] = replace(
+            budget,
+            spent=budget.spent + spent * entry.cost,
+            held=budget.held + held * entry.cost,
+            escrow_held=budget.escrow_held + held * escrow_cost,
+            escrow_voided=budget.escrow_voided + voided * escrow_cost,
+            debit_count=budget.debit_count + (spent > 0),
         )
-
-    def has_held_debit(self, last_position: int) -> bool:
-        """Tell whether a debit up to last_position awaits the hub's verdict."""
-        debits = self.outbox.debits.values()
-        return any(not debit.is_settled and debit.position <= last_position for debit in debits)
 
     def list_debits(self, call: ListDebits) -> list[DebitRow]:
         """Answer ListDebits."""
-        rows = self._execute(
-            f"SELECT record, {_SETTLED_PLAINTEXT}, state FROM debits JOIN ledger USING (position)"
-            " WHERE debits.position < ?1 AND dataset = ?2 AND (?3 IS NULL OR researcher = ?3)"
-            " AND (?4 IS NULL OR request_id = ?4) ORDER BY debits.position DESC LIMIT ?5",
-            (
-                call.before_position or 2**62,
-                call.dataset,
-                call.researcher,
-                call.request_id,
-                call.limit,
-            ),
+        clauses = (
+            "JOIN debits USING (position) WHERE debits.position < ?1 AND dataset = ?2"
+            " AND (?3 IS NULL OR researcher = ?3) AND (?4 IS NULL OR request_id = ?4)"
+            " ORDER BY debits.position DESC LIMIT ?5"
         )
-        debits = []
-        for encoded_record, plaintext, state in _limit_page(rows):
-            record = decode(encoded_record, LedgerRecord)
-            assert isinstance(record.entry, HoldEntry)
-            debits.append(
-                DebitRow(record.position, record.recorded_at, state, record.entry, plaintext)
-            )
-        return debits
+        filters = (call.before_position or 2**62, call.dataset, call.researcher, call.request_id)
+        rows = []
+        for record, plaintext, state in self._read_page(clauses, *filters, call.limit):
+            debit = _decode_debit(record, state)
+            rows.append(DebitRow(debit.position, debit.held_at, state, debit.entry, plaintext))
+        return rows
 
     def read_ledger(self, first_position: int, last_position: int) -> list[tuple[Any, ...]]:
         """Answer ReadLedger."""
-        rows = self._execute(
-            f"SELECT record, {_SETTLED_PLAINTEXT} FROM ledger LEFT JOIN debits USING (position)"
-            " WHERE ledger.position BETWEEN ? AND ? ORDER BY ledger.position LIMIT ?",
-            (first_position, last_position, MAX_PAGE_SIZE),
+        clauses = (
+            "LEFT JOIN debits USING (position) WHERE ledger.position BETWEEN ? AND ?"
+            f" ORDER BY ledger.position LIMIT {MAX_PAGE_SIZE}"
         )
-        return list(_limit_page(rows))
+        return [row[:2] for row in self._read_page(clauses, first_position, last_position)]
 
-
-def _limit_page(rows: Iterable[tuple[Any, ...]]) -> Iterator[tuple[Any, ...]]:
-    """Yield rows that start with a record and a plaintext, until they fill a page."""
-    byte_count = 0
-    for row in rows:
-        yield row
-        byte_count += len(row[0]) + len(row[1] or b"")
-        if byte_count > _PAGE_BYTES:
-            return
+    def _read_page(self, clauses: str, *parameters: object) -> Iterator[tuple[Any, ...]]:
+        """Yield (record, settled plaintext, state). Nothing else reads a value for a user."""
+        query = (
+            "SELECT record, (SELECT plaintext FROM plaintexts WHERE debits.state = 'settled'"
+            f" AND plaintexts.position = ledger.position), state FROM ledger {clauses}"
+        )
+        byte_count = 0
+        for row in self._store.execute(query, parameters):
+            yield row
+            byte_count += len(row[0]) + len(row[1] or b"")
+            if byte_count > _PAGE_BYTES:
+                return

@@ -8,8 +8,8 @@ A hospital cannot tell a restore from a power loss, so after either it binds the
 
 import functools
 import hmac
+from dataclasses import dataclass
 
-from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import EarlierRunsEntry
@@ -26,24 +26,20 @@ def compute_inputs_id(
     return hmac.digest(noise_secret, message, "sha256")[:16].hex()
 
 
+@dataclass
 class EarlierRuns:
     """A run's first binding is final."""
 
-    def __init__(self, store: Store, ledger: Ledger) -> None:
-        self._store = store
-        self._ledger = ledger
+    _ledger: Ledger
+    # Separated by spaces, by run id.
+    _inputs_ids: dict[str, str]
 
     def bind_runs(self, entry: EarlierRunsEntry) -> None:
         """Record entry. Receipts carry it, so that a further restore keeps the bindings."""
-        inputs_ids = " ".join(entry.inputs_ids)
-        self._store.execute_many(
-            "INSERT OR IGNORE INTO earlier_runs VALUES (?, ?)",
-            [(run_id, inputs_ids) for run_id in entry.run_ids],
-        )
+        for run_id in entry.run_ids:
+            self._inputs_ids.setdefault(run_id, " ".join(entry.inputs_ids))
         self._ledger.append_entry(entry)
 
     def allows_inputs(self, run_id: str, inputs_id: str) -> bool:
         """Tell whether a partial under inputs_id equals any that the run may have had."""
-        query = "SELECT inputs_ids FROM earlier_runs WHERE run_id = ?"
-        row = self._store.execute(query, (run_id,)).fetchone()
-        return row is None or inputs_id in row[0].split()
+        return run_id not in self._inputs_ids or inputs_id in self._inputs_ids[run_id].split()

@@ -6,16 +6,13 @@ from riverbend.node.store import Store
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.ledger import Ledger
-from riverbend.protocol.documents import (
-    DecisionDocument,
-    RequestDocument,
-    compute_request_id,
-)
-from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import (
     DataOwnerEntry,
     DatasetEntry,
     DecisionEntry,
+    HoldEntry,
     IntegrationEntry,
     Policy,
     PolicyEntry,
@@ -55,6 +52,10 @@ class Governance:
         self._store = store
         self._ledger = ledger
         self._budgets = budgets
+        # By name. The entry of a removed data owner has no public key.
+        self.data_owners = store.open_table("data_owners", DataOwnerEntry)
+        # By request id and dataset.
+        self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
         self.datasets: dict[str, DatasetEntry] = {}
         for (position,) in store.execute("SELECT position FROM datasets ORDER BY name").fetchall():
             entry = ledger.read_entry(position)
@@ -63,33 +64,21 @@ class Governance:
 
     def list_data_owners(self) -> list[DataOwnerEntry]:
         """Return the listed data owners."""
-        rows = self._store.execute("SELECT entry FROM data_owners ORDER BY name")
-        entries = [decode(entry, DataOwnerEntry) for (entry,) in rows]
-        return [entry for entry in entries if entry.public_key]
-
-    def has_listed(self, name: str) -> bool:
-        """Tell whether name is a data owner, or was one until a removal."""
-        query = "SELECT 1 FROM data_owners WHERE name = ?"
-        return self._store.execute(query, (name,)).fetchone() is not None
+        return [entry for _, entry in sorted(self.data_owners.items()) if entry.public_key]
 
     def check_data_owner(self, name: str, public_key: bytes, dataset: str | None) -> DataOwnerEntry:
         """Return the entry that lists this key under name, for dataset if given, or raise."""
-        row = self._store.execute(
-            "SELECT entry FROM data_owners WHERE name = ?", (name,)
-        ).fetchone()
-        entry = decode(row[0], DataOwnerEntry) if row else None
+        entry = self.data_owners.get(name)
         if entry is None or entry.public_key != public_key:
             raise PermissionDeniedError(f"{name} is not a listed data owner of this hospital")
         if dataset and entry.datasets and dataset not in entry.datasets:
             raise PermissionDeniedError(f"{name} is not a data owner of {dataset}")
         return entry
 
-    def set_data_owner(self, entry: DataOwnerEntry) -> None:
-        """List or remove a data owner."""
-        self._store.execute(
-            "INSERT OR REPLACE INTO data_owners VALUES (?, ?)", (entry.name, encode(entry))
-        )
-        self._ledger.append_entry(entry)
+    def set_data_owner(self, entry: DataOwnerEntry) -> int:
+        """List or remove a data owner, and return the entry's position."""
+        self.data_owners[entry.name] = entry
+        return self._ledger.append_entry(entry)
 
     def publish_dataset(self, entry: DatasetEntry, budget: int) -> None:
         """Point a dataset at a snapshot. An existing budget stays as it is."""
@@ -97,36 +86,24 @@ class Governance:
             policy = PolicyEntry(entry.operator, entry.dataset, self._budgets.year, Policy(budget))
             self._budgets.record_policy(policy)
         if previous := self.datasets.get(entry.dataset):
-            self._store.execute(
-                "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)", (previous.snapshot_id,)
-            )
+            query = "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)"
+            self._store.execute(query, (previous.snapshot_id,))
         self.datasets[entry.dataset] = entry
         position = self._ledger.append_entry(entry)
-        self._store.execute(
-            "INSERT OR REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position)
-        )
+        self._store.execute("REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position))
 
     def list_replaced_snapshots(self) -> set[str]:
         """Return the ids of snapshots that were published once and are no longer."""
         snapshot_ids = {row[0] for row in self._store.execute("SELECT id FROM replaced_snapshots")}
         return snapshot_ids - {entry.snapshot_id for entry in self.datasets.values()}
 
-    def get_request_record(self, request_id: str, dataset: str) -> RequestRecord:
-        """Return what this ledger says of a request."""
-        row = self._store.execute(
-            "SELECT approval_position, block_position, integration_position, epsilon, max_runs,"
-            " debit_count FROM requests WHERE id = ? AND dataset = ?",
-            (request_id, dataset),
-        ).fetchone()
-        return RequestRecord(*row or ())
-
-    def count_debit(self, request_id: str, dataset: str, increment: int = 1) -> None:
+    def count_debit(self, hold: HoldEntry, increment: int) -> None:
         """Add increment to the number of debits that count toward a request's max_runs."""
-        self._store.execute(
-            "INSERT INTO requests (id, dataset, debit_count) VALUES (?1, ?2, ?3)"
-            " ON CONFLICT DO UPDATE SET debit_count = debit_count + ?3",
-            (request_id, dataset, increment),
-        )
+        key = (hold.request_id, hold.dataset)
+        self._update_request(key, debit_count=self.requests[key].debit_count + increment)
+
+    def _update_request(self, key: tuple[str, str], **fields: int) -> None:
+        self.requests[key] = self.requests[key]._replace(**fields)
 
     def decide_request(self, command: commands.Decide) -> int:
         """Apply Decide, and return the position of the entry that expresses the decision."""
@@ -136,62 +113,46 @@ class Governance:
             raise NotFoundError(f"this hospital has no dataset {decision.dataset!r}")
         return self.record_decision(DecisionEntry(command.data_owner, command.decision))
 
-    def record_decision(self, entry: DecisionEntry) -> int:
-        """Record a decision unless an earlier one repeats or overrides it. A block is final."""
+    def record_decision(self, entry: DecisionEntry, keeps_approval: bool = False) -> int:
+        """Record a decision unless an earlier one repeats or overrides it. A block is final.
+
+        keeps_approval also records a recovered approval that preceded a block since the restore.
+        """
         decision = decode(entry.decision.payload, DecisionDocument)
-        record = self.get_request_record(decision.request_id, decision.dataset)
-        is_approval = decision.kind == "approve"
+        key = (decision.request_id, decision.dataset)
+        record, is_approval = self.requests[key], decision.kind == "approve"
         # A recovered approval replaces one that was made since the restore, and may be annulled.
         is_repeated = is_approval and record.approval_position and not self._ledger.is_recovering
-        if record.block_position or is_repeated:
+        is_kept = keeps_approval and is_approval and not record.approval_position
+        if (record.block_position or is_repeated) and not is_kept:
             return record.block_position or record.approval_position
-        return self._append_decision(entry, decision)
-
-    def record_overridden_approval(self, entry: DecisionEntry) -> None:
-        """Record a recovered approval that preceded a block made since the restore."""
-        decision = decode(entry.decision.payload, DecisionDocument)
-        record = self.get_request_record(decision.request_id, decision.dataset)
-        if decision.kind == "approve" and not record.approval_position:
-            self._append_decision(entry, decision)
-
-    def _append_decision(self, entry: DecisionEntry, decision: DecisionDocument) -> int:
-        column = "approval_position" if decision.kind == "approve" else "block_position"
-        position = self._ledger.append_entry(entry)
-        self._store.execute(
-            f"INSERT INTO requests (id, dataset, {column}) VALUES (?1, ?2, ?3)"
-            f" ON CONFLICT DO UPDATE SET {column} = ?3",
-            (decision.request_id, decision.dataset, position),
-        )
-        return position
+        column = "approval_position" if is_approval else "block_position"
+        self._update_request(key, **{column: self._ledger.append_entry(entry)})
+        return self._ledger.position
 
     def annul_approval(self, entry: DecisionEntry, position: int) -> None:
         """Undo the decision at position, which no receipt carries, if it is an approval."""
         decision = decode(entry.decision.payload, DecisionDocument)
+        key = (decision.request_id, decision.dataset)
         if decision.kind == "approve":
             self._ledger.exclude_from_receipts(position)
-            self._store.execute(
-                "UPDATE requests SET approval_position = 0"
-                " WHERE id = ? AND dataset = ? AND approval_position = ?",
-                (decision.request_id, decision.dataset, position),
-            )
+            if self.requests[key].approval_position == position:
+                self._update_request(key, approval_position=0)
 
     def integrate_request(self, entry: IntegrationEntry, dataset: str) -> None:
         """Apply Integrate."""
-        request_id = compute_request_id(entry.request.payload)
-        record = self.get_request_record(request_id, dataset)
-        if record.integration_position:
+        key = (compute_request_id(entry.request.payload), dataset)
+        if self.requests[key].integration_position:
             return
         draft = decode(entry.request.payload, RequestDocument).draft
-        if not record.approval_position or dataset not in draft.datasets:
-            raise ConflictError(f"this ledger holds no approval of request {request_id}")
-        self._store.execute(
-            "UPDATE requests SET integration_position = ?, epsilon = ?, max_runs = ?"
-            " WHERE id = ? AND dataset = ?",
-            (self._ledger.append_entry(entry), draft.epsilon, draft.max_runs, request_id, dataset),
-        )
+        if not self.requests[key].approval_position or dataset not in draft.datasets:
+            raise ConflictError(f"this ledger holds no approval of request {key[0]}")
+        self._update_request(key, epsilon=draft.epsilon, max_runs=draft.max_runs)
+        self._update_request(key, integration_position=self._ledger.append_entry(entry))
 
     def list_recent_integrations(self, limit: int) -> list[tuple[str, str]]:
         """Return the newest (request id, dataset) pairs that can still run."""
+        self._store.flush_tables()
         return self._store.execute(
             "SELECT id, dataset FROM requests INDEXED BY requests_by_integration"
             " WHERE integration_position > 0 AND NOT block_position AND debit_count < max_runs"
@@ -201,20 +162,17 @@ class Governance:
 
     def read_decisions(self, request_id: str, dataset: str) -> RecordedDecisions:
         """Answer GetDecisions."""
-        record = self.get_request_record(request_id, dataset)
-        positions = (record.approval_position, record.block_position)
-        entries = [position and self._ledger.read_entry(position) for position in positions]
+        record = self.requests[request_id, dataset]
+        entries = map(self._ledger.read_entry, (record.approval_position, record.block_position))
         return RecordedDecisions(*(e if isinstance(e, DecisionEntry) else None for e in entries))
 
-    def find_integration(self, request_id: str, dataset: str) -> IntegrationEntry | None:
-        """Return the entry that integrated a request, if there is one."""
-        position = self.get_request_record(request_id, dataset).integration_position
-        entry = self._ledger.read_entry(position) if position else None
-        return entry if isinstance(entry, IntegrationEntry) else None
+    def find_integrated_request(self, request_id: str, dataset: str) -> Signed | None:
+        """Return the signed RequestDocument, if this ledger has integrated it."""
+        entry = self._ledger.read_entry(self.requests[request_id, dataset].integration_position)
+        return entry.request if isinstance(entry, IntegrationEntry) else None
 
     def read_integrated_request(self, request_id: str, dataset: str) -> bytes:
         """Return the encoded RequestDocument. Workers get code from here and nowhere else."""
-        entry = self.find_integration(request_id, dataset)
-        if entry is None:
-            raise ConflictError(f"request {request_id} is not integrated here")
-        return entry.request.payload
+        if request := self.find_integrated_request(request_id, dataset):
+            return request.payload
+        raise ConflictError(f"request {request_id} is not integrated here")

@@ -30,28 +30,22 @@ class Ledger:
     def append_entry(self, entry: LedgerEntry) -> int:
         """Append entry, and return its position."""
         self.position += 1
-        record = encode(
-            LedgerRecord(
-                1, self.position, self.record_hash, self.recorded_at, self.is_recovering, entry
-            )
-        )
+        header = (self.position, self.record_hash, self.recorded_at, self.is_recovering)
+        record = encode(LedgerRecord(1, *header, entry))
         self.record_hash = compute_record_hash(record)
-        self._store.execute(
-            "INSERT INTO ledger VALUES (?, ?, ?)",
-            (self.position, isinstance(entry, REPORTED_ENTRY_TYPES), record),
-        )
+        row = (self.position, isinstance(entry, REPORTED_ENTRY_TYPES), record)
+        self._store.execute("INSERT INTO ledger VALUES (?, ?, ?)", row)
         return self.position
 
-    def read_entry(self, position: int) -> LedgerEntry:
-        """Return the entry at an existing position."""
-        query = "SELECT record FROM ledger WHERE position = ?"
-        return decode(self._store.execute(query, (position,)).fetchone()[0], LedgerRecord).entry
+    def read_entry(self, position: int) -> LedgerEntry | None:
+        """Return the entry at position, if there is one."""
+        record = self._store.fetch_value("SELECT record FROM ledger WHERE position = ?", position)
+        return decode(record, LedgerRecord).entry if record else None
 
     def find_record_hash(self, position: int) -> bytes:
         """Return the hash of the record at position, or no bytes if there is none."""
-        query = "SELECT record FROM ledger WHERE position = ?"
-        row = self._store.execute(query, (position,)).fetchone()
-        return compute_record_hash(row[0]) if row else b""
+        record = self._store.fetch_value("SELECT record FROM ledger WHERE position = ?", position)
+        return compute_record_hash(record) if record else b""
 
     def has_record(self, position: int, record_hash: bytes) -> bool:
         """Tell whether the record at position has the given hash."""
@@ -71,7 +65,7 @@ class Ledger:
     def is_reported(self, position: int) -> bool:
         """Tell whether receipts carry the record at position."""
         query = "SELECT 1 FROM ledger WHERE position = ? AND is_reported"
-        return self._store.execute(query, (position,)).fetchone() is not None
+        return bool(self._store.fetch_value(query, position))
 
     def exclude_from_receipts(self, position: int) -> None:
         """Omit the record at position from later receipts. It stays in the chain."""
@@ -79,8 +73,5 @@ class Ledger:
 
     def list_reported_records(self, after_position: int, limit: int) -> list[tuple[int, bytes]]:
         """Return the (position, encoded record) pairs that belong in the next receipt."""
-        return self._store.execute(
-            "SELECT position, record FROM ledger WHERE position > ? AND is_reported"
-            " ORDER BY position LIMIT ?",
-            (after_position, limit),
-        ).fetchall()
+        query = "SELECT position, record FROM ledger WHERE position > ? AND is_reported ORDER BY 1"
+        return self._store.execute(f"{query} LIMIT ?", (after_position, limit)).fetchall()

@@ -11,77 +11,86 @@ from riverbend.owner.state import (
     earlier_runs,
     governance,
     ledger,
-    outbox,
     restoration,
 )
-from riverbend.owner.state.outcomes import Outcomes
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 
 
 class OwnerState:
     """Governance, budgets and debits, with the ledger that records their changes."""
 
-    store: Store
-
     def open(self, database: sqlite3.Connection) -> None:
         """Attach to the database."""
-        modules = (ledger, budgets, governance, debits, outbox, changes, restoration)
+        modules = (ledger, budgets, governance, debits, changes, restoration)
         tables = "".join(module.TABLES for module in modules)
-        self.store = Store(database, tables, outbox.MIGRATION + earlier_runs.MIGRATION)
-        self.slots = Slots(self.store)
-        self.ledger = ledger.Ledger(self.store)
-        self.budgets = budgets.Budgets(self.store, self.ledger)
-        self.governance = governance.Governance(self.store, self.ledger, self.budgets)
-        self.debits = debits.Debits(self.store, self.ledger, self.governance, self.budgets)
-        runs = earlier_runs.EarlierRuns(self.store, self.ledger)
-        parts = (self.ledger, self.governance, self.budgets, self.debits, runs)
-        self.release = ReleaseRule(*parts)
-        self.changes = changes.Changes(self.store, self.ledger, self.governance, self.budgets)
-        self.restoration = restoration.Restoration(self.store, *parts, self.changes)
-        self.outcomes = Outcomes(self.store, self.ledger, self.debits)
-        # The hub has committed every reported record up to this position.
-        self.reported_position = self.store.get_setting("reported_position")
-        query = "SELECT value FROM settings WHERE name = 'noise_secret'"
+        store = self.store = Store(database, tables, debits.MIGRATION + earlier_runs.MIGRATION)
+        self.slots = Slots(store)
+        self.ledger = ledger.Ledger(store)
+        self.budgets = budgets.Budgets(store, self.ledger)
+        self.governance = governance.Governance(store, self.ledger, self.budgets)
+        parts = (self.ledger, self.governance, self.budgets)
+        self.debits = debits.Debits(store, *parts)
+        self.changes = changes.Changes(store, *parts)
+        runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
+        self.release = ReleaseRule(*parts, self.debits, runs)
+        self.restoration = restoration.Restoration(store, *parts, self.debits, runs, self.changes)
         # It is in no ledger record, and empty until the first hub session.
-        self.noise_secret: bytes = (self.store.execute(query).fetchone() or [b""])[0]
+        query = "SELECT value FROM settings WHERE name = 'noise_secret'"
+        self.noise_secret: bytes = store.fetch_value(query) or b""
+
+    @property
+    def reported_position(self) -> int:
+        """The hub has committed every reported record up to this position."""
+        return self.store.get_setting("reported_position")
+
+    @property
+    def outcome_fence(self) -> int:
+        """Once a restored hub has been told every outcome, none from its lost history follows."""
+        return self.store.get_setting("outcome_fence")
+
+    def flush(self) -> None:
+        """Write the state that is only in memory."""
+        self.store.flush_tables()
+        self.debits.flush_outbox()
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
         try:
-            return self._apply_command(decode_union(command, commands.OwnerCommand))
+            return self.apply_command(decode_union(command, commands.OwnerCommand))
         except RiverbendError as error:
             return error.with_traceback(None)
 
-    def _apply_command(self, command: commands.OwnerCommand) -> object:
-        if isinstance(command, StoreRevocations):
-            self.store.store_revocations(command)
-            return None
-        if isinstance(command, commands.CreateNoiseSecret):
-            self.noise_secret = self.noise_secret or command.secret
-            self.store.set_setting("noise_secret", self.noise_secret)
-            return None
-        self.ledger.recorded_at = command.recorded_at
+    def apply_command(self, command: commands.OwnerCommand) -> object:
+        """Return the result of a decoded command, or raise its refusal."""
+        if isinstance(command, commands.RecordedCommand):
+            self.ledger.recorded_at = command.recorded_at
         match command:
             case commands.Hold():
                 return self.release.hold_debit(command, self.store.revocations.serial_numbers)
+            case commands.DebitBatch():
+                self.apply_command(command.settle)
+                return [self.apply_command(hold) for hold in command.holds]
             case commands.Settle():
                 self.release.settle_debits(command)
                 if command.reported_position > self.reported_position:
-                    self.reported_position = command.reported_position
-                    self.store.set_setting("reported_position", self.reported_position)
+                    self.store.set_setting("reported_position", command.reported_position)
+            case commands.RecordOutcomes():
+                if command.fence != self.outcome_fence:
+                    raise ConflictError("the outcomes are from an earlier hub session")
+                self.release.record_outcomes(command)
             case commands.Decide():
                 return self.governance.decide_request(command)
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.RaiseSlot():
                 self.slots.raise_slot(self.budgets.year, command)
-            case commands.FenceOutcomes():
-                self.outcomes.advance_fence()
-            case commands.RecordOutcomes():
-                self.outcomes.record_outcomes(command)
+            case commands.PrepareSession():
+                self.noise_secret = self.noise_secret or command.noise_secret
+                self.store.set_setting("noise_secret", self.noise_secret)
+                self.store.set_setting("outcome_fence", self.outcome_fence + 1)
             case commands.OpenYear():
                 self.budgets.open_year(command.year)
             case commands.RecoverRecords():
@@ -92,12 +101,12 @@ class OwnerState:
                 self.restoration.restore_partial(command)
             case commands.ConfirmLedger():
                 self.restoration.confirm_ledger(command)
+            case StoreRevocations():
+                self.store.store_revocations(command)
             case commands.StartChange():
                 return self.changes.start_change(command)
             # Release 0.1, which had no secret, checked a policy against these debits too.
-            case commands.SetPolicy() if (
-                self.noise_secret and self.debits.outbox.valueless_positions
-            ):
+            case commands.SetPolicy() if self.noise_secret and self.debits.has_valueless_debit():
                 raise UnavailableError("a recovery awaits the hub's verdicts on its debits")
             case _:
                 self.changes.apply_change(command)

@@ -10,34 +10,23 @@ after the settlement is committed. Everything here reads or changes committed st
 
 import functools
 from collections.abc import Container
+from dataclasses import dataclass
 from fractions import Fraction
 from typing import Literal
 
 import msgspec
 
 from riverbend.owner.state.budgets import Budgets
-from riverbend.owner.state.commands import Hold, RunTerms, Settle
-from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.commands import Hold, RecordOutcomes, RunTerms, Settle
+from riverbend.owner.state.debits import ANY_SENDER, Debit, Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.owner.state.outbox import OpenDebit
-from riverbend.privacy.accountant import (
-    compute_cap,
-    compute_cost,
-    compute_share,
-    sum_squared_shares,
-)
+from riverbend.privacy import accountant
+from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.hub_calls import (
-    ANSWERED_REASON,
-    RESTORED_REASON,
-    Answer,
-    BudgetStatus,
-    Outcome,
-)
-from riverbend.protocol.ledger import HoldEntry, Policy, SettlementEntry, UnsentEntry, ZcdpHoldEntry
+from riverbend.protocol.hub_calls import Answer, BudgetStatus, Outcome
 
 # Results of hold_debit. Any other result is the reason for declining the run.
 HELD = "held"
@@ -51,51 +40,56 @@ def choose_mode(
 ) -> Literal["escrow", "wait", "strict"]:
     """Tell whether cost fits in the escrow allowance now, once earlier holds settle, or never."""
     policy = budget.policy
-    room = compute_share(policy, policy.get_escrow_allowance()) - budget.escrow_voided
+    room = accountant.compute_share(policy, policy.get_escrow_allowance()) - budget.escrow_voided
     if cost > room:
         return "strict"
     return "escrow" if budget.escrow_held + proposed_cost + cost <= room else "wait"
 
 
-def build_query(debit: OpenDebit, may_have_left: bool) -> Answer:
+def build_query(debit: Debit, may_have_left: bool) -> Answer:
     """Return the answer that only asks for the verdict on a debit."""
     return Answer(debit.entry.run_id, is_query=True, may_have_left=may_have_left)
 
 
-class ReleaseRule:
-    """Decides which runs are debited, and what is sent for them."""
+def build_claim(debit: Debit, may_send: bool, may_have_left: bool) -> Answer:
+    """Return what to send for a debit. Without may_send, a query replaces its envelope."""
+    if not debit.partial:
+        return Answer(debit.entry.run_id, hub_calls.RESTORED_REASON, may_have_left=may_have_left)
+    if not (debit.entry.is_escrow or debit.is_settled):
+        return Answer(debit.entry.run_id)
+    if not may_send:
+        return build_query(debit, may_have_left)
+    return Answer(debit.entry.run_id, partial=debit.partial, may_have_left=may_have_left)
 
-    def __init__(
-        self,
-        ledger: Ledger,
-        governance: Governance,
-        budgets: Budgets,
-        debits: Debits,
-        earlier_runs: EarlierRuns,
-    ) -> None:
-        self._ledger = ledger
-        self._governance = governance
-        self._budgets = budgets
-        self._debits = debits
-        self._earlier_runs = earlier_runs
+
+@dataclass
+class ReleaseRule:
+    """Decides which runs are debited, and what becomes of each debit."""
+
+    _ledger: Ledger
+    _governance: Governance
+    _budgets: Budgets
+    _debits: Debits
+    _earlier_runs: EarlierRuns
+
+    def __post_init__(self) -> None:
         self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
 
-    def compute_cost(self, policy: Policy, run: RunTerms) -> int:
+    def compute_cost(self, policy: ledger.Policy, run: RunTerms) -> int:
         """Return the cost of a run of an integrated request, by the shares in its integration."""
-        if policy.accountant == "basic" or not run.is_itemized:
-            return compute_cost(policy, run.epsilon)
-        squared_shares = self._get_squared_shares(run.request_id, run.dataset)
-        return compute_cost(policy, run.epsilon, squared_shares)
+        is_itemized = policy.accountant == "zcdp" and run.is_itemized
+        squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_itemized else 1
+        return accountant.compute_cost(policy, run.epsilon, squared_shares)
 
     def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
         payload = self._governance.read_integrated_request(request_id, dataset)
-        return sum_squared_shares(decode(payload, RequestDocument).release)
+        return accountant.sum_squared_shares(decode(payload, RequestDocument).release)
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why the run cannot be debited now, or None if it can."""
         if state := self._debits.find_state(run.run_id):
-            return HELD if state == "held" else ANSWERED_REASON
-        request = self._governance.get_request_record(run.request_id, run.dataset)
+            return HELD if state == "held" else hub_calls.ANSWERED_REASON
+        request = self._governance.requests[run.request_id, run.dataset]
         if request.block_position:
             return "revoked"
         if not request.integration_position:
@@ -108,21 +102,21 @@ class ReleaseRule:
             return NOT_READY
         limit = self._find_exceeded_limit(run)
         # The verdicts on recovered debits may still refund some of them.
-        return NOT_READY if limit and self._debits.outbox.valueless_positions else limit
+        return NOT_READY if limit and self._debits.has_valueless_debit() else limit
 
     def _find_exceeded_limit(self, run: RunTerms) -> str | None:
         budget = self._budgets.get_budget(run.dataset)
         policy = budget.policy
         cost = self.compute_cost(policy, run)
-        if budget.spent + cost > compute_cap(policy):
+        if budget.spent + cost > accountant.compute_cap(policy):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
             ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
         ):
             if cap is not None:
-                spent = self._budgets.get_spending(budget, scope, key)
-                if spent + cost > compute_share(policy, cap):
+                spent = self._budgets.spending[run.dataset, budget.year, scope, key]
+                if spent + cost > accountant.compute_share(policy, cap):
                     return f"{scope}_cap"
         return None
 
@@ -134,13 +128,13 @@ class ReleaseRule:
         if hold.candidate.signer_serial_number in revoked_serial_numbers:
             return "invalid_run"
         if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):
-            return RESTORED_REASON
+            return hub_calls.RESTORED_REASON
         budget = self._budgets.get_budget(run.dataset)
         cost = self.compute_cost(budget.policy, run)
         mode = choose_mode(budget, cost)
         if mode == "wait" and not hold.allows_strict:
             return ESCROW_FULL
-        entry = HoldEntry(
+        entry = ledger.HoldEntry(
             run_id=run.run_id,
             request_id=run.request_id,
             dataset=run.dataset,
@@ -155,59 +149,60 @@ class ReleaseRule:
         )
         if budget.policy.accountant == "zcdp" and run.is_itemized:
             move = budget.policy.zcdp_move or None
-            entry = ZcdpHoldEntry(**msgspec.structs.asdict(entry), zcdp_move=move)
-        plaintext, partial = hold.candidate.plaintext, hold.candidate.partial
-        self._debits.add_debit(entry, plaintext, partial, hold.sender, hold.inputs_id)
+            entry = ledger.ZcdpHoldEntry(**msgspec.structs.asdict(entry), zcdp_move=move)
+        debit = self._debits.add_debit(entry, hold.candidate.plaintext)
+        debit.partial = hold.candidate.partial
+        debit.sender, debit.inputs_id = hold.sender, hold.inputs_id
         return HELD
-
-    def build_claim(self, debit: OpenDebit, may_send: bool, may_have_left: bool) -> Answer:
-        """Return what to send for a debit. Without may_send, a query replaces its envelope."""
-        outbox, run_id = self._debits.outbox, debit.entry.run_id
-        if debit.position in outbox.valueless_positions:
-            return Answer(run_id, decline_reason=RESTORED_REASON, may_have_left=may_have_left)
-        if not (debit.entry.is_escrow or debit.is_settled):
-            return Answer(run_id)
-        if not may_send:
-            return build_query(debit, may_have_left)
-        partial = outbox.read_partial(debit.position)
-        return Answer(run_id, partial=partial, may_have_left=may_have_left)
 
     def settle_debits(self, settle: Settle) -> None:
         """Apply the hub's verdicts. Only a refusal voids: a run unknown to the hub is charged."""
-        outbox = self._debits.outbox
-        settled_ids, voided_ids = [], []
+        debits, settled_ids, voided_ids = self._debits, [], []
         for position, outcome, is_last_message in settle.outcomes:
-            debit = outbox.debits.get(position)
+            debit = debits.outbox.get(position)
             if debit is None or outcome == Outcome.UNDECIDED:
                 continue
             if outcome == Outcome.OPEN:
-                outbox.allow_any_sender(debit)
+                # Every leader may now send the envelope, so it counts as sent.
+                debit.sender = ANY_SENDER
                 continue
             is_refused = outcome == Outcome.REFUSED
-            if is_refused and (debit.entry.is_escrow or debit.is_settled):
-                outbox.add_refusal(debit)
+            could_leave = debit.entry.is_escrow or debit.is_settled
+            if is_refused and could_leave and debit.sender != ANY_SENDER:
+                debits.refused_senders[position] = debit.sender
             if is_refused and not debit.is_settled:
-                self._debits.void_debit(debit)
+                debits.void_debit(debit)
                 voided_ids.append(debit.entry.run_id)
             elif not debit.is_settled:
-                self._debits.settle_debit(debit)
+                debits.settle_debit(debit)
                 settled_ids.append(debit.entry.run_id)
             if is_last_message or outcome != Outcome.ACCEPTED:
-                outbox.remove_debit(position)
+                del debits.outbox[position]
         if settled_ids or voided_ids:
-            self._ledger.append_entry(SettlementEntry(settled_ids, voided_ids))
+            self._ledger.append_entry(ledger.SettlementEntry(settled_ids, voided_ids))
         self._refund_unsent_envelopes(settle)
 
     def _refund_unsent_envelopes(self, settle: Settle) -> None:
-        outbox, run_ids = self._debits.outbox, []
+        debits, run_ids = self._debits, []
         for position, sender in settle.unsent_envelopes:
-            if outbox.refused_senders.get(position) == sender:
-                outbox.remove_refusal(position)
-                debit = self._debits.read_debit(position)
+            if debits.refused_senders.get(position) == sender:
+                del debits.refused_senders[position]
+                debit = debits.read_debit(position)
                 if debit.is_settled:
-                    self._debits.void_debit(debit)
+                    debits.void_debit(debit)
                 else:
-                    self._debits.refund_allowance(debit)
+                    debits.adjust_budget(debit.entry, voided=-1)
                 run_ids.append(debit.entry.run_id)
         if run_ids:
-            self._ledger.append_entry(UnsentEntry(run_ids))
+            self._ledger.append_entry(ledger.UnsentEntry(run_ids))
+
+    def record_outcomes(self, command: RecordOutcomes) -> None:
+        """Append outcomes and declines, which this ledger keeps for a hub that may lose them."""
+        for entry in command.entries:
+            # A restored hub would refuse a released claim for a decline that followed its debit.
+            if not (
+                isinstance(entry, ledger.DeclineEntry)
+                and entry.reason != hub_calls.ANSWERED_REASON
+                and self._debits.find_state(entry.run_id)
+            ):
+                self._ledger.append_entry(entry)

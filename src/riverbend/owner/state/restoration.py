@@ -7,21 +7,15 @@ those has been acknowledged, so one that only the restore made possible is undon
 
 import contextlib
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.node.store import Store
+from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
-from riverbend.owner.state.changes import Changes
-from riverbend.owner.state.commands import (
-    ConfirmLedger,
-    FinishRecovery,
-    RecoverRecords,
-    RestorePartial,
-    get_data_owner_subject,
-    get_policy_subject,
-)
+from riverbend.owner.state.changes import Changes, get_subject
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
@@ -29,7 +23,7 @@ from riverbend.owner.state.ledger import Ledger
 from riverbend.privacy.accountant import compute_cap, compute_cost
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.owner_calls import get_nonce_position
+from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, get_nonce_position
 
 TABLES = """
 CREATE TABLE recovered_receipts (id BLOB PRIMARY KEY, resume_position INTEGER);
@@ -37,113 +31,84 @@ CREATE TABLE recovered_records (record_hash BLOB PRIMARY KEY) WITHOUT ROWID;
 """
 
 
+@dataclass
 class Restoration:
     """recovered_records holds the hash of every record that a recovery has seen in a receipt."""
 
-    def __init__(
-        self,
-        store: Store,
-        ledger: Ledger,
-        governance: Governance,
-        budgets: Budgets,
-        debits: Debits,
-        earlier_runs: EarlierRuns,
-        changes: Changes,
-    ) -> None:
-        self._store = store
-        self._execute = store.execute
-        self._ledger = ledger
-        self._governance = governance
-        self._budgets = budgets
-        self._debits = debits
-        self._earlier_runs = earlier_runs
-        self._changes = changes
+    _store: Store
+    _ledger: Ledger
+    _governance: Governance
+    _budgets: Budgets
+    _debits: Debits
+    _earlier_runs: EarlierRuns
+    _changes: Changes
+
+    def __post_init__(self) -> None:
         # The last consensus epoch in which the ledger was found to cover the hub's receipts.
-        self.confirmed_epoch = store.get_setting("confirmed_epoch")
+        self.confirmed_epoch = self._store.get_setting("confirmed_epoch")
+        # By the id of each recovered receipt, oldest first.
+        self._resume_positions = self._store.open_table("recovered_receipts", int)
 
     def are_budgets_current(self, epoch: int) -> bool:
         """Tell whether the totals have every receipted debit, and none that was voided before."""
-        return self.confirmed_epoch >= epoch and not self._counts_voided_debits()
-
-    def _counts_voided_debits(self) -> bool:
-        """A total above its cap includes a held debit that the lost history has voided."""
-        outbox = self._debits.outbox
-        if outbox.valueless_positions:
-            return True
-        if not self.get_recovered_id():
+        if self.confirmed_epoch < epoch or self._debits.has_valueless_debit():
             return False
-        held = (debit.entry for debit in outbox.debits.values() if not debit.is_settled)
-        keys = {(entry.dataset, entry.year) for entry in held}
-        budgets = (self._budgets.get_budget(*key) for key in keys)
-        return any(budget.spent > compute_cap(budget.policy) for budget in budgets)
+        # A total above its cap includes a held debit that the lost history has voided.
+        held = [debit.entry for debit in self._debits.list_held_debits() if self._resume_positions]
+        budgets = (self._budgets.get_budget(entry.dataset, entry.year) for entry in held)
+        return all(budget.spent <= compute_cap(budget.policy) for budget in budgets)
 
-    def confirm_ledger(self, command: ConfirmLedger) -> None:
+    def confirm_ledger(self, command: commands.ConfirmLedger) -> None:
         """Apply ConfirmLedger."""
         if command.epoch <= self.confirmed_epoch:
             return
         self.confirmed_epoch = command.epoch
         self._store.set_setting("confirmed_epoch", command.epoch)
-        open_runs, outbox = command.open_runs, self._debits.outbox
-        if open_runs.run_ids:
-            self._earlier_runs.bind_runs(open_runs)
-        for debit in outbox.debits.values():
-            if debit.position > command.resume_position and not (
-                debit.is_settled
-                or self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
-            ):
-                outbox.discard_partial(debit.position)
+        if command.open_runs.run_ids:
+            self._earlier_runs.bind_runs(command.open_runs)
+        for debit in self._debits.list_held_debits():
+            is_allowed = self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
+            if debit.position > command.resume_position and not is_allowed:
+                debit.partial = b""
 
     def list_recomputable_debits(self) -> dict[str, int]:
         """Return the position of each recovered debit that has no partial, by run id."""
-        outbox = self._debits.outbox
-        debits = (outbox.debits[position] for position in outbox.valueless_positions)
+        debits = (debit for debit in self._debits.outbox.values() if not debit.partial)
         return {debit.entry.run_id: debit.position for debit in debits if debit.is_recovered}
 
-    def restore_partial(self, command: RestorePartial) -> None:
+    def restore_partial(self, command: commands.RestorePartial) -> None:
         """Apply RestorePartial."""
-        outbox = self._debits.outbox
-        if command.position in outbox.valueless_positions:
-            debit = outbox.debits[command.position]
-            if debit.is_recovered and debit.entry.commitment == command.commitment:
-                outbox.set_partial(debit.position, command.partial)
+        debit = self._debits.outbox.get(command.position)
+        if debit and debit.is_recovered and debit.entry.commitment == command.commitment:
+            debit.partial = debit.partial or command.partial
 
     def find_resume_position(self, receipt: entries.ReceiptDocument) -> int | None:
         """Return the position up to which a receipt covers this ledger, or None if it is ahead."""
         # A receipt that follows a recovery can end with a record that precedes it.
         if self._ledger.has_record(receipt.position, receipt.record_hash) and (
-            not receipt.recovered_id or self._find_recovery(receipt.recovered_id) is not None
+            not receipt.recovered_id or receipt.recovered_id in self._resume_positions
         ):
             return receipt.position
-        return self._find_recovery(receipt.compute_id())
+        return self._resume_positions.get(receipt.compute_id())
 
     def get_recovered_id(self) -> bytes:
         """Return the id of the last recovered receipt, or no bytes if there is none."""
-        query = "SELECT id FROM recovered_receipts ORDER BY rowid DESC LIMIT 1"
-        row = self._execute(query).fetchone()
-        return bytes(row[0]) if row else b""
+        return next(reversed(self._resume_positions), b"")
 
-    def _find_recovery(self, receipt_id: bytes) -> int | None:
-        query = "SELECT resume_position FROM recovered_receipts WHERE id = ?"
-        row = self._execute(query, (receipt_id,)).fetchone()
-        return int(row[0]) if row else None
-
-    def recover_records(self, command: RecoverRecords) -> None:
+    def recover_records(self, command: commands.RecoverRecords) -> None:
         """Apply RecoverRecords."""
         self._cancel_refunds()
         records = [decode(record, entries.LedgerRecord) for record in command.records]
         for encoded, record in zip(command.records, records, strict=True):
             record_hash = entries.compute_record_hash(encoded)
-            if self._mark_seen(record_hash) and not self._ledger.has_record(
-                record.position, record_hash
-            ):
+            is_new = self._mark_seen(record_hash)
+            if is_new and not self._ledger.has_record(record.position, record_hash):
                 if isinstance(record.entry, entries.HoldEntry):
                     self._debits.supersede_debit(record.entry)
                 with self._append_as_recovered(record):
-                    self._recover_entry(record.entry)
-                    if command.keeps_approvals and isinstance(record.entry, entries.DecisionEntry):
-                        self._governance.record_overridden_approval(record.entry)
+                    self._recover_entry(record.entry, command.keeps_approvals)
 
-    def finish_recovery(self, command: FinishRecovery) -> None:
+    def finish_recovery(self, command: commands.FinishRecovery) -> None:
         """Apply FinishRecovery."""
         receipt = decode(command.receipt.payload, entries.ReceiptDocument)
         if self.find_resume_position(receipt) is not None:
@@ -156,21 +121,19 @@ class Restoration:
         self._cancel_refunds()
         self._forfeit_escrow(records)
         self._reconcile_records(records)
-        self._execute(
-            "INSERT INTO recovered_receipts VALUES (?, ?)",
-            (receipt.compute_id(), command.resume_position),
-        )
+        self._resume_positions[receipt.compute_id()] = command.resume_position
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
 
     def _cancel_refunds(self) -> None:
         """The lost history may have refunded these envelopes already, and used the room again."""
-        for position in list(self._debits.outbox.refused_senders):
+        for position in list(self._debits.refused_senders):
             if self._debits.read_debit(position).entry.is_escrow:
-                self._debits.outbox.remove_refusal(position)
+                del self._debits.refused_senders[position]
 
     def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
         """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
-        for dataset in self._budgets.list_datasets():
+        datasets = {name for name, year in self._budgets.statuses if year <= self._budgets.year}
+        for dataset in sorted(datasets):
             self._budgets.forfeit_escrow(dataset, self._budgets.get_budget(dataset).policy)
         for record in unreceipted:
             if isinstance(entry := record.entry, entries.PolicyEntry) and (
@@ -185,11 +148,11 @@ class Restoration:
         stale_changes: list[tuple[entries.LedgerRecord, bytes]] = []
         for record in records:
             entry, position = record.entry, record.position
-            if isinstance(entry, entries.HoldEntry):
+            if debit := self._debits.outbox.get(position):
                 # It may be an uncommitted Hold from the backup, whose budget others have spent.
-                self._debits.outbox.discard_partial(position)
+                debit.partial = b""
             elif isinstance(entry, entries.DecisionEntry):
-                if self._is_recovered_after(get_data_owner_subject(entry.data_owner), position):
+                if self._is_recovered_after(f"data_owner/{entry.data_owner}", position):
                     self._governance.annul_approval(entry, position)
             elif nonce := self._changes.find_nonce(position):
                 is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
@@ -198,9 +161,10 @@ class Restoration:
                 self._ledger.exclude_from_receipts(position)
         for record, nonce in reversed(stale_changes):
             self._undo_change(record)
-            self._changes.cancel_change(nonce)
+            self._changes.save_outcome(nonce, 0, STALE_CHANGE_MESSAGE)
         for record, nonce in valid_changes:
-            self._repeat_change(record, nonce)
+            position = self._repeat_change(record)
+            self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
 
     def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
         """Tell whether a recovered record changed the listing of its author, or followed its start.
@@ -209,46 +173,36 @@ class Restoration:
         recovered changes, and any other may have timed out before one of them.
         """
         entry, position = change.entry, change.position
-        if isinstance(entry, entries.DataOwnerEntry):
-            subject = get_data_owner_subject(entry.name)
-        else:
-            assert isinstance(entry, entries.PolicyEntry)
-            if self._is_recovered_after(get_data_owner_subject(entry.author), position):
-                return True
-            subject = get_policy_subject(entry.dataset)
-        return not started_after_receipts and self._is_recovered_after(subject, position)
+        assert isinstance(entry, entries.DataOwnerEntry | entries.PolicyEntry)
+        if isinstance(entry, entries.PolicyEntry) and self._is_recovered_after(
+            f"data_owner/{entry.author}", position
+        ):
+            return True
+        return not started_after_receipts and self._is_recovered_after(get_subject(entry), position)
 
     def _undo_change(self, record: entries.LedgerRecord) -> None:
         """Restore the fields that a change set, unless a recovered policy has replaced them."""
         entry = record.entry
         if isinstance(entry, entries.PolicyEntry) and not self._is_recovered_after(
-            get_policy_subject(entry.dataset), record.position
+            get_subject(entry), record.position
         ):
             earlier = self._ledger.find_earlier_policy(entry.dataset, record.position)
             assert earlier is not None
-            policy = earlier.policy
-            previous_position = self._ledger.position
-            with self._append_as_recovered(record):
-                self._budgets.repeat_change(replace(entry, author="recovery", policy=policy))
-            if self._ledger.position > previous_position:
-                self._ledger.exclude_from_receipts(self._ledger.position)
+            entry = replace(entry, author="recovery", policy=earlier.policy)
+            self._ledger.exclude_from_receipts(self._repeat_change(replace(record, entry=entry)))
 
-    def _repeat_change(self, record: entries.LedgerRecord, nonce: bytes) -> None:
-        previous_position = self._ledger.position
+    def _repeat_change(self, record: entries.LedgerRecord) -> int:
+        """Return the position of the repetition, or 0 if nothing of the change can apply."""
         with self._append_as_recovered(record):
             if isinstance(record.entry, entries.PolicyEntry):
-                self._budgets.repeat_change(record.entry)
-            elif isinstance(record.entry, entries.DataOwnerEntry):
-                self._governance.set_data_owner(record.entry)
-        if self._ledger.position > previous_position:
-            self._changes.move_change(nonce, self._ledger.position)
-        else:
-            self._changes.cancel_change(nonce)
+                return self._budgets.repeat_change(record.entry)
+            assert isinstance(record.entry, entries.DataOwnerEntry)
+            return self._governance.set_data_owner(record.entry)
 
     def _mark_seen(self, record_hash: bytes) -> bool:
         """Remember a record, and tell whether it is new."""
         query = "INSERT OR IGNORE INTO recovered_records VALUES (?)"
-        return self._execute(query, (record_hash,)).rowcount == 1
+        return self._store.execute(query, (record_hash,)).rowcount == 1
 
     @contextlib.contextmanager
     def _append_as_recovered(self, original: entries.LedgerRecord) -> Iterator[None]:
@@ -259,13 +213,13 @@ class Restoration:
         finally:
             ledger.is_recovering, ledger.recorded_at = False, recorded_at
 
-    def _recover_entry(self, entry: entries.LedgerEntry) -> None:
+    def _recover_entry(self, entry: entries.LedgerEntry, keeps_approvals: bool) -> None:
         match entry:
             case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
                 self._restore_accountant(entry)
-                self._debits.add_debit(entry, None, b"")
+                self._debits.add_debit(entry, None)
             case entries.DecisionEntry():
-                self._governance.record_decision(entry)
+                self._governance.record_decision(entry, keeps_approvals)
             case entries.EarlierRunsEntry():
                 self._earlier_runs.bind_runs(entry)
             case entries.OutcomeEntry() | entries.DeclineEntry():
@@ -277,15 +231,15 @@ class Restoration:
                 if budget := self._budgets.find_budget(entry.dataset, self._budgets.year):
                     self._budgets.forfeit_escrow(entry.dataset, budget.policy)
                 self._budgets.record_policy(entry)
-                self._mark_recovered(get_policy_subject(entry.dataset))
+                self._mark_recovered(get_subject(entry))
                 if entry.year < self._budgets.year:
                     # The backup held an uncommitted OpenYear, which the lost history applied later.
                     fields = (*entry.policy.list_fields(), *entry.changed_fields)
                     self._budgets.repeat_change(replace(entry, changed_fields=fields))
-                    self._mark_recovered(get_policy_subject(entry.dataset))
+                    self._mark_recovered(get_subject(entry))
             case entries.DataOwnerEntry():
                 self._governance.set_data_owner(entry)
-                self._mark_recovered(get_data_owner_subject(entry.name))
+                self._mark_recovered(get_subject(entry))
 
     def _mark_recovered(self, subject: str) -> None:
         # A receipt that ended with an early copy would undo the later changes in the next recovery.
@@ -305,7 +259,5 @@ class Restoration:
             accountant = "basic" if hold.cost == hold.epsilon else "zcdp"
             policy = replace(current.clear_move(), accountant=accountant)
         if policy != current:
-            self._budgets.record_policy(
-                entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
-            )
-            self._ledger.exclude_from_receipts(self._ledger.position)
+            entry = entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
+            self._ledger.exclude_from_receipts(self._budgets.record_policy(entry))

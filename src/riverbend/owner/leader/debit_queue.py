@@ -1,0 +1,162 @@
+"""Commits holds and the hub's verdicts, one log entry at a time.
+
+Whatever arrives during a commit, or while no report can be sent, forms the next entry. So a lone
+run never waits, and batches grow with the load.
+"""
+
+import asyncio
+import collections
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.consensus.replica import Replica
+from riverbend.node.base import commit_command, get_unix_milliseconds
+from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.state import release
+from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.system.errors import UnavailableError
+from riverbend.system.timers import Timer
+
+# A run waits this long, or half of its remaining time, for room in the escrow allowance.
+_MAX_ESCROW_WAIT_SECONDS = 3.0
+# No researcher waits for the settlement of an escrow debit, so it can wait for the next hold.
+_MAX_VERDICT_DELAY_SECONDS = 0.12
+_MAX_BATCH_BYTES = 2**20
+
+
+class _QueuedHold(NamedTuple):
+    hold: Hold
+    deadline: float
+    # From this time on, strict release is allowed.
+    strict_time: float
+    result: "asyncio.Future[str]"
+
+
+class DebitQueue:
+    """One per process: a verdict outlives its session, and a deposed leader still answers."""
+
+    def __init__(self, state: OwnerState, replica: Replica, sender: Sender) -> None:
+        self._state = state
+        self._replica = replica
+        self.sender = sender
+        # Set by the session. Holds are proposed only when a report can follow.
+        self.can_report: Callable[[], bool] = lambda: False
+        # Set when there may be something to report.
+        self.has_news = asyncio.Event()
+        # Those that are queued or being committed, by position.
+        self.verdicts: dict[int, Verdict] = {}
+        self._holds: list[_QueuedHold] = []
+        self._reported_position = self._last_refused_position = 0
+        self._settlement_time = math.inf
+        self._get_time = asyncio.get_running_loop().time
+        self._is_due = asyncio.Event()
+        self._timer = Timer(self._is_due.set)
+
+    def submit_hold(self, hold: Hold, deadline: float) -> "asyncio.Future[str]":
+        """Return the future of hold_debit's result. Cancelling it withdraws an unproposed hold."""
+        now = self._get_time()
+        strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
+        self._holds.append(_QueuedHold(hold, deadline, strict_time, asyncio.Future()))
+        self._is_due.set()
+        return self._holds[-1].result
+
+    def resume_work(self) -> None:
+        """Try the waiting holds and the next report, because the hub has answered."""
+        self.has_news.set()
+        if self._holds:
+            self._is_due.set()
+
+    def add_verdicts(self, verdicts: list[Verdict], position: int, is_urgent: bool) -> None:
+        """Queue the hub's reply to a report whose receipts end at position."""
+        self.verdicts |= {verdict[0]: verdict for verdict in verdicts}
+        self._reported_position = max(self._reported_position, position)
+        due_time = self._get_time() + (0 if is_urgent else _MAX_VERDICT_DELAY_SECONDS)
+        self._settlement_time = min(self._settlement_time, due_time)
+        self._timer.schedule_at(due_time)
+
+    def check_refusals(self) -> None:
+        """Answer for the envelopes of this process whose refusal another leader has committed."""
+        position = next(reversed(self._state.debits.refused_senders), 0)
+        if position != self._last_refused_position:
+            self._last_refused_position = position
+            self.add_verdicts([], 0, is_urgent=False)
+
+    async def commit_batches(self) -> None:
+        """Commit what is due, until cancelled."""
+        while await self._is_due.wait():
+            self._is_due.clear()
+            self._timer.cancel()
+            holds = self._take_holds() if self._holds and self.can_report() else []
+            # The loop's timers can fire up to a millisecond early.
+            if holds or self._get_time() + 0.001 >= self._settlement_time:
+                await self._commit_batch(self._take_verdicts(), holds)
+                self.resume_work()
+            self._timer.schedule_at(self._settlement_time)
+
+    def _take_holds(self) -> list[_QueuedHold]:
+        """Remove and return the holds that fit in the escrow allowance, or need not."""
+        state, now = self._state, self._get_time()
+        # The verdicts precede the holds in the batch, and make room for them.
+        proposed_costs: dict[str, int] = collections.defaultdict(int)
+        for position, outcome, _ in self.verdicts.values():
+            debit = state.debits.outbox.get(position)
+            if debit and debit.entry.is_escrow and outcome != Outcome.OPEN:
+                proposed_costs[debit.entry.dataset] -= debit.entry.cost
+        holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
+        self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
+        for queued in holds:
+            terms, allows_strict = queued.hold.terms, now >= queued.strict_time
+            if byte_count < _MAX_BATCH_BYTES and (
+                allows_strict or terms.dataset not in full_datasets
+            ):
+                budget = state.budgets.get_budget(terms.dataset)
+                cost = state.release.compute_cost(budget.policy, terms)
+                mode = release.choose_mode(budget, cost, proposed_costs[terms.dataset])
+                if allows_strict:
+                    queued = queued._replace(hold=replace(queued.hold, allows_strict=True))
+                if allows_strict or mode != "wait":
+                    proposed_costs[terms.dataset] += cost
+                    byte_count += len(queued.hold.candidate.partial)
+                    taken.append(queued)
+                    continue
+            full_datasets.add(terms.dataset)
+            self._holds.append(queued)
+            self._timer.schedule_at(queued.strict_time)
+        return taken
+
+    def _take_verdicts(self) -> Settle:
+        """Return the queued verdicts, with the refused envelopes that never left this process."""
+        self._settlement_time = math.inf
+        debits, verdicts = self._state.debits, [*self.verdicts.values()]
+        senders = debits.refused_senders | {
+            position: debits.outbox[position].sender
+            for position, outcome, _ in verdicts
+            if outcome == Outcome.REFUSED and position in debits.outbox
+        }
+        unsent = self.sender.withhold_envelopes(senders)
+        return Settle(get_unix_milliseconds(), verdicts, self._reported_position, unsent)
+
+    async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:
+        is_ahead = settle.reported_position > self._state.reported_position
+        if not (holds or settle.outcomes or settle.unsent_envelopes or is_ahead):
+            return
+        try:
+            batch = DebitBatch(settle, [queued.hold for queued in holds])
+            results = await commit_command(self._replica, batch)
+        except UnavailableError:
+            # The runs try again, and the next report asks for the verdicts again.
+            results = [release.NOT_READY] * len(holds)
+            self.add_verdicts([], 0, is_urgent=False)
+        for position, _, _ in settle.outcomes:
+            del self.verdicts[position]
+        self.sender.forget_finished(self._state.debits)
+        for queued, result in zip(holds, results, strict=True):
+            if result == release.ESCROW_FULL:
+                self._holds.append(queued)
+            elif not queued.result.done():
+                queued.result.set_result(result)
