@@ -81,7 +81,9 @@ class ReplicaAdapter:
         return self._replica.node.core.epoch
 
     def get_status(self):
-        return SimpleNamespace(leader=self._replica.node.core.leader, members=self.members)
+        return SimpleNamespace(
+            leader=self._replica.node.core.leader, members=self.members, detail=""
+        )
 
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)
@@ -167,6 +169,9 @@ def install_fakes(simulation):
         "hub.messages.MAX_PULL_BYTES": 1000,
         "hub.proposals.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.server.check_signature": lambda *_: None,
+        "hub.node.UtilizationMeter": lambda: SimpleNamespace(measure_utilization=lambda: 1.0),
+        # A simulation has too few open runs for the real value to cause long periods.
+        "hub.pacing._PERIOD_SECONDS_PER_RUN": 0.002,
         "hub.node.bind_socket": lambda *_: None,
         "client.changes.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.pulls.time": clock,

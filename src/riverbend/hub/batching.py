@@ -33,7 +33,7 @@ class Batcher(Generic[Input, Output]):
         self._inputs: list[Input] = []
         self._futures: list[asyncio.Future[Output]] = []
         self._batches: dict[asyncio.Task[Any], list[asyncio.Future[Output]]] = {}
-        self._next_start_time = -math.inf
+        self._start_time = -math.inf
         self._is_scheduled = False
 
     def submit_input(self, value: Input) -> "asyncio.Future[Output]":
@@ -48,14 +48,15 @@ class Batcher(Generic[Input, Output]):
         if self._is_scheduled or len(self._batches) >= self._max_concurrent_count:
             return
         self._is_scheduled = True
-        if self._next_start_time > self._loop.time():
-            self._loop.call_at(self._next_start_time, self._start_batch)
+        delay_seconds = self._start_time + self.period_seconds - self._loop.time()
+        if delay_seconds > 0:
+            self._loop.call_later(delay_seconds, self._start_batch)
         else:
             self._loop.call_soon(self._start_batch)
 
     def _start_batch(self) -> None:
         self._is_scheduled = False
-        self._next_start_time = self._loop.time() + self.period_seconds
+        self._start_time = self._loop.time()
         task = self._loop.create_task(self._process_batch(self._inputs))
         task.add_done_callback(self._finish_batch)
         self._batches[task] = self._futures

@@ -66,6 +66,10 @@ class Deadlines:
             if run.id not in self.expiry_times:
                 self.track_run(run, is_replayed=True)
 
+    def get_age_seconds(self, run: Run) -> float:
+        """Return the time since the submission of a tracked run."""
+        return run.deadline_milliseconds / 1000 - (self.expiry_times[run.id] - self._loop.time())
+
     def trust_wall_clock(self) -> None:
         """Note that no replica has timed the running runs from their admission."""
         now = self._loop.time()

@@ -1,18 +1,21 @@
 """Sends the changes that a replica applies to its children."""
 
 import asyncio
-import collections
 import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.proposals import compute_batch_period
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import PENDING, Run
 from riverbend.protocol.encoding import encode
 from riverbend.transport.rpc import Connection
 
 _PROGRESS_INTERVAL_SECONDS = 0.2
+# While commands are applied, a gateway without changes gets an empty Feed after this long. That
+# spares it the calls with which it would check that its feed is recent.
+_EMPTY_FEED_SECONDS = 0.05
 # Up to this many owners all use the leader, which saves two hops per commit and lets their reports
 # share blobs. More owners stay spread over the machines.
 _MAX_OWNERS_AT_LEADER = 50
@@ -20,29 +23,39 @@ _MAX_OWNERS_AT_LEADER = 50
 _MAX_RUNS_AT_LEADER = 4
 
 
+@dataclass(slots=True, eq=False)
+class Subscription:
+    """What one gateway is sent. owners are those that pull from it."""
+
+    owners: set[str] = field(default_factory=set)
+    final_runs: list[Run] = field(default_factory=list)
+    sent_at: float = -math.inf
+
+
 class FeedPublisher:
     """Collects changes while commands are applied. publish_changes must follow each batch."""
 
-    def __init__(self, state: HubState, deadlines: Deadlines) -> None:
+    def __init__(
+        self, state: HubState, deadlines: Deadlines, compute_period: Callable[[], float]
+    ) -> None:
         # The API address of the leader that this replica knows, or "".
         self.leader_address = ""
         self._state = state
         self._deadlines = deadlines
+        self._compute_period = compute_period
         self._loop = asyncio.get_running_loop()
-        # Whether each child is a gateway.
-        self._children: dict[Connection, bool] = {}
+        self._children: dict[Connection, Subscription | None] = {}
         # The latest message of each type that a new child needs.
-        self._settings: dict[type, messages.NodeMessage] = {}
-        self._watchers: dict[str, list[Connection]] = {}
+        self._settings: dict[type, messages.Setting] = {}
+        self._watchers: dict[str, list[Subscription]] = {}
         self._opened_runs: list[Run] = []
-        self._changed_owners: dict[str, None] = {}
-        self._final_runs: dict[Connection, list[Run]] = collections.defaultdict(list)
+        self._changed_owners: set[str] = set()
         self._is_reset = False
         self._progress_time = -math.inf
 
-    def add_child(self, child: Connection, is_gateway: bool) -> None:
-        """Start sending to a new child."""
-        self._children[child] = is_gateway
+    def add_child(self, child: Connection, subscription: Subscription | None) -> None:
+        """Start sending to a new child. Without a subscription, it gets no Feed."""
+        self._children[child] = subscription
         for message in self._settings.values():
             child.send(encode(message))
 
@@ -61,7 +74,7 @@ class FeedPublisher:
         for child in self._children:
             child.send(body)
 
-    def publish_setting(self, message: messages.SetRevocations | messages.StoreMap) -> None:
+    def publish_setting(self, message: messages.Setting) -> None:
         """Send message to present and future children, unless it equals the last of its type."""
         if self._settings.get(type(message)) != message:
             self._settings[type(message)] = message
@@ -73,23 +86,23 @@ class FeedPublisher:
             self._progress_time = self._loop.time()
             self.send_message(messages.AnnounceProgress())
 
-    def watch_run(self, run: Run, gateway: Connection) -> None:
-        """Send an unfinished run to gateway once it is final."""
+    def watch_run(self, run: Run, subscription: Subscription) -> None:
+        """Send an unfinished run to the gateway of subscription once it is final."""
         watchers = self._watchers.setdefault(run.id, [])
-        if gateway not in watchers:
-            watchers.append(gateway)
+        if subscription not in watchers:
+            watchers.append(subscription)
 
     def record_run_change(self, run: Run) -> None:
         """Note that run has opened, or that its state has changed."""
         if run.state == "running":
             self._opened_runs.append(run)
         elif run.is_final:
-            for gateway in self._watchers.pop(run.id, ()):
-                self._final_runs[gateway].append(run)
+            for subscription in self._watchers.pop(run.id, ()):
+                subscription.final_runs.append(run)
 
     def record_owner_change(self, owner: str) -> None:
         """Note that the session or the notices of owner have changed."""
-        self._changed_owners[owner] = None
+        self._changed_owners.add(owner)
 
     def record_reset(self) -> None:
         """Note that the state has changed in ways that no Feed describes."""
@@ -98,34 +111,45 @@ class FeedPublisher:
 
     def publish_changes(self) -> None:
         """Send a Feed to each gateway that has changes."""
-        is_shared = bool(self._opened_runs or self._changed_owners or self._is_reset)
-        if not is_shared and not self._final_runs:
-            return
+        now = self._loop.time()
         is_small_network = len(self._state.owners.records) <= _MAX_OWNERS_AT_LEADER
         is_quiet = len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
         opened_runs = [
-            self.describe_run(run) for run in self._opened_runs if run.state == "running"
+            (self.describe_run(run), _list_pending_owners(run))
+            for run in self._opened_runs
+            if run.state == "running"
         ]
         feed = messages.Feed(
-            sent_at=self._loop.time(),
+            sent_at=now,
             owner_address=self.leader_address if is_small_network else "",
             researcher_address=self.leader_address if is_quiet else "",
-            batch_period_seconds=compute_batch_period(self._state),
-            opened_runs=encode(opened_runs),
-            changed_owners=list(self._changed_owners),
+            batch_period_seconds=self._compute_period(),
+            opened_runs=[],
+            changed_owners=[],
             final_runs=[],
             is_reset=self._is_reset,
         )
-        for child, is_gateway in self._children.items():
-            if is_gateway and (is_shared or child in self._final_runs):
-                feed.final_runs = self._final_runs[child]
+        for child, subscription in self._children.items():
+            if subscription is None:
+                continue
+            feed.opened_runs = [
+                (run, list(owners))
+                for run, pending_owners in (opened_runs if subscription.owners else ())
+                if (owners := subscription.owners.intersection(pending_owners))
+            ]
+            feed.changed_owners = sorted(subscription.owners & self._changed_owners)
+            feed.final_runs, subscription.final_runs = subscription.final_runs, []
+            changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
+            if any(changes) or now - subscription.sent_at >= _EMPTY_FEED_SECONDS:
+                subscription.sent_at = now
                 child.send(encode(feed))
-        self._opened_runs, self._changed_owners, self._is_reset = [], {}, False
-        self._final_runs.clear()
+        self._opened_runs, self._changed_owners, self._is_reset = [], set(), False
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""
-        is_unanswered = run.answers.count(PENDING) == len(run.owners)
-        owners = run.owners if is_unanswered else run.list_owners(PENDING)
-        expiry_time = self._deadlines.expiry_times[run.id]
-        return messages.OpenedRun(run.sequence, expiry_time, run.signed, owners)
+        return messages.OpenedRun(run.sequence, self._deadlines.expiry_times[run.id], run.signed)
+
+
+def _list_pending_owners(run: Run) -> list[str]:
+    is_unanswered = run.answers.count(PENDING) == len(run.owners)
+    return run.owners if is_unanswered else run.list_owners(PENDING)

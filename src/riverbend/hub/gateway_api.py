@@ -7,7 +7,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.catalog import Catalog
-from riverbend.hub.feed import FeedPublisher
+from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
@@ -18,7 +18,7 @@ from riverbend.node.store import Command
 from riverbend.system.errors import NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
-from riverbend.transport.rpc import Connection, encode_error
+from riverbend.transport.rpc import encode_error
 
 _MAX_NOTICES_PER_PULL = 256
 
@@ -28,7 +28,7 @@ class GatewayApi:
 
     def __init__(
         self,
-        gateway: Connection,
+        subscription: Subscription,
         replica: Replica,
         state: HubState,
         feed: FeedPublisher,
@@ -36,7 +36,7 @@ class GatewayApi:
         admission: AdmissionControl,
         commit_command: Callable[[Command], Awaitable[Any]],
     ) -> None:
-        self._gateway = gateway
+        self._subscription = subscription
         self._replica = replica
         self._state = state
         self._feed = feed
@@ -55,6 +55,7 @@ class GatewayApi:
         service.register(messages.CommitSession, ["hub"], self._commit_session)
         service.register(messages.FindReceipts, ["hub"], self._find_receipts)
         service.register(messages.ReadInbox, ["hub"], self._read_inbox)
+        service.register(messages.Unsubscribe, ["hub"], self._unsubscribe_owner)
 
     async def _pass_barrier(self) -> None:
         await self._replica.read_barrier()
@@ -68,7 +69,7 @@ class GatewayApi:
         if isinstance(entry, RiverbendError):
             return encode_error(entry)
         if entry.run and entry.run.id in self._state.runs.unfinished:
-            self._feed.watch_run(entry.run, self._gateway)
+            self._feed.watch_run(entry.run, self._subscription)
         return messages.FoundRun(entry.researcher, entry.run, entry.archived_record)
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
@@ -133,7 +134,11 @@ class GatewayApi:
         page = None if recent else receipts.find_page(call.owner, call.last_sequence)
         return messages.ReceiptListing(recent, page)
 
+    async def _unsubscribe_owner(self, _caller: Identity, call: messages.Unsubscribe) -> None:
+        self._subscription.owners.discard(call.owner)
+
     async def _read_inbox(self, _caller: Identity, call: messages.ReadInbox) -> messages.Inbox:
+        self._subscription.owners.add(call.owner)
         await self._pass_barrier()
         state, runs, has_more_runs = self._state, None, False
         if state.owners.get_session(call.owner, call.session).is_synced:

@@ -33,6 +33,7 @@ class ReplicaLink:
             messages.ReloadCertificate: [lambda _: credentials.reload()],
             messages.SetRevocations: [self._set_revocations],
             messages.StoreMap: [],
+            messages.SetOutage: [],
             messages.Feed: [self._record_feed_time],
             messages.AnnounceProgress: [],
         }

@@ -18,6 +18,9 @@ _logger = logging.getLogger(__name__)
 # An archive takes no further run, and no further receipt, once it has this many bytes of them.
 _ARCHIVE_PART_BYTES = 8 * 2**20
 _RECEIPTS_PER_RUN = 4
+# An archive copies every partial again and stalls the replicas. So while this many runs are open,
+# it waits for a backlog of this many archives.
+_BUSY_RUN_COUNT, _MAX_DEFERRED_ARCHIVE_COUNT = 50, 30
 
 
 class MaintenanceApi:
@@ -72,9 +75,11 @@ class MaintenanceApi:
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
     def _is_archive_due(self) -> bool:
+        is_busy = len(self._state.runs.running) >= _BUSY_RUN_COUNT
+        run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if is_busy else 1)
         return self._replica.is_leader and (
-            self._state.runs.count_archivable_runs(self._run_count) >= self._run_count
-            or self._state.receipts.count_recent() >= self._run_count * _RECEIPTS_PER_RUN
+            self._state.runs.count_archivable_runs(run_count) >= run_count
+            or self._state.receipts.count_recent() >= run_count * _RECEIPTS_PER_RUN
         )
 
     async def _plan_archive(

@@ -53,13 +53,18 @@ class StoreMap(_NodeMessage):
     incarnation: int
 
 
+class SetOutage(_NodeMessage):
+    """Refuse the calls that need the log with reason, unless that is empty."""
+
+    reason: str
+
+
 class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     """What owners pull of a run. signed is its encoded, signed RunDocument."""
 
     sequence: int
     expiry_time: float
     signed: bytes
-    pending_owners: list[str]
 
 
 def take_page(runs: Iterable[OpenedRun]) -> tuple[list[OpenedRun], bool]:
@@ -83,9 +88,9 @@ class Feed(_NodeMessage):
     researcher_address: str
     # The time between this machine's batches, which grows with the load.
     batch_period_seconds: float
-    # The encoded list of OpenedRun.
-    opened_runs: bytes
-    # The owners whose session has changed, or that have a new notice.
+    # Each new run that awaits some of the subscribed owners, with those owners.
+    opened_runs: list[tuple[OpenedRun, list[str]]]
+    # The subscribed owners whose session has changed, or that have a new notice.
     changed_owners: list[str]
     # The runs that this gateway has read while they were unfinished, and that are now final.
     final_runs: list[Run]
@@ -97,7 +102,8 @@ class AnnounceProgress(_NodeMessage):
     """The replica has just completed a proposal or a read barrier, so it is not cut off."""
 
 
-NodeMessage = ReloadCertificate | SetRevocations | StoreMap | Feed | AnnounceProgress
+Setting = SetRevocations | StoreMap | SetOutage
+NodeMessage = ReloadCertificate | Setting | Feed | AnnounceProgress
 
 
 class FoundRun(msgspec.Struct, array_like=True, gc=False):
@@ -179,12 +185,21 @@ class Inbox(msgspec.Struct, array_like=True):
 
 
 class ReadInbox(Call[Inbox], frozen=True):
-    """Read an inbox after two sequence numbers, or raise ConflictError if the session has ended."""
+    """Subscribe to owner, and read its inbox after two sequence numbers.
+
+    A session that has ended gets ConflictError.
+    """
 
     owner: str
     session: int
     run_sequence: int
     notice_sequence: int
+
+
+class Unsubscribe(Call[None], frozen=True):
+    """Leave the changes of owner out of the feed, until the next ReadInbox."""
+
+    owner: str
 
 
 class BlobListing(msgspec.Struct, array_like=True):

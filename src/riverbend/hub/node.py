@@ -11,9 +11,10 @@ from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.feed import FeedPublisher
+from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.maintenance_api import MaintenanceApi
+from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
 from riverbend.hub.state.machine import HubState
@@ -29,6 +30,8 @@ from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
 from riverbend.system.monitoring import Metric, Sample
+from riverbend.system.timers import Timer
+from riverbend.system.utilization import UtilizationMeter
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket
@@ -36,6 +39,8 @@ from riverbend.transport.sockets import bind_socket
 _logger = logging.getLogger(__name__)
 _MAX_DEFAULT_GATEWAY_COUNT = 8
 _OPENING_RETRY_SECONDS = 0.05
+# Gateways refuse calls once the replica has known no leader for longer than an election takes.
+_OUTAGE_SECONDS = 0.5
 
 
 class HubNode(Node):
@@ -47,8 +52,13 @@ class HubNode(Node):
         replica, commit = self.replica, self.commit_command
         self._loop = asyncio.get_running_loop()
         self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
-        self._feed = FeedPublisher(state, self._deadlines)
-        self._proposer = BatchProposer(config.name, state, self._deadlines, commit)
+        meter = UtilizationMeter()
+        pacer = BatchPacer(state, self._deadlines, meter.measure_utilization, self._loop.time)
+        self._feed = FeedPublisher(state, self._deadlines, pacer.compute_period)
+        self._proposer = BatchProposer(
+            config.name, state, self._deadlines, commit, pacer.compute_period
+        )
+        self._outage_timer = Timer(self._announce_outage)
         self._admission = AdmissionControl(
             config, state, self._loop.time, lambda: len(replica.members)
         )
@@ -127,7 +137,7 @@ class HubNode(Node):
             create_gauge(
                 "queue_age_seconds",
                 "The age of the oldest open run",
-                self._get_age_seconds(oldest_run) if oldest_run else 0,
+                self._deadlines.get_age_seconds(oldest_run) if oldest_run else 0,
             ),
             create_gauge(
                 "missing_blobs",
@@ -141,10 +151,6 @@ class HubNode(Node):
             Metric("overload_refusals", "Runs refused for overload", "counter", overloads),
             self._run_durations.collect_metric(),
         ]
-
-    def _get_age_seconds(self, run: Run) -> float:
-        remaining_seconds = self._deadlines.expiry_times[run.id] - self._loop.time()
-        return run.deadline_milliseconds / 1000 - remaining_seconds
 
     async def _follow_commits(self) -> None:
         with self.replica.subscribe_to_commits():
@@ -171,7 +177,17 @@ class HubNode(Node):
         status = self.replica.get_status()
         addresses = {member.name: str(member.address) for member in status.members}
         self._feed.leader_address = addresses.get(status.leader or "", "")
+        if status.leader:
+            self._outage_timer.cancel()
+            self._feed.publish_setting(messages.SetOutage(""))
+        else:
+            self._outage_timer.schedule_after(_OUTAGE_SECONDS)
         self._publish_settings()
+
+    def _announce_outage(self) -> None:
+        reason = f"{self.config.name} has no leader. {self.replica.get_status().detail}"
+        self._feed.publish_setting(messages.SetOutage(reason))
+        self._outage_timer.schedule_after(_OUTAGE_SECONDS)
 
     def _handle_restored(self) -> None:
         self._deadlines.track_runs()
@@ -189,7 +205,7 @@ class HubNode(Node):
         if run.state == "running":
             self._deadlines.track_run(run, is_replayed=not self._proposer.get_incarnation())
         elif run.id in self._deadlines.expiry_times:
-            self._run_durations.record_duration(self._get_age_seconds(run))
+            self._run_durations.record_duration(self._deadlines.get_age_seconds(run))
             del self._deadlines.expiry_times[run.id]
         self._feed.record_run_change(run)
 
@@ -217,13 +233,14 @@ class HubNode(Node):
     def _register_child(self, child: Connection, service: Service, is_gateway: bool) -> None:
         """The child makes no call until it has received its first StoreMap."""
         service.register(messages.ReportDiskFailure, ["hub"], self._handle_disk_failure)
-        if is_gateway:
+        subscription = Subscription() if is_gateway else None
+        if subscription:
             parts = (self.replica, self.state, self._feed, self._proposer, self._admission)
-            GatewayApi(child, *parts, self.commit_command).register_calls(service)
+            GatewayApi(subscription, *parts, self.commit_command).register_calls(service)
         else:
             self._maintenance_api.register_calls(service)
             self._maintenance_child = child
-        self._feed.add_child(child, is_gateway)
+        self._feed.add_child(child, subscription)
 
     async def _handle_disk_failure(self, _: Identity, call: messages.ReportDiskFailure) -> None:
         _logger.critical("the blob store cannot continue: %s", call.reason)

@@ -14,19 +14,11 @@ from riverbend.node.store import Command
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError, UnavailableError
 
-_MIN_PERIOD_SECONDS, _MAX_PERIOD_SECONDS = 0.003, 0.025
-_PERIOD_SECONDS_PER_RUN = 0.0002
 # Batches grow while this many await their commit.
 _MAX_CONCURRENT_BATCH_COUNT = 4
 _MAX_BATCH_BYTES = 8 * 2**20
 # Admissions, or an encoded ReportGroup.
 _BatchPart = list[commands.Admission] | bytes
-
-
-def compute_batch_period(state: HubState) -> float:
-    """Return the seconds between batches. Many open runs spend far longer in the owners' queues."""
-    period_seconds = len(state.runs.running) * _PERIOD_SECONDS_PER_RUN
-    return min(max(period_seconds, _MIN_PERIOD_SECONDS), _MAX_PERIOD_SECONDS)
 
 
 def _draw_nonce() -> int:
@@ -42,15 +34,17 @@ class BatchProposer:
         state: HubState,
         deadlines: Deadlines,
         commit_command: Callable[[Command], Awaitable[Any]],
+        compute_period: Callable[[], float],
     ) -> None:
         self.session = commands.StoreSession(name, _draw_nonce())
         self._state = state
         self._deadlines = deadlines
         self._commit_command = commit_command
+        self._compute_period = compute_period
         self._batch_number = 0
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
-            self._commit_parts, _MIN_PERIOD_SECONDS, _MAX_CONCURRENT_BATCH_COUNT
+            self._commit_parts, 0, _MAX_CONCURRENT_BATCH_COUNT
         )
         deadlines.on_due = self._propose_expiries
 
@@ -97,7 +91,7 @@ class BatchProposer:
         self._batches.submit_input([])
 
     async def _commit_parts(self, parts: list[_BatchPart]) -> list[object]:
-        self._batches.period_seconds = compute_batch_period(self._state)
+        self._batches.period_seconds = self._compute_period()
         await self.open_store()
         chunks: list[list[_BatchPart]] = [[]]
         byte_count = 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from dataclasses import dataclass, field
 from typing import cast
@@ -12,13 +13,13 @@ from riverbend.hub import messages
 from riverbend.hub.link import ReplicaLink
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
-from riverbend.protocol.encoding import Signed, decode_union
+from riverbend.protocol.encoding import Signed
 from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials, Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
 _IDLE_STREAM_SECONDS = 3.0
-_OPENED_RUNS = list[messages.OpenedRun]
 
 
 @dataclass(slots=True)
@@ -52,28 +53,44 @@ class PullStreams:
         self._streams: dict[str, _Stream] = {}
         self._waiters = Waiters()
         self._preferred_address = ""
+        # New runs reach the streams once per batch period, however many machines propose them.
+        self._new_runs: list[tuple[messages.OpenedRun, list[str]]] = []
+        self._distribution_timer = Timer(self._distribute_runs)
+        self._distribution_time = -math.inf
         link.handlers[messages.Feed].append(self._handle_feed)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
         self._preferred_address = feed.owner_address
-        streams = self._streams
-        if not streams:
-            return
-        owners = set(streams)
-        changed_owners = owners.intersection(owners if feed.is_reset else feed.changed_owners)
-        for owner in changed_owners:
-            streams[owner].is_stale = True
-        for run in decode_union(feed.opened_runs, _OPENED_RUNS):
-            for owner in owners.intersection(run.pending_owners):
-                if not streams[owner].has_more_runs:
-                    streams[owner].runs[run.sequence] = run
-                changed_owners.add(owner)
-        idle_time = self._loop.time() - _IDLE_STREAM_SECONDS
-        for owner in sorted(changed_owners):
-            if streams[owner].pull_count:
+        for owner in self._streams if feed.is_reset else feed.changed_owners:
+            if stream := self._streams.get(owner):
+                stream.is_stale = True
                 self._waiters.notify_key(owner)
-            elif streams[owner].last_pull_time < idle_time:
-                del streams[owner]
+        self._new_runs += feed.opened_runs
+        due_time = self._distribution_time + feed.batch_period_seconds
+        if due_time <= self._loop.time():
+            self._distribute_runs()
+        elif self._new_runs:
+            self._distribution_timer.schedule_at(due_time)
+
+    def _distribute_runs(self) -> None:
+        if not self._new_runs:
+            return
+        self._distribution_timer.cancel()
+        self._distribution_time = self._loop.time()
+        changed_streams: dict[str, _Stream] = {}
+        for run, owners in self._new_runs:
+            for owner in owners:
+                if stream := self._streams.get(owner):
+                    changed_streams[owner] = stream
+                    if not stream.has_more_runs:
+                        stream.runs[run.sequence] = run
+        self._new_runs.clear()
+        for owner, stream in sorted(changed_streams.items()):
+            if stream.pull_count:
+                self._waiters.notify_key(owner)
+            elif stream.last_pull_time < self._distribution_time - _IDLE_STREAM_SECONDS:
+                del self._streams[owner]
+                self._link.send_call(messages.Unsubscribe(owner))
 
     async def pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
         """Answer PullWork."""
@@ -122,6 +139,7 @@ class PullStreams:
     async def _read_inbox(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
         is_continued = stream.session == call.session
         run_sequence = max(call.run_sequence, stream.acknowledged_sequence if is_continued else 0)
+        self._distribute_runs()
         stream.is_stale, stream.has_more_runs, stream.runs = False, False, {}
         try:
             inbox = await self._link.call(
@@ -134,6 +152,7 @@ class PullStreams:
             stream.session = call.session
             stream.acknowledged_sequence = stream.sent_sequence = run_sequence
         # The feed has added runs during the call, some of them after its reply.
+        self._distribute_runs()
         runs = {run.sequence: run for run in inbox.runs or ()}
         runs |= {} if inbox.has_more_runs else stream.runs
         stream.has_more_runs = inbox.has_more_runs

@@ -17,7 +17,7 @@ from riverbend.protocol.hub_calls import Outcome, Report
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Identity
 
-_MAX_CONCURRENT_BLOB_COUNT = 3
+_MAX_CONCURRENT_BLOB_COUNT = 2
 _MAX_RECEIPTS_PER_PAGE = 1000
 _RECEIPT_PAGE_BYTES = 4 * 2**20
 

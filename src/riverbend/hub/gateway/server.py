@@ -32,7 +32,7 @@ from riverbend.protocol.documents import (
     extract_signed_part,
 )
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
@@ -49,6 +49,8 @@ _NOTICE_INTERVAL_SECONDS = 0.35
 @dataclass(slots=True)
 class _OutstandingCall:
     connection: Connection
+    call_id: int
+    body: bytes
     # From this time on, the caller is told that the replica is making progress.
     notice_time: float
 
@@ -61,6 +63,8 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
         link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
+        link.handlers[messages.SetOutage].append(self._set_outage)
+        self._outage_reason = ""
         self._health_checks = HealthChecks(link)
         requests = RequestCache(link)
         runs = RunApi(link, store, requests, get_unix_milliseconds)
@@ -88,6 +92,8 @@ class Gateway:
 
     def handle_call(self, connection: Connection, call_id: int, body: bytes) -> None:
         """Start answering one call."""
+        if self._outage_reason and _needs_log(connection, body):
+            raise UnavailableError(self._outage_reason)
         caller = connection.peer
         call = decode_union(body, _PUBLIC_CALL) if caller.role == "researcher" else None
         delay_seconds = _NOTICE_INTERVAL_SECONDS
@@ -98,11 +104,20 @@ class Gateway:
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:
             delay_seconds = call.wait_seconds
         task = self._service.dispatch(caller, connection, call_id, body)
-        self._calls[task] = _OutstandingCall(connection, self._loop.time() + delay_seconds)
+        notice_time = self._loop.time() + delay_seconds
+        self._calls[task] = _OutstandingCall(connection, call_id, body, notice_time)
         task.add_done_callback(self._calls.pop)
 
     async def _forward_call(self, caller: Identity, call: calls.Call[Any]) -> msgspec.Raw:
         return msgspec.Raw(await self._link.send_call(call, caller))
+
+    def _set_outage(self, message: messages.SetOutage) -> None:
+        """Fail the outstanding calls too. Their tasks go on, and callers ignore a second reply."""
+        if message.reason and not self._outage_reason:
+            for call in self._calls.values():
+                if _needs_log(call.connection, call.body):
+                    call.connection.reply_error(call.call_id, UnavailableError(message.reason))
+        self._outage_reason = message.reason
 
     def _send_progress_notices(self, _message: messages.AnnounceProgress) -> None:
         now = self._loop.time()
@@ -113,6 +128,13 @@ class Gateway:
                 connections[call.connection] = None
         for connection in connections:
             connection.send_progress_notice()
+
+
+def _needs_log(connection: Connection, body: bytes) -> bool:
+    """Return False for the calls of blob stores, and for those that inspect or repair a replica."""
+    if connection.peer.role == "hub":
+        return False
+    return type(decode_union(body, _PUBLIC_CALL)).__module__ == hub_calls.__name__
 
 
 def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:

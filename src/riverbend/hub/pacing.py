@@ -1,0 +1,49 @@
+"""Chooses the time between one machine's batches. See journal/hub-batching.md.
+
+A commit or a blob costs the hub several milliseconds of CPU time whatever its size, so a longer
+period trades latency for CPU time. That pays only as far as CPU time is scarce.
+"""
+
+from collections.abc import Callable
+
+from riverbend.hub.deadlines import Deadlines
+from riverbend.hub.state.machine import HubState
+
+# The period is this, divided by the idle share of the CPU, but at most each of the next three.
+_IDLE_PERIOD_SECONDS = 0.003
+_PERIOD_SECONDS_PER_RUN = 0.00015
+_MAX_AGE_SHARE = 0.1
+_MAX_PERIOD_SECONDS = 0.15
+# The kernel counts idle time in ticks of 10 ms.
+_SAMPLE_INTERVAL_SECONDS = 0.08
+
+
+class BatchPacer:
+    """measure_utilization returns the busy share of the CPU since its previous call."""
+
+    def __init__(
+        self,
+        state: HubState,
+        deadlines: Deadlines,
+        measure_utilization: Callable[[], float],
+        get_time: Callable[[], float],
+    ) -> None:
+        self._state = state
+        self._deadlines = deadlines
+        self._measure_utilization = measure_utilization
+        self._get_time = get_time
+        self._sample_time = get_time()
+        self._idle_share = 1.0
+
+    def compute_period(self) -> float:
+        """Return the least number of seconds between the starts of two batches."""
+        running = self._state.runs.running
+        limit_seconds = min(len(running) * _PERIOD_SECONDS_PER_RUN, _MAX_PERIOD_SECONDS)
+        if limit_seconds <= _IDLE_PERIOD_SECONDS:
+            return limit_seconds
+        if self._get_time() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
+            self._sample_time = self._get_time()
+            self._idle_share = 1 - self._measure_utilization()
+        age_seconds = self._deadlines.get_age_seconds(next(iter(running.values())))
+        idle_share = max(self._idle_share, _IDLE_PERIOD_SECONDS / limit_seconds)
+        return min(_IDLE_PERIOD_SECONDS / idle_share, age_seconds * _MAX_AGE_SHARE)
