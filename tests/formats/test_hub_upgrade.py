@@ -42,17 +42,23 @@ def upgrade_replica(image, remaining_log):
     return state, {name: sorted(rows, key=repr) for name, rows in tables.items()}
 
 
+def assert_history_is_kept(state, history):
+    *_, request_states, run_statuses = history
+    states = {key: state.requests.find_state(key) for key in request_states}
+    assert states == request_states, "the upgrade changed a request"
+    for run_id, expected_status in run_statuses.items():
+        run = state.runs.find_entry(run_id).run
+        partials = [] if run.state == "running" else run.partials
+        assert [run.state, run.answers, partials] == expected_status, "the upgrade changed a run"
+
+
 @pytest.mark.parametrize("history", HISTORIES, ids=range(len(HISTORIES)))
 def test_replicas_agree_with_the_old_release_wherever_their_checkpoint_is(history):
-    log, checkpoints, request_states, run_statuses = history
+    log, checkpoints, *_ = history
     replicas = [upgrade_replica(image, log[entry_count:]) for entry_count, image in checkpoints]
     for state, tables in replicas:
         assert tables == replicas[0][1]
-        assert {key: state.requests.find_state(key) for key in request_states} == request_states
-        for run_id, expected_status in run_statuses.items():
-            run = state.runs.find_entry(run_id).run
-            partials = [] if run.state == "running" else run.partials
-            assert [run.state, run.answers, partials] == expected_status
+        assert_history_is_kept(state, history)
 
 
 def test_the_hub_upgrades_first_although_power_fails_and_then_the_hospital(tmp_path):

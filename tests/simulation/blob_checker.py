@@ -1,7 +1,10 @@
 """The promises of the hub's blob stores."""
 
+import collections
+
+from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import decode, decode_union
 from riverbend.system.errors import RiverbendError
 
 
@@ -28,6 +31,30 @@ def check_blob_copies(group, state):
             for replica in group.replicas.values()
         )
         assert copy_count >= quorum_count, "a referenced blob is not on a quorum of disks"
+
+
+def list_refused_blobs(command, result):
+    """Return the StoredBlob of each group of reports that an applied batch has refused."""
+    if not isinstance(command, commands.ApplyBatch) or isinstance(result, RiverbendError):
+        return []
+    return [
+        decode(encoded_group, commands.ReportGroup).blob
+        for encoded_group, results in zip(command.report_groups, result.report_groups, strict=True)
+        if isinstance(results, RiverbendError)
+    ]
+
+
+def check_references(state):
+    """Each blob's reference count is the number of its items that the state needs."""
+    execute, runs = state.store.execute, state.runs
+    unarchived_runs = (*runs.unfinished.values(), *runs.iterate_archivable_runs())
+    items = [item for run in unarchived_runs for item in run.partials]
+    rows = execute("SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages")
+    items += [decode_union(item, Item) for (item,) in rows]
+    counts = collections.Counter(item.blob_id for item in items if isinstance(item, Extent))
+    counts.update(row[0] for row in execute("SELECT blob_id FROM final_runs WHERE blob_id"))
+    registered_counts = dict(execute("SELECT id, reference_count FROM blobs"))
+    assert counts == registered_counts, "a blob's reference count is wrong"
 
 
 def has_envelope(group, plaintexts):

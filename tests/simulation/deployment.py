@@ -150,6 +150,9 @@ class Deployment:
         self.archive_run_count = choose([1, 5, 1000])
         # Until then, no disk of the hub can read an item.
         self.blob_outage_end_time = 0.0
+        self.collected_blob_ids = set()
+        # Called with each of ARCHIVE_STEPS, and with a replica whose CommitReports is delayed.
+        self.on_archive_step = self.on_reference_delayed = lambda _: None
         self._learner_count = choose([0, 0, 0, 2])
         self.clock_offsets = collections.defaultdict(float)
         self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])

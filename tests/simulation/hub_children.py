@@ -6,6 +6,7 @@ import contextlib
 
 from riverbend.hub.blobs.format import ITEM_HEADER, unpack_item
 from riverbend.hub.child import HubChild
+from riverbend.hub.state.run import DELIVERED
 from riverbend.protocol.encoding import encode
 from riverbend.transport.rpc import Connection
 
@@ -29,6 +30,11 @@ class FakeBlobFiles:
             get_process().simulation.path_counts["blob repaired"] += 1
         if replaces or blob_id not in self._blobs:
             self._blobs[blob_id] = content
+        deployment = get_process().deployment
+        copies = [blob_id in item.disk.blobs for item in deployment.groups["hub"].replicas.values()]
+        # Only an archive holds the answers of a run.
+        if sum(copies) == 1 and encode(DELIVERED) in content:
+            deployment.on_archive_step("first copy")
 
     def read_blob(self, blob_id):
         return self._blobs.get(blob_id)
@@ -53,6 +59,10 @@ class FakeBlobFiles:
         for blob_id in blob_ids:
             self._blobs.pop(blob_id, None)
             get_process().simulation.path_counts["blob collected"] += 1
+        deployment = get_process().deployment
+        deployment.collected_blob_ids.update(blob_ids)
+        if not deployment.checker.archived_blob_ids.isdisjoint(blob_ids):
+            deployment.on_archive_step("deletion")
 
 
 class _PipeTransport:
@@ -84,14 +94,24 @@ class _PipeTransport:
     def _aim_fault(self, data):
         """Open the windows that random delays rarely do. Return the further delay of data."""
         simulation = self._process.simulation
+        deployment = self._process.deployment
+        for tag, step in ((b"PlanArchive", "plan"), (b"FinishArchive", "quorum")):
+            if tag in data:
+                deployment.on_archive_step(step)
         if not simulation.network.delay_probability:
             return 0
         if b"CommitSession" in data and simulation.draw_chance(0.3):
-            self._process.deployment.blob_outage_end_time = simulation.now + 0.5
+            deployment.blob_outage_end_time = simulation.now + 0.5
         if b"CommitReports" in data and simulation.draw_chance(0.1):
             # Long enough for a store to collect the blob, and too short for the owner to hedge.
+            # Only a StoredBlob names the hub's machines.
+            if b"hub-" in data:
+                simulation.schedule(0, deployment.on_reference_delayed, self._process.replica)
             return 0.5
-        return 0.6 * (b"SetRevocations" in data and simulation.draw_chance(0.05))
+        if b"SetRevocations" in data and simulation.draw_chance(0.05):
+            simulation.path_counts["gateway paused during a revocation"] += 1
+            return 0.6
+        return 0
 
     def _deliver_chunks(self):
         data = b"".join(self._chunks)

@@ -5,10 +5,12 @@ Usage: python -m tests.simulation.network_campaign --first-seed 0 --seed-count 1
 
 import contextlib
 
+from tests.simulation.blob_checker import check_references
 from tests.simulation.campaign import run_campaign
 from tests.simulation.consensus_campaign import report_seed
 from tests.simulation.deployment import Deployment
 from tests.simulation.fakes import install_fakes
+from tests.simulation.hub_interleavings import ARCHIVE_STEPS
 from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.revocation_probe import probe_revocations
@@ -42,6 +44,7 @@ RARE_PATHS = (
     "candidate dropped: revoked",
     "change timed out",
     "claim on an archived run refused",
+    "claim refused after its blob was synced",
     "clock jump",
     "complete result",
     "crash before a call",
@@ -53,7 +56,9 @@ RARE_PATHS = (
     "escrow debit voided",
     "escrow hold",
     "failed result",
+    "gateway paused during a revocation",
     "gateway paused",
+    "hedge of a refused submission after the integration",
     "incomplete result",
     "item erased",
     "item unreachable",
@@ -61,6 +66,7 @@ RARE_PATHS = (
     "one-way partition",
     "owner restored",
     "policy refused",
+    *(f"power loss after an archive's {step}" for step in ARCHIVE_STEPS),
     "power loss of the network",
     "query",
     "recovered DataOwnerEntry",
@@ -69,13 +75,17 @@ RARE_PATHS = (
     "recovered HoldEntry",
     "recovered PolicyEntry",
     "recovered YearEntry",
+    "reference to a blob that a replaced disk had",
+    "reference to a collected blob",
     "rejection after integration",
     "report fenced after its blob was synced",
     "report fenced",
     "report of a deposed leader",
+    "report of a restored hospital fenced after its blob was synced",
     "report overtakes another",
     "request rejected",
     "request withdrawn",
+    "restore after a report overtook another",
     "revoked caller refused",
     "run refused with ConflictError",
     "run refused with OverloadedError",
@@ -109,6 +119,8 @@ def check_convergence(deployment, workload):
     groups = deployment.groups.values()
     for group in groups:
         wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
+        if group.name == "hub":
+            check_references(deployment.get_leader_state("hub"))
     wait_until(simulation, workload.is_idle, "the replies to earlier calls")
     wait_until(simulation, checker.has_only_final_runs, "the end of every run")
     wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
@@ -138,6 +150,9 @@ def run_seed(seed):
         deployment.start()
         wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
         faults.start()
+        deployment.on_archive_step = faults.react_to_archive_step
+        deployment.on_reference_delayed = faults.react_to_delayed_reference
+        workload.hedged_run_probability = 0.5
         workload.start_task(workload.generate_load())
         workload.start_task(probe_revocations(deployment, workload))
         simulation.run_for(FAULT_DURATION_SECONDS)

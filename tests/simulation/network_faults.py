@@ -53,6 +53,7 @@ class NetworkFaultInjector:
         self._is_running = True
         self._checker.on_transition = self._react_to_transition
         self._checker.on_change_delayed = self._react_to_delayed_change
+        self._checker.on_report_overtaken = self._react_to_overtaken_report
         self._checker.on_session_opened = self._unblock_session_links
         if self._simulation.draw_chance(0.6):
             randomize_network(self._simulation)
@@ -103,6 +104,33 @@ class NetworkFaultInjector:
                 self._back_up_and_restore_later(owner)
             else:
                 self._simulation.schedule(1.5, self._restore_if_running, owner)
+
+    def _react_to_overtaken_report(self, owner):
+        if self._simulation.draw_chance(0.03):
+            self._simulation.schedule(0, self._restore_if_running, owner)
+
+    def react_to_archive_step(self, step):
+        """Perhaps cut the power of the whole hub before the next step of an archive."""
+        if self._is_running and self._simulation.draw_chance(self._reaction_probability):
+            self._simulation.path_counts[f"power loss after an archive's {step}"] += 1
+            self._simulation.schedule(0, self._cut_hub_power)
+
+    def _cut_hub_power(self):
+        self._checker.is_hub_healthy = False
+        for replica in self._deployment.groups["hub"].replicas.values():
+            replica.lose_power()
+            self._simulation.schedule(self._random.random() / 5, replica.start)
+
+    def react_to_delayed_reference(self, proposer):
+        """Perhaps empty the disk of another store, which may have acknowledged the blob."""
+        group = self._deployment.groups["hub"]
+        voters = [group.replicas[m.name] for m in group.checker.members if not m.is_learner]
+        replica = self._random.choice([item for item in voters if item is not proposer])
+        is_due = self._is_running and self._simulation.draw_chance(0.5)
+        if is_due and group.can_lose_disk(replica, len(voters)):
+            self._checker.is_hub_healthy = False
+            replica.replace_disk()
+            replica.start()
 
     def _apply_random_fault(self, owner):
         if self._is_running:

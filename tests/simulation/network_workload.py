@@ -56,6 +56,8 @@ class NetworkWorkload:
 
     def __init__(self, deployment):
         self.is_running = True
+        # That a run races the approvals of a new request.
+        self.hedged_run_probability = 0
         self._deployment = deployment
         self._checker = deployment.checker
         self._simulation = deployment.simulation
@@ -180,6 +182,8 @@ class NetworkWorkload:
             operations.append(self._decide(request_id, self._random.choice(datasets), "reject"))
         if self._simulation.draw_chance(0.15):
             operations.append(self._withdraw_request(request_id))
+        if self._simulation.draw_chance(self.hedged_run_probability):
+            operations.append(self._submit_hedged_run(request_id, datasets))
         self._random.shuffle(operations)
         for operation in operations:
             self._start_operation(operation)
@@ -268,6 +272,20 @@ class NetworkWorkload:
         if request_id != self._request_ids[0] and self._simulation.draw_chance(0.4):
             await asyncio.sleep(self._random.random() * self._deployment.compute_seconds)
             await self._decide(request_id, choose(datasets), "revoke")
+
+    async def _submit_hedged_run(self, request_id, datasets):
+        """Submit as a client that has not seen the request integrated, with a delayed hedge."""
+        researcher, document = self._create_run(request_id, datasets, self._epsilon, 1500)
+        signed = researcher.sign("run", encode(document))
+        call = hub_calls.SubmitRun(signed, attempt_id=self._random.randbytes(16))
+        try:
+            await self._call(researcher, "hub", call)
+        except ConflictError as error:
+            if "pending" in str(error):
+                self._checker.observe_attempt(call.attempt_id, is_admitted=False)
+                await asyncio.sleep(self._random.expovariate(1))
+                with contextlib.suppress(ConflictError):
+                    await self._call(researcher, "hub", call)
 
     async def _repeat_run(self):
         if self._runs:

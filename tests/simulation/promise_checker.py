@@ -35,7 +35,7 @@ class PromiseChecker:
         self.ledgers = {owner: LedgerModel() for owner in deployment.owners}
         # Called with an owner at the start of a short window that deserves a fault.
         self.on_transition = lambda owner: None
-        self.on_change_delayed = lambda owner: None
+        self.on_change_delayed = self.on_report_overtaken = lambda owner: None
         self.on_session_opened = self.on_restore = lambda owner: None
         # The bounds on a run's duration hold only while the hub and its clocks are healthy.
         self.is_hub_healthy = self.are_clocks_accurate = True
@@ -49,6 +49,13 @@ class PromiseChecker:
         self.first_submission_times = {}
         # The hub's committed state: by request id, and by run id and then owner.
         self.request_states, self.answers = {}, {}
+        # The blobs that have had items moved into an archive.
+        self.archived_blob_ids = set()
+        # Whether each attempt_id has admitted a run, or its client has been refused.
+        self._attempt_outcomes = {}
+        # The owner's restore count at the start of each (owner, session).
+        self._session_restore_counts = {}
+        self._overtaken_owners = set()
         self._deployment = deployment
         self._simulation = deployment.simulation
         self._path_counts = deployment.simulation.path_counts
@@ -96,12 +103,29 @@ class PromiseChecker:
             for admission, entry in zip(command.admissions, result.admissions, strict=True):
                 if not isinstance(entry, RiverbendError):
                     self._path_counts["archived run submitted again"] += not entry.run
+                    if admission.attempt_id and admission.run_id not in self.answers:
+                        self.observe_attempt(admission.attempt_id, is_admitted=True)
                     payload = decode(admission.signed, Signed).payload
                     self._observe_admission(decode(payload, RunDocument))
+                elif self._attempt_outcomes.get(admission.attempt_id) is False:
+                    is_late = self.request_states[admission.request_id] == "integrated"
+                    path = "hedge of a refused submission after the integration"
+                    self._path_counts[path] += is_late
         elif isinstance(command, hub_commands.StartSession):
+            if not isinstance(result, RiverbendError):
+                key, restore_count = (
+                    (command.owner, result.number),
+                    self.restore_counts[command.owner],
+                )
+                self._session_restore_counts.setdefault(key, restore_count)
             self.on_session_opened(command.owner)
         elif isinstance(command, hub_commands.CommitArchive):
             self._path_counts["archive refused" if result else "archive"] += 1
+            if not result:
+                self.archived_blob_ids.update(dict(command.released_counts))
+                self._deployment.on_archive_step("commit")
+        for blob in blob_checker.list_refused_blobs(command, result):
+            self._observe_refused_blob(blob)
         for logged, outcomes in blob_checker.list_report_results(command, result):
             self._observe_applied_report(logged, outcomes, state)
         assert not isinstance(command, hub_commands.DropBlob) or not result, "a blob was lost"
@@ -116,13 +140,31 @@ class PromiseChecker:
         for run_id in list(self._unfinished_ids):
             self._observe_run(state.runs.find_entry(run_id).run)
 
+    def observe_attempt(self, attempt_id, is_admitted):
+        first_outcome = self._attempt_outcomes.setdefault(attempt_id, is_admitted)
+        assert first_outcome == is_admitted, "a submission was both refused and admitted"
+
+    def _observe_refused_blob(self, blob):
+        replicas = self._deployment.groups["hub"].replicas
+        if blob.id in self._deployment.collected_blob_ids:
+            self._path_counts["reference to a collected blob"] += 1
+        elif any(blob.id not in replicas[name].disk.blobs for name in blob.incarnations):
+            self._path_counts["reference to a blob that a replaced disk had"] += 1
+
     def _observe_applied_report(self, logged, outcomes, state):
         owner, report = logged.owner, logged.report
         if isinstance(outcomes, ConflictError):
             self._path_counts["report fenced"] += 1
             self._path_counts["report fenced after its blob was synced"] += any(logged.partials)
+            restore_count = self._session_restore_counts.get((owner, report.session), math.inf)
+            if any(logged.partials) and restore_count < self.restore_counts[owner]:
+                path = "report of a restored hospital fenced after its blob was synced"
+                self._path_counts[path] += 1
         elif isinstance(outcomes, RiverbendError):
-            self._path_counts["report overtakes another"] += "is not applied" in str(outcomes)
+            if "is not applied" in str(outcomes):
+                self._path_counts["report overtakes another"] += 1
+                self._overtaken_owners.add(owner)
+                self.on_report_overtaken(owner)
             self._path_counts["blob of an earlier incarnation"] += "collected" in str(outcomes)
         else:
             last_number = self._report_numbers.get((owner, report.session), 0)
@@ -130,6 +172,11 @@ class PromiseChecker:
             self._report_numbers[owner, report.session] = max(report.number, last_number)
             if receipt := self._sent_receipts.get((owner, report.session, report.number)):
                 self._observe_receipt(owner, receipt)
+            if report.number > last_number:
+                self._overtaken_owners.discard(owner)
+            for partial, outcome in zip(logged.partials, outcomes, strict=True):
+                if partial and outcome == hub_calls.Outcome.REFUSED:
+                    self._path_counts["claim refused after its blob was synced"] += 1
             for answer, outcome in zip(report.answers, outcomes, strict=True):
                 is_archived = state.runs.find_entry(answer.run_id).archived_record
                 if is_archived and outcome == hub_calls.Outcome.REFUSED:
@@ -200,6 +247,8 @@ class PromiseChecker:
 
     def observe_restore(self, owner):
         self.restore_counts[owner] += 1
+        if owner in self._overtaken_owners:
+            self._path_counts["restore after a report overtook another"] += 1
         # Without an envelope in between, the next recovery answers for both restores.
         if sent_holds := self._sent_holds.pop(owner, None):
             self._restored_sent_holds[owner] = sent_holds

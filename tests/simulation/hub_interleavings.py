@@ -1,0 +1,98 @@
+"""The eleven interleavings that the hub's design must survive.
+
+Each names a path that its campaign must reach, and a deliberate bug that it must then catch.
+"""
+
+from riverbend.hub.blobs import maintenance
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.upgrade import OldLog
+from riverbend.node.store import Store
+
+ARCHIVE_STEPS = ("plan", "first copy", "quorum", "commit", "deletion")
+UPGRADE_STEPS = ("migration", "checkpoint of the migration", "old entry", "checkpoint of old entry")
+
+# In the form of release_mutations.RELEASE_BUGS. network_campaign must catch these.
+INTERLEAVING_BUGS = {
+    "admitting the hedge of a refused submission": (
+        "both refused and admitted",
+        (HubState, "_admit_run", "if admission.attempt_id:", "if False:"),
+    ),
+    "releasing the small blobs before the archive's commit": (
+        "reference count is wrong",
+        (
+            maintenance,
+            "write_archive",
+            "await link.call(messages.FinishArchive(command))",
+            "replace = msgspec.structs.replace\n"
+            "    first = replace(command, runs=[], last_receipt_sequence=0, receipt_pages=[])\n"
+            "    second = replace(command, generation=plan.generation + 1, released_counts=[])\n"
+            "    await link.call(messages.FinishArchive(first))\n"
+            "    await link.call(messages.FinishArchive(second))",
+        ),
+    ),
+}
+
+# hub_upgrade_campaign must catch these.
+UPGRADE_BUGS = {
+    "migrating again after a restart": (
+        "OperationalError",
+        (Store, "__init__", 'self.set_setting("format_version", STATE_FORMAT_VERSION)', "pass"),
+    ),
+    "keeping an old session only in memory": (
+        "the upgrade changed",
+        (OldLog, "_set_record", "self._owners.unsaved_names.add(owner)", "pass"),
+    ),
+}
+
+# The paths and the bugs of each interleaving.
+INTERLEAVINGS = {
+    "a report overtakes another, and then the hospital is restored": (
+        ["report overtakes another", "restore after a report overtook another"],
+        ["applying a report that overtakes another"],
+    ),
+    "a restored hospital opens a session between a blob's sync and its reference": (
+        ["report of a restored hospital fenced after its blob was synced"],
+        ["ignoring the session fence"],
+    ),
+    "a receipt's blob is unreachable during a recovery": (
+        ["item unreachable"],
+        ["reading an unreachable receipt as none"],
+    ),
+    "a store acknowledges a blob and loses its disk before the reference": (
+        ["reference to a blob that a replaced disk had"],
+        ["counting the copy of an earlier incarnation"],
+    ),
+    "a store collects an orphan before its delayed reference": (
+        ["reference to a collected blob"],
+        ["collecting without a fence"],
+    ),
+    "a run closes between a blob's sync and the claim": (
+        ["claim refused after its blob was synced"],
+        ["accepting a late claim", "keeping a refused envelope"],
+    ),
+    "a duplicate of a run is admitted and archived before the first admission": (
+        ["archived run submitted again"],
+        ["admitting an archived run again"],
+    ),
+    "an excluded hospital claims an archived run": (
+        ["claim on an archived run refused"],
+        ["forgetting the verdicts of an archived run"],
+    ),
+    "a request is integrated between the refusal of a submission and its hedge": (
+        ["hedge of a refused submission after the integration"],
+        ["admitting the hedge of a refused submission"],
+    ),
+    "a paused gateway resumes after a revocation": (
+        ["gateway paused during a revocation", "revoked caller refused"],
+        ["answering from a stale feed"],
+    ),
+    "power fails between two steps of archiving or upgrading": (
+        [f"power loss after an archive's {step}" for step in ARCHIVE_STEPS]
+        + [f"power loss after an upgrade's {step}" for step in UPGRADE_STEPS],
+        [
+            "releasing the small blobs before the archive's commit",
+            "migrating again after a restart",
+            "keeping an old session only in memory",
+        ],
+    ),
+}
