@@ -5,6 +5,8 @@ seal and verify nothing, so that a few cores can saturate the hub.
 
 For a hub on several machines, provision it with benchmarks.steps and start only its nodes. Then run
 this on each load machine, with --directory, its own --shard and the same --start-time.
+
+For refusals at ten times Burst's rate, use --preset burst --runs 5000 --owner-rate 100.
 """
 
 import argparse
@@ -30,6 +32,7 @@ from benchmarks.machine import describe_cpu, describe_memory, sample_processes, 
 from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.local.watchdog import Watchdog
+from riverbend.hub.admission import DEADLINE_SHARE, UNTIMED_RUN_COUNT
 from riverbend.model.request_file import MAX_RUNS
 from riverbend.system.configuration import HUB_GROUP
 
@@ -104,6 +107,25 @@ async def integrate_examples(
     return statistics, value_counts
 
 
+def _print_refusals(
+    results: Sequence[hub_scripts.Submission], owner_rate: float, deadline_seconds: float
+) -> None:
+    durations, retries = zip(*(result.refusals[0] for result in results), strict=True)
+    print(f"  {len(results)} runs refused: {describe_durations(durations)}")
+    print(f"  retry_after_seconds: {describe_durations(retries)}")
+    # The true retry time is when the queue before the run had shrunk to what the hub admits.
+    queue_seconds = max(deadline_seconds * DEADLINE_SHARE, UNTIMED_RUN_COUNT / owner_rate)
+    accurate_count = sum(
+        retry / 2 <= result.duration_seconds - queue_seconds - duration <= retry * 2
+        for result, duration, retry in zip(results, durations, retries, strict=True)
+    )
+    admitted_count = sum(len(result.refusals) == 1 for result in results)
+    print(
+        f"  within 2x of the true time: {accurate_count / len(results):.0%}; "
+        f"admitted at the first retry: {admitted_count / len(results):.0%}"
+    )
+
+
 def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     shard_index, shard_count = arguments.shard
     hospitals = cluster.hospitals[shard_index::shard_count]
@@ -170,7 +192,7 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                 time.sleep(max(0, start_time + arguments.interval * 0.7 - time.time()))
             is_finished.set()
             results = [result for future in submissions for result in future.result()]
-            latencies = [math.inf if retry else seconds for seconds, retry in results]
+            latencies = [math.inf if refusals else seconds for seconds, refusals in results]
             report_count = sum(future.result() for future in answers)
             print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
             print(
@@ -178,9 +200,8 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                 f"{report_count} reports, "
                 f"{sum(len(run.datasets) * value_counts[run.request_id] for run in runs):,} values"
             )
-            if refusals := [(seconds, retry) for seconds, retry in results if retry]:
-                durations, retries = map(describe_durations, zip(*refusals, strict=True))
-                print(f"  {len(refusals)} refusals: {durations}; retry after: {retries}")
+            if refused := [result for result in results if result.refusals]:
+                _print_refusals(refused, arguments.owner_rate, traffic.deadline_seconds)
             print(f"  {describe_cpu(cpu_seconds)}")
     print(describe_memory(cluster))
 

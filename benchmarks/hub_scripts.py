@@ -42,11 +42,18 @@ _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
 
 
-class Submission(NamedTuple):
-    """The time until a run's result or, if retry_after_seconds is set, its refusal."""
+class Refusal(NamedTuple):
+    """An OverloadedError, which arrived this long after its submission."""
 
     duration_seconds: float
-    retry_after_seconds: float | None
+    retry_after_seconds: float
+
+
+class Submission(NamedTuple):
+    """The time from a run's first submission to its result, and the refusals in between."""
+
+    duration_seconds: float
+    refusals: list[Refusal]
 
 
 def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
@@ -123,6 +130,7 @@ class ScriptedOwner:
         while True:
             work = await self._pull_work(run_sequence, outcome_sequence)
             outcome_sequence = work.last_outcome_sequence
+            self._hub.prefer_address(work.preferred_address)
             for open_run in work.runs:
                 run_sequence = open_run.sequence
                 run = decode(open_run.run.payload, RunDocument)
@@ -209,7 +217,7 @@ async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -
 async def submit_runs(
     directory: Path, runs: Sequence[PlannedRun], start_time: float, has_new_connections: bool
 ) -> list[Submission]:
-    """Submit runs on schedule, counted from the Unix time start_time."""
+    """Submit runs on schedule from the Unix time start_time, and again as each refusal advises."""
     profiles = {
         name: load_config(get_profile_path(directory, name), Profile)
         for name in {run.researcher for run in runs}
@@ -223,15 +231,19 @@ async def submit_runs(
         hub = shared_clients.get(run.researcher) or create_client(run.researcher)
         document, signed = sign_run(credentials[run.researcher], run)
         await asyncio.sleep(start_time + run.offset_seconds - time.time())
-        retry_after_seconds = None
-        try:
-            await execute_run(hub, document, signed)
-        except OverloadedError as error:
-            retry_after_seconds = error.retry_after_seconds
-        finally:
-            if has_new_connections:
-                hub.close()
-        return Submission(time.time() - start_time - run.offset_seconds, retry_after_seconds)
+        submitted_at = scheduled_at = start_time + run.offset_seconds
+        refusals: list[Refusal] = []
+        while True:
+            try:
+                await execute_run(hub, document, signed)
+                return Submission(time.time() - scheduled_at, refusals)
+            except OverloadedError as error:
+                refusals.append(Refusal(time.time() - submitted_at, error.retry_after_seconds))
+            finally:
+                if has_new_connections:
+                    hub.close()
+            await asyncio.sleep(refusals[-1].retry_after_seconds)
+            submitted_at = time.time()
 
     shared_clients = {} if has_new_connections else {name: create_client(name) for name in profiles}
     call = hub_calls.ListDatasets([])

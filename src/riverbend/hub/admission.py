@@ -19,7 +19,7 @@ from riverbend.system.errors import OverloadedError
 # An owner may have this many open runs whatever its speed, so that a burst is never delayed.
 UNTIMED_RUN_COUNT = 900
 # Past that, the expected time in its queue may be this share of a new run's deadline.
-_DEADLINE_SHARE = 0.5
+DEADLINE_SHARE = 0.5
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
 _MIN_MEASUREMENT_SECONDS = 1.0
@@ -150,7 +150,7 @@ class AdmissionControl:
         rate = measurement.answers_per_second
         if rate == 0:
             return Undecided() if measurement.duration_seconds < _SILENCE_SECONDS else None
-        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * _DEADLINE_SHARE
+        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
         if excess_count <= 0:
             return None
         min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
