@@ -85,6 +85,12 @@ def test_a_slow_owner_refuses_only_the_runs_that_it_would_make_late(hub):
     assert hub.assess_run() is None
 
 
+def test_a_flood_is_refused_after_half_a_second_of_measurement(hub):
+    hub.answer_runs(30, 0.5)
+    hub.delay_runs()
+    assert hub.assess_run().retry_after_seconds == pytest.approx(71 / 60, abs=0.05)
+
+
 def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):
     hub.answer_runs(30, 0.01)
     assert isinstance(hub.assess_run(), Undecided)

@@ -22,7 +22,7 @@ UNTIMED_RUN_COUNT = 900
 DEADLINE_SHARE = 0.5
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
-_MIN_MEASUREMENT_SECONDS = 1.0
+_MIN_MEASUREMENT_SECONDS = 0.5
 # Fewer answers than this tell nothing of an owner's speed until _SILENCE_SECONDS have passed.
 _MIN_ANSWER_COUNT = 30
 # A measurement covers the last one to two periods of this length.
@@ -190,6 +190,6 @@ class AdmissionControl:
         measurement.last_sequence = next(reversed(inbox.values())).sequence
         measurement.duration_seconds = now - measurement.start[0]
         # Answers come in batches, so the rate of a shorter measurement could be far too high.
-        duration_seconds = max(measurement.duration_seconds, _MIN_MEASUREMENT_SECONDS / 2)
+        duration_seconds = max(measurement.duration_seconds, _MIN_MEASUREMENT_SECONDS)
         measurement.answers_per_second = (sample[1] - measurement.start[1]) / duration_seconds
         return measurement

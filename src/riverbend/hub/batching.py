@@ -6,7 +6,10 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar
 
 from riverbend.system.errors import RiverbendError
+from riverbend.system.timers import Timer
 
+# An urgent input shortens the period to this share.
+_URGENT_PERIOD_SHARE = 0.2
 Input = TypeVar("Input")
 Output = TypeVar("Output")
 
@@ -34,28 +37,31 @@ class Batcher(Generic[Input, Output]):
         self._futures: list[asyncio.Future[Output]] = []
         self._batches: dict[asyncio.Task[Any], list[asyncio.Future[Output]]] = {}
         self._start_time = -math.inf
-        self._is_scheduled = False
+        self._timer = Timer(self._start_batch)
+        self._is_urgent = False
 
-    def submit_input(self, value: Input) -> "asyncio.Future[Output]":
+    def submit_input(self, value: Input, is_urgent: bool = False) -> "asyncio.Future[Output]":
         """Add value to the next batch, and return the future of its output."""
         future: asyncio.Future[Output] = self._loop.create_future()
         self._inputs.append(value)
         self._futures.append(future)
-        self._schedule_batch()
+        self._is_urgent |= is_urgent
+        if is_urgent or len(self._inputs) == 1:
+            self._schedule_batch()
         return future
 
     def _schedule_batch(self) -> None:
-        if self._is_scheduled or len(self._batches) >= self._max_concurrent_count:
+        if len(self._batches) >= self._max_concurrent_count:
             return
-        self._is_scheduled = True
-        delay_seconds = self._start_time + self.period_seconds - self._loop.time()
-        if delay_seconds > 0:
-            self._loop.call_later(delay_seconds, self._start_batch)
+        period_share = _URGENT_PERIOD_SHARE if self._is_urgent else 1
+        due_time = self._start_time + self.period_seconds * period_share
+        if due_time > self._loop.time():
+            self._timer.schedule_at(due_time)
         else:
-            self._loop.call_soon(self._start_batch)
+            self._timer.schedule_soon()
 
     def _start_batch(self) -> None:
-        self._is_scheduled = False
+        self._is_urgent = False
         self._start_time = self._loop.time()
         task = self._loop.create_task(self._process_batch(self._inputs))
         task.add_done_callback(self._finish_batch)
@@ -64,6 +70,8 @@ class Batcher(Generic[Input, Output]):
 
     def _finish_batch(self, task: "asyncio.Task[Any]") -> None:
         futures = self._batches.pop(task)
+        if self._inputs:
+            self._schedule_batch()
         if task.cancelled():
             for future in futures:
                 future.cancel()
@@ -79,5 +87,3 @@ class Batcher(Generic[Input, Output]):
                 future.exception()
             else:
                 future.set_result(output)
-        if self._inputs:
-            self._schedule_batch()

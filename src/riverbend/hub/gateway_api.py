@@ -118,7 +118,7 @@ class GatewayApi:
         return Catalog(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:
-        results = await self._proposer.commit_reports(call.group)
+        results = await self._proposer.commit_reports(call.group, call.is_urgent)
         return [
             encode_error(item) if isinstance(item, RiverbendError) else item for item in results
         ]

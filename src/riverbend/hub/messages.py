@@ -148,9 +148,10 @@ class FindOwnRuns(Call[list[tuple[str, Item]]], frozen=True):
 
 
 class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):
-    """Apply an encoded ReportGroup."""
+    """Apply an encoded ReportGroup. is_urgent shortens its wait for a batch."""
 
     group: bytes
+    is_urgent: bool
 
 
 class CommitSession(Call[Session], frozen=True):

@@ -80,10 +80,12 @@ class BatchProposer:
         results: list[RunEntry | RiverbendError] = await self._batches.submit_input(admissions)
         return results
 
-    async def commit_reports(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
+    async def commit_reports(
+        self, encoded_group: bytes, is_urgent: bool
+    ) -> list[list[Outcome] | RiverbendError]:
         """Commit a ReportGroup, and return the result of each report."""
         results: list[list[Outcome] | RiverbendError] = await self._batches.submit_input(
-            encoded_group
+            encoded_group, is_urgent
         )
         return results
 

@@ -11,6 +11,7 @@ from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.state.commands import LoggedReport, ReportGroup
+from riverbend.privacy.accountant import compute_share
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import Outcome, Report
@@ -35,6 +36,19 @@ def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedRep
     return LoggedReport(owner, replace(report, receipt=None, answers=answers), receipt, partials)
 
 
+def _is_urgent(report: Report) -> bool:
+    """Return whether unanswered claims hold half of the escrow allowance that their owner has left.
+
+    The owner's throughput is then bound by the time until this report's reply.
+    """
+    return any(
+        budget.escrow_held
+        and 2 * budget.escrow_held + budget.escrow_voided
+        > compute_share(budget.policy, budget.policy.get_escrow_allowance())
+        for budget in report.budgets
+    )
+
+
 class ReportApi:
     """The caller's certificate names the hospital, so no owner can speak for another."""
 
@@ -55,7 +69,7 @@ class ReportApi:
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""
-        return await self._reports.submit_input((caller.group, call))
+        return await self._reports.submit_input((caller.group, call), _is_urgent(call))
 
     async def _commit_reports(
         self, batch: list[tuple[str, Report]]
@@ -65,7 +79,8 @@ class ReportApi:
         write = asyncio.create_task(self._store.write_blob(builder)) if builder.item_count else None
         async with self._order_lock:
             blob = await write if write else None
-            call = messages.CommitReports(encode(ReportGroup(blob, reports)))
+            is_urgent = any(_is_urgent(report) for _, report in batch)
+            call = messages.CommitReports(encode(ReportGroup(blob, reports)), is_urgent)
             reply = self._link.send_call(call)
         return decode_errors(call.decode_reply(await reply))
 

@@ -1,0 +1,51 @@
+"""The batch period, and when a batch starts."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from riverbend.hub.batching import Batcher
+from riverbend.hub.pacing import BatchPacer
+from tests.simulation.event_loop import SimulatedLoop
+from tests.simulation.fakes import install_fakes
+from tests.simulation.scheduler import Simulation
+
+
+@pytest.mark.parametrize(
+    ("run_count", "age_seconds", "utilization", "expected_seconds"),
+    [
+        (0, 0, 1, 0),
+        (1, 3600, 1, 0.00015),
+        (400, 1, 0, 0.003),
+        (400, 1, 0.9, 0.03),
+        (400, 1, 1, 0.06),
+        (400, 0.1, 1, 0.01),
+        (20_000, 10, 1, 0.15),
+    ],
+)
+def test_the_period_is_long_only_for_many_old_runs_on_a_busy_machine(
+    run_count, age_seconds, utilization, expected_seconds
+):
+    state = SimpleNamespace(runs=SimpleNamespace(running=dict.fromkeys(range(run_count))))
+    deadlines = SimpleNamespace(get_age_seconds=lambda _: age_seconds)
+    times = [0]
+    pacer = BatchPacer(state, deadlines, lambda: utilization, lambda: times[-1])
+    times.append(1)
+    assert pacer.compute_period() == pytest.approx(expected_seconds)
+
+
+def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():
+    simulation, batches = Simulation(0), []
+
+    async def process_batch(values):
+        batches.append((round(simulation.now, 1), values))
+        return values
+
+    with install_fakes(simulation):
+        loop = SimulatedLoop(simulation, simulation.schedule)
+        loop.activate()
+        batcher = Batcher(process_batch, 10)
+        for time, is_urgent in [(0, False), (1, False), (2, False), (10.5, False), (11, True)]:
+            loop.call_later(time, batcher.submit_input, time, is_urgent)
+        simulation.run_for(30)
+    assert batches == [(0, [0]), (10, [1, 2]), (12, [10.5, 11])]
