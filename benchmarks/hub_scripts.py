@@ -206,9 +206,12 @@ async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -
         hub.call(hub_calls.GetRequestDocument(document.request_id), _TIMEOUT_SECONDS),
         hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS),
     )
+    started_at = time.monotonic()
     while status.state not in hub_calls.FINAL_RUN_STATES:
-        call = hub_calls.GetRunStatus(run_id, wait=True)
-        status = await hub.call(call, _TIMEOUT_SECONDS, call.wait_seconds + WAIT_MARGIN_SECONDS)
+        waited_seconds = min(time.monotonic() - started_at, hub_calls.MAX_RUN_WAIT_SECONDS)
+        call = hub_calls.GetRunStatus(run_id, True, max(waited_seconds, hub_calls.MAX_WAIT_SECONDS))
+        hedge_seconds = call.wait_seconds + WAIT_MARGIN_SECONDS
+        status = await hub.call(call, _TIMEOUT_SECONDS, hedge_seconds, max(waited_seconds / 2, 0.2))
     for dataset, partial in zip(document.datasets, status.partials, strict=True):
         if not (partial or b"").startswith(f"{run_id}{get_owner(dataset)} ".encode()):
             raise AssertionError(f"run {run_id} is {status.state} without the partial of {dataset}")
