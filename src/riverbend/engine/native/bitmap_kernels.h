@@ -81,11 +81,11 @@ KERNEL void shift_bits(u64 *restrict output, const u64 *input, size_t length, in
     FOR_EACH_WORD(word) output[word] = input[word] >> shift | input[word + 1] << 1 << (63 - shift);
 }
 
+/* compress_bits rotates each word's extracted bits into place. The parts of one output word are
+ * disjoint, so it is the difference of their running sum between two word boundaries. */
 #ifdef AVX512
 #define SHIFT_LANES(values, previous, count) _mm512_alignr_epi64(values, previous, 8 - (count))
 
-/* Each word's extracted bits are rotated into place. The parts of one output word are disjoint, so
- * it is the difference of their running sum between two word boundaries. */
 KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask, size_t length,
                           int is_sparse) {
     const __m512i zero = _mm512_setzero_si512();
@@ -141,40 +141,23 @@ KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask
     *output = running[7] - previous;
 }
 #else
-/* The output's word at index has the bits `current`. `used` is their number less 64, so that an
- * addition carries when the word is full. */
-typedef struct {
-    u64 index, current, used;
-} BitWriter;
-
-KERNEL void append_bits(u64 *output, BitWriter *writer, u64 input, u64 mask) {
-    u64 bits = extract_bits(input, mask), count = POPCOUNT(mask);
-    u64 spilled = bits >> 1 >> (~writer->used & 63);
-    output[writer->index] = writer->current |= bits << (writer->used & 63);
-#ifdef AVX2
-    /* GCC would use a branch, which half of all words mispredict. */
-    __asm__("add %3, %0; cmovc %4, %1; adc $0, %2"
-            : "+&r"(writer->used), "+r"(writer->current), "+r"(writer->index)
-            : "r"(count), "r"(spilled)
-            : "cc");
-#else
-    u64 is_full = (writer->used += count) < 64;
-    writer->current = (writer->current & (is_full - 1)) | spilled;
-    writer->index += is_full;
-#endif
-    writer->used |= -64;
-}
-
 KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t length,
                           int is_sparse) {
-    BitWriter writer = {.used = -64};
+    u64 running = output[0] = 0, position = 0;
+#define APPEND_WORD()                                                                              \
+    u64 bits = extract_bits(input[word], mask[word]), count = POPCOUNT(mask[word]);                \
+    output[position / 64 + 1] = running + (bits << position % 64);                                 \
+    running += bits << position % 64 | bits >> -position % 64;                                     \
+    position += count
     if (is_sparse) {
-        FOR_EACH_NONZERO_WORD(mask, append_bits(output, &writer, input[word], mask[word]));
+        FOR_EACH_NONZERO_WORD(mask, APPEND_WORD());
     } else {
-#pragma GCC unroll 4
-        FOR_EACH_WORD(word) append_bits(output, &writer, input[word], mask[word]);
+#pragma GCC unroll 8
+        FOR_EACH_WORD(word) { APPEND_WORD(); }
     }
-    output[writer.index] = writer.current;
+    output[position / 64 + 1] = running;
+    for (size_t word = 0; word <= position / 64; word++)
+        output[word] = output[word + 1] - output[word];
 }
 #endif
 

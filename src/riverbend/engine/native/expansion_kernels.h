@@ -3,8 +3,9 @@
 
 /* Deposits the bits of input from `position` on at the set bits of mask ^ flip, and returns the next
  * position. word_count is a multiple of 8, and at most STAGE_WORD_COUNT. */
-KERNEL size_t deposit_words(volatile u64 *output, const u64 *input, size_t position,
-                            const u64 *mask, u64 flip, size_t word_count) {
+KERNEL __attribute__((always_inline)) size_t deposit_words(volatile u64 *output, const u64 *input,
+                                                           size_t position, const u64 *mask,
+                                                           u64 flip, size_t word_count) {
 #ifdef AVX512
     _Alignas(64) u64 fields[STAGE_WORD_COUNT], selected[STAGE_WORD_COUNT];
     for (size_t word = 0; word < word_count; word += 8) {
@@ -22,12 +23,14 @@ KERNEL size_t deposit_words(volatile u64 *output, const u64 *input, size_t posit
         FOR_EIGHT(lane)
             output[word + lane] = deposit_bits(fields[word + lane], selected[word + lane]);
 #else
-    for (size_t word = 0; word < word_count; word += 8) {
-        prefetch_64(mask, word + 8 * PREFETCH_DISTANCE, 8);
-        FOR_EIGHT(lane) {
-            const u64 *source = input + position / 64, selected = mask[word + lane] ^ flip;
-            u64 bits = source[0] >> position % 64 | source[1] << 1 << (~position & 63);
-            output[word + lane] = deposit_bits(bits, selected);
+    /* Seven bytes of mask need at most 56 bits of input, which one load provides. */
+    for (size_t first = 0; first < 8 * word_count; first += 56) {
+        prefetch_8((const u8 *)mask, first + 64 * PREFETCH_DISTANCE, 64);
+        FOR_EIGHT(field) {
+            size_t byte = first + 7 * field;
+            u64 selected = (*(const UnalignedWord *)((const u8 *)mask + byte) ^ flip) & ~0ull >> 8;
+            u64 bits = *(const UnalignedWord *)((const u8 *)input + position / 8) >> position % 8;
+            *(volatile UnalignedWord *)((u8 *)output + byte) = deposit_bits(bits, selected);
             position += POPCOUNT(selected);
         }
     }
@@ -41,7 +44,9 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t w
     for (size_t first = 0; first < word_count; first += STAGE_WORD_COUNT) {
         size_t size = (MIN(word_count - first, STAGE_WORD_COUNT) + 7) / 8 * 8;
         _Alignas(64) u64 fields[STAGE_WORD_COUNT];
-        position = deposit_words(fields, input, position, mask + first, options.mask_flip, size);
+        position = options.mask_flip
+                       ? deposit_words(fields, input, position, mask + first, ~0ull, size)
+                       : deposit_words(fields, input, position, mask + first, 0, size);
         for (size_t word = 0; word < size; word += REGISTER_BYTES / 8) {
             Words *target = (Words *)(output + first + word);
             Words bits = *(Words *)(fields + word) ^ options.result_flip;

@@ -11,8 +11,8 @@
 #define EACH_BYTE 0x0101010101010101ull
 #define BATCH_WORD_COUNT 1024
 /* A kernel of several stages passes this many words from one to the next. One loop would have
- * longer chains of dependent instructions than the processor can overlap. */
-#define STAGE_WORD_COUNT 256
+ * longer chains of dependent instructions than the processor can overlap. It is a multiple of 56. */
+#define STAGE_WORD_COUNT 224
 #define FOR_EIGHT(index) _Pragma("GCC unroll 8") for (size_t index = 0; index < 8; index++)
 /* In cache lines. */
 #define PREFETCH_DISTANCE 64
@@ -24,6 +24,7 @@
 #else
 #define REGISTER_BYTES 16
 #endif
+typedef u64 UnalignedWord __attribute__((aligned(1)));
 typedef u64 Words __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 typedef int64_t SignedWords __attribute__((vector_size(REGISTER_BYTES), aligned(1)));
 
@@ -135,6 +136,35 @@ KERNEL __m256i widen_eight_bytes(const u8 *bytes) {
 
 KERNEL __m256i load_lookup_table(const u8 *bytes) {
     return _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)bytes));
+}
+
+/* Looks up bytes in a table of 256 that changes at most twice within each 16 entries, such as from
+ * months to years. Returns 0 for any other table, or if its first entry_count entries are cheaper. */
+KERNEL int translate_steps(u8 *output, const u8 *table, size_t entry_count, const u8 *indexes,
+                           size_t length) {
+    if (entry_count <= 48) return 0;
+    /* For each page: its three values, and the last index of the first and of the second. */
+    u8 steps[5][16];
+    for (int page = 0; page < 16; page++, table += 16) {
+        __m128i entries = _mm_loadu_si128((const void *)table);
+        u32 ends = ~_mm_movemask_epi8(_mm_cmpeq_epi8(entries, _mm_srli_si128(entries, 1))) & 0x7fff;
+        if (POPCOUNT(ends) > 2) return 0;
+        steps[3][page] = _tzcnt_u32(ends | 0x8000);
+        steps[4][page] = _tzcnt_u32(_blsr_u32(ends) | 0x8000);
+        steps[0][page] = table[0], steps[1][page] = table[steps[4][page]], steps[2][page] = table[15];
+    }
+    __m256i tables[5];
+    for (int index = 0; index < 5; index++) tables[index] = load_lookup_table(steps[index]);
+#pragma GCC unroll 2
+    for (size_t first = 0; first < 64 * WORD_COUNT(length); first += 32) {
+        __m256i codes = LOAD_256(indexes + first), low = codes & _mm256_set1_epi8(15);
+        __m256i pages = _mm256_srli_epi16(codes ^ low, 4);
+#define LOOK_UP(index) _mm256_shuffle_epi8(tables[index], pages)
+        codes = _mm256_blendv_epi8(LOOK_UP(0), LOOK_UP(1), _mm256_cmpgt_epi8(low, LOOK_UP(3)));
+        codes = _mm256_blendv_epi8(codes, LOOK_UP(2), _mm256_cmpgt_epi8(low, LOOK_UP(4)));
+        STORE_256(output + first, codes);
+    }
+    return 1;
 }
 
 /* Combines lanes of 16 bits or, if is_wide, of 32. Zero is the identity, so SCAN_MIN expects the

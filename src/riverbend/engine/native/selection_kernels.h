@@ -43,9 +43,13 @@ KERNEL size_t TYPED(list_pieces)(u32 *pieces, const TYPED(Piece) * mask, size_t 
         STORE(pieces + count, _mm512_mask_compress_epi32(numbers, nonzero, numbers));
         count += POPCOUNT(nonzero);
     }
-#elif defined(AVX2) && BITS > 8
+#elif defined(AVX2)
     for (size_t piece = first; piece < end; piece += 8) {
-#if BITS == 16
+#if BITS == 8
+        /* Signed saturation keeps a half that is not zero. */
+        __m256i bits = _mm256_permute4x64_epi64(
+            _mm256_packs_epi32(LOAD_256(mask + piece), LOAD_256(mask + piece + 4)), 0xd8);
+#elif BITS == 16
         __m256i bits = LOAD_256(mask + piece);
 #elif BITS == 32
         __m256i bits = _mm256_cvtepu16_epi32(_mm_loadu_si128((const void *)(mask + piece)));

@@ -170,6 +170,9 @@ KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, co
 KERNEL void TYPED(translate)(void *restrict output, const u8 (*bytes)[MAX_TRANSLATED_LENGTH],
                              size_t entry_count, const u8 *low_bytes, const u8 *high_bytes,
                              size_t length) {
+#if defined(AVX2_ONLY) && BITS == 8
+    if (translate_steps(output, bytes[0], entry_count, low_bytes, length)) return;
+#endif
     for (size_t first = 0; first < length; first += 64) {
         u8 found[BITS / 8][64];
         for (int byte = 0; byte < BITS / 8; byte++) {
