@@ -38,15 +38,18 @@ class RowLimits:
         first = block.count_small_patients(self._aggregation.max_unchecked_rows)
         if first == block.patient_count:
             return None
-        is_candidate = np.arange(block.patient_count) >= first
+        is_admitted = np.ones(block.patient_count - first, np.bool_)
+
+        def create_bitmap(fill: int) -> Vector:
+            return kernels.slice_vector(from_numpy(is_admitted), -first, block.patient_count, fill)
+
         for operators, max_product in self._limits:
-            candidates = from_numpy(is_candidate)
-            products = math.prod(_count_rows(item.execute(block, candidates)) for item in operators)
-            is_candidate &= products <= max_product
-        is_candidate[:first] = True
-        return None if is_candidate.all() else from_numpy(is_candidate)
+            inputs = (item.execute(block, create_bitmap(0)) for item in operators)
+            is_admitted &= math.prod(_count_rows(rows, first) for rows in inputs) <= max_product
+        return None if is_admitted.all() else create_bitmap(1)
 
 
-def _count_rows(rows: Rows) -> Values:
-    """Return the number of rows of each patient of the block."""
-    return to_numpy(kernels.expand_vector(rows.run_lengths, rows.groups, 0)).astype(np.int64)
+def _count_rows(rows: Rows, first: int) -> Values:
+    """Return the number of rows of each patient of the block, from index `first` on."""
+    groups = kernels.slice_vector(rows.groups, first, rows.groups.length - first, 0)
+    return to_numpy(kernels.expand_vector(rows.run_lengths, groups, 0)).astype(np.int64)

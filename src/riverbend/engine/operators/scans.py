@@ -100,7 +100,12 @@ class Scan(Operator):
         access, conjuncts, mask = self._access, self._residual, None
         if access and access.is_single:
             rows = read_partition(block, access.prefix, access.partitions[0])
-            return restrict_rows(filter_rows(rows, conjuncts), candidates)
+            # Any other column costs a cache miss per row, so it is read only for the candidates.
+            early = [
+                item for item in conjuncts if candidates is None or rows.is_stored(item.source)
+            ]
+            rows = restrict_rows(filter_rows(rows, early), candidates)
+            return filter_rows(rows, [item for item in conjuncts if item not in early])
         if access:
             stored = [item for item in conjuncts if block.is_projected(access.prefix, item.source)]
             merged = MergedPartitions(block, access.prefix, access.partitions, stored)
