@@ -2,8 +2,10 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -13,10 +15,17 @@ from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.joins import bind_join
 from riverbend.engine.operators.ranges import list_ranges, mark_run_starts
 from riverbend.engine.operators.rows import Extended, Repeated, Rows
-from riverbend.engine.scalars.arrays import Array, Values, create_array
+from riverbend.engine.scalars.arithmetic import list_options, match_options, rank_options
+from riverbend.engine.scalars.arrays import MIN_INTEGER, Array, Values, create_array
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import get_integer_encoding
-from riverbend.engine.scalars.operands import NEVER, Operand, create_column, negate_predicate
+from riverbend.engine.scalars.operands import (
+    NEVER,
+    Operand,
+    Predicate,
+    create_column,
+    negate_predicate,
+)
 from riverbend.engine.scalars.tables import (
     Table,
     Term,
@@ -27,8 +36,18 @@ from riverbend.engine.scalars.tables import (
 )
 from riverbend.engine.vectors import add_vectors, compute_offsets, create_sequence, from_numpy
 from riverbend.model import relations
-from riverbend.model.expressions import BOOLEAN, Constant, Expression
+from riverbend.model.expressions import (
+    BOOLEAN,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    get_column_names,
+    walk_expression,
+)
 from riverbend.query.limits import MAX_BOUND_CONSTANT_ROWS
+from riverbend.query.rewriting import list_expressions
 
 
 class ConstantRows(Rows):
@@ -68,26 +87,20 @@ class ConstantTable(Operator):
         return ConstantRows(block.groups if candidates is None else candidates, self.max_row_count)
 
 
-class LookupJoin(Operator):
-    """Each row of `left`, once for each table row i with matches[i, code of source].
+class MatchLists:
+    """For each code of source, each row index i with matches[i, code], or else len(matches)."""
 
-    A row without a match occurs once, with len(matches) as its index.
-    """
-
-    def __init__(self, left: Operator, source: Operand, matches: Values) -> None:
-        self.inherit_facts(left)
+    def __init__(self, source: Operand, matches: Values) -> None:
         self.index = create_column(get_integer_encoding(0, len(matches), False))
-        self.tokens |= self.index.tokens
-        self.max_row_count = min(left.max_row_count * len(matches), MAX_ROW_COUNT)
-        self._left, self._source = left, source
+        self._source = source
         by_code = np.vstack([matches, ~matches.any(axis=0)]).T
         counts = by_code.sum(axis=1, dtype=np.uint32)
         self._counts = from_numpy(counts)
         self._offsets = compute_offsets(self._counts)
         self._indexes = from_numpy(self.index.encoding.encode_array(Array(by_code.nonzero()[1])))
 
-    def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        rows = self._left.execute(block, candidates)
+    def repeat_rows(self, rows: Rows) -> Rows:
+        """Return each of rows once for each entry of its list, which is the column `index`."""
         codes = rows.get_vector(self._source)
         counts, lows = (
             kernels.gather_values(item, codes) for item in (self._counts, self._offsets)
@@ -97,56 +110,183 @@ class LookupJoin(Operator):
         return Extended(Repeated(rows, starts), self.index.tokens, lambda _: indexes)
 
 
+class LookupJoin(Operator):
+    """Each row of `left`, once for each entry of its list in `matches`."""
+
+    def __init__(self, left: Operator, matches: MatchLists) -> None:
+        self.inherit_facts(left)
+        self.tokens |= matches.index.tokens
+        self.max_row_count = min(left.max_row_count * matches.index.encoding.maximum, MAX_ROW_COUNT)
+        self._left, self._matches = left, matches
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        return self._matches.repeat_rows(self._left.execute(block, candidates))
+
+
+class _Lookup(NamedTuple):
+    """A join with a public table, as functions of the left row."""
+
+    has_match: Predicate
+    # If the condition reads only one operand: the term of each of the table's columns.
+    columns: tuple[Term, ...] | None = None
+    # If a left row can match several rows: the lists whose index those terms read.
+    matches: MatchLists | None = None
+
+
 def bind_constant_join(
     binder: Binder, join: relations.Join, table: relations.Values, left: Operator
 ) -> Operator:
     """Return the operator of a join whose right input is `table`, and define its columns."""
-    arrays = [_bind_column(binder, table, index) for index in range(len(table.columns))]
-    if 0 < len(table.rows) <= MAX_BOUND_CONSTANT_ROWS and join.kind != "aggregate":
-        conditions = [_bind_condition(binder, join.condition, table, row) for row in table.rows]
-        has_match = to_condition(binder.combine_logic("or", conditions))
+    variables = binder.memoize((id(join), "variables"), (), partial(_list_variables, join))
+    lookup = binder.reuse_binding(
+        (id(join), "lookup"),
+        binder.bind_terms(variables),
+        partial(_bind_lookup, binder, join, table),
+        lambda item: [item.has_match, *(item.columns or ())] if item else [],
+    )
+    if lookup:
         if join.kind == "anti":
-            return left.add_filter([negate_predicate(has_match)])
+            return left.add_filter([negate_predicate(lookup.has_match)])
         if join.mark is not None:
-            binder.define_column(join.mark, has_match)
+            binder.define_column(join.mark, lookup.has_match)
             return left
         if join.kind != "left":
-            left = left.add_filter([has_match])
+            left = left.add_filter([lookup.has_match])
         if join.kind == "semi":
             return left
-        tests = [test for test in map(to_table, conditions) if test]
-        sources = {test.source for test in tests if test.source}
-        if len(sources) == 1:
-            operator, index = _bind_lookup(left, sources.pop(), tests)
-            for column, array in zip(table.columns, arrays, strict=True):
-                entries = binder.memoize(
-                    join.kind, [array], partial(_append_default, array, join.kind == "left")
-                )
-                binder.define_column(column, _look_up(index, entries))
-            return operator
-    right = ConstantTable(len(table.rows))
-    for column, array in zip(table.columns, arrays, strict=True):
-        binder.define_column(column, Table(right.index if len(table.rows) > 1 else None, array))
+        if lookup.columns is not None:
+            for column, term in zip(table.columns, lookup.columns, strict=True):
+                binder.define_column(column, term)
+            return LookupJoin(left, lookup.matches) if lookup.matches else left
+    right = _define_table(binder, table)
     return bind_join(binder, join, left, right if table.rows else right.add_filter([NEVER]))
 
 
-def _bind_column(binder: Binder, table: relations.Values, index: int) -> Array:
-    terms = [binder.bind_term(row[index]) for row in table.rows]
+def _list_variables(join: relations.Join) -> list[Expression]:
+    """Return the parameters and left columns that the condition and the table of join read."""
+    roots = [*list_expressions(join), *list_expressions(join.right)]
+    nodes = dict.fromkeys(node for root in roots for node in walk_expression(root))
+    columns = relations.get_columns(join.right)
+    return [node for node in nodes if isinstance(node, Column | Parameter) and node not in columns]
+
+
+def _define_table(binder: Binder, table: relations.Values) -> ConstantTable:
+    operator = ConstantTable(len(table.rows))
+    source = operator.index if len(table.rows) > 1 else None
+    for column in table.columns:
+        binder.define_column(column, Table(source, _bind_column(binder, table, column)))
+    return operator
+
+
+def _bind_column(binder: Binder, table: relations.Values, column: Expression) -> Array:
+    index = table.columns.index(column)
+    items = [row[index] for row in table.rows]
+    terms = binder.bind_terms(item for item in items if not isinstance(item, Constant))
+
+    def evaluate() -> Array:
+        values = [
+            item.value if isinstance(item, Constant) else binder.evaluate_constant(item)
+            for item in items
+        ]
+        return create_array(values or [None], column.type)
+
     arrays = [term.array for term in terms if isinstance(term, Table)]
-    column = table.columns[index]
-    return binder.memoize(
-        column,
-        arrays,
-        lambda: create_array([item.to_list()[0] for item in arrays] or [None], column.type),
-    )
+    return binder.memoize((id(table), index), arrays, evaluate)
+
+
+def _bind_lookup(binder: Binder, join: relations.Join, table: relations.Values) -> _Lookup | None:
+    if not table.rows or join.kind == "aggregate":
+        return None
+    if keyed := _bind_integer_key(binder, join.condition, table):
+        has_match, tests = keyed
+    elif len(table.rows) <= MAX_BOUND_CONSTANT_ROWS:
+        expressions = _select_branches(binder, join.condition or Constant(True, BOOLEAN), table)
+        conditions = [
+            _bind_condition(binder, expression, table, row)
+            for expression, row in zip(expressions, table.rows, strict=True)
+        ]
+        has_match = to_condition(binder.combine_logic("or", conditions))
+        tests = [test for test in map(to_table, conditions) if test]
+    else:
+        return None
+    sources = {test.source for test in tests if test.source}
+    if len(sources) != 1 or join.kind not in ("inner", "left"):
+        return _Lookup(has_match)
+    source, matches = sources.pop(), list_matches(tests)
+    if index := _find_only_match(source, tests, matches):
+        return _Lookup(has_match, _look_up_columns(binder, join, table, index))
+    lists = MatchLists(source, matches)
+    return _Lookup(has_match, _look_up_columns(binder, join, table, lists.index), lists)
+
+
+def _bind_integer_key(
+    binder: Binder, condition: Expression | None, table: relations.Values
+) -> tuple[Predicate, list[Table]] | None:
+    """Bind an equality with an integer that is too wide to tabulate, such as a concept id.
+
+    Return where it holds for any row of table, and for each row, as a table over the key's rank.
+    """
+    if not isinstance(condition, Operation) or condition.operator != "equal":
+        return None
+    key, column = sorted(condition.arguments, key=table.columns.__contains__)
+    if column not in table.columns or get_column_names(key) & relations.get_output_names(table):
+        return None
+    term = binder.bind_term(key)
+    if isinstance(term, Table) or term.encoding.is_small or not term.encoding.is_integer:
+        return None
+    keys = _bind_column(binder, table, column)
+    values = list_options(term, (item for item in keys.to_list() if isinstance(item, int)))
+    if not values:
+        return None
+    matches = (np.array([*values, MIN_INTEGER]) == keys.values[:, None]) & ~keys.nulls[:, None]
+    rank = rank_options(term, values)
+    return match_options(term, values), [Table(rank, Array(row)) for row in matches]
+
+
+def _select_branches(
+    binder: Binder, condition: Expression, table: relations.Values
+) -> list[Expression]:
+    """Return condition for each row of table, with only that row's branch of a CASE on table.
+
+    LIKE with a column of patterns is such a CASE, whose binding would otherwise be quadratic.
+    """
+    if isinstance(condition, Operation) and condition.operator in ("and", "or", "not"):
+        parts = [_select_branches(binder, item, table) for item in condition.arguments]
+        return [replace(condition, arguments=items) for items in zip(*parts, strict=True)]
+    if isinstance(condition, Operation) and condition.operator == "case":
+        tests, results = condition.arguments[:-1:2], condition.arguments[1::2]
+        if get_column_names(*tests) <= relations.get_output_names(table):
+            index = _define_table(binder, table).index
+            branches = [condition.arguments[-1]] * len(table.rows)
+            for test, result in zip(reversed(tests), reversed(results), strict=True):
+                if not isinstance(term := binder.bind_term(test), Table) or term.source not in (
+                    None,
+                    index,
+                ):
+                    return [condition] * len(table.rows)
+                for row in np.flatnonzero(np.resize(term.array.match_truth(True), len(branches))):
+                    branches[row] = result
+            return branches
+    return [condition] * len(table.rows)
 
 
 def _bind_condition(
-    binder: Binder, condition: Expression | None, table: relations.Values, row: Sequence[Expression]
+    binder: Binder, condition: Expression, table: relations.Values, row: Sequence[Expression]
 ) -> Term:
     for column, expression in zip(table.columns, row, strict=True):
         binder.define_column(column, binder.bind_term(expression))
-    return binder.bind_term(condition or Constant(True, BOOLEAN))
+    return binder.bind_term(condition)
+
+
+def _look_up_columns(
+    binder: Binder, join: relations.Join, table: relations.Values, index: Term
+) -> tuple[Term, ...]:
+    arrays = (_bind_column(binder, table, column) for column in table.columns)
+    entries = (
+        binder.memoize(join.kind, [array], partial(_append_default, array, join.kind == "left"))
+        for array in arrays
+    )
+    return tuple(_look_up(index, item) for item in entries)
 
 
 def _append_default(array: Array, is_null: bool) -> Array:
@@ -162,15 +302,12 @@ def _look_up(index: Term, entries: Array) -> Table:
     return Table(index.source, entries.take_rows(index.array.values))
 
 
-def _bind_lookup(left: Operator, source: Operand, tests: Sequence[Table]) -> tuple[Operator, Term]:
-    """Return the joined rows, and the index of each one's test, or len(tests) if none holds."""
-    matches = list_matches(tests)
-    if not source.encoding.is_private and matches.sum(axis=0).max() <= 1:
-        indexes = np.where(matches.any(axis=0), matches.argmax(axis=0), len(tests))
-        return left, Table(source, Array(indexes))
-    # With a private source, two tests that one stored text satisfies must change nothing.
-    prefixes = sorted(prefix for test in tests for prefix in test.facts.prefixes)
-    if source.encoding.is_private and not any(map(str.startswith, prefixes[1:], prefixes)):
-        return left, find_first_match(source, tests)
-    operator = LookupJoin(left, source, matches)
-    return operator, operator.index
+def _find_only_match(source: Operand, tests: Sequence[Table], matches: Values) -> Term | None:
+    """Return the index of the test that holds, or else len(tests), unless several can hold."""
+    if source.encoding.is_private:
+        # Two tests that one stored text satisfies must change nothing.
+        prefixes = sorted(prefix for test in tests for prefix in test.facts.prefixes)
+        is_disjoint = not any(map(str.startswith, prefixes[1:], prefixes))
+        return find_first_match(source, tests) if is_disjoint else None
+    indexes = np.where(matches.any(axis=0), matches.argmax(axis=0), len(tests))
+    return Table(source, Array(indexes)) if matches.sum(axis=0).max() <= 1 else None

@@ -10,7 +10,7 @@ import numpy as np
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.scalars.arrays import MIN_INTEGER, Array
+from riverbend.engine.scalars.arrays import MIN_INTEGER, Array, Values
 from riverbend.engine.scalars.encodings import (
     ANY_INTEGER,
     MAX_CODE_COUNT,
@@ -32,7 +32,13 @@ from riverbend.engine.scalars.operands import (
     match_any,
     match_codes,
 )
-from riverbend.engine.vectors import UNSIGNED_TYPES, convert_vector, from_numpy, match_equal
+from riverbend.engine.vectors import (
+    UNSIGNED_TYPES,
+    convert_vector,
+    from_numpy,
+    match_equal,
+    to_numpy,
+)
 from riverbend.storage.format import get_bit_width
 
 Terms = Sequence[tuple[Operand, int]]
@@ -148,16 +154,17 @@ def add_constant(codes: Vector, constant: int, bit_width: int) -> Vector:
 def split_halves(operand: Operand) -> list[Operand]:
     """Return the signed upper and the unsigned lower 32 bits of operand, where it is not NULL."""
 
-    def compute_half(shift: int, base: int, rows: RowSource) -> Vector:
-        return from_numpy(((operand.get_array(rows).values >> shift) - base).astype(np.uint32))
+    def compute_half(index: int, rows: RowSource) -> Vector:
+        codes = add_constant(rows.get_vector(operand), operand.encoding.base - MIN_INTEGER, 64)
+        return from_numpy(to_numpy(codes).view("<u4")[index::2])
 
     return [
         Operand(
             get_integer_encoding(base, base + 2**32 - 1, False),
             operand.tokens,
-            partial(compute_half, shift, base),
+            partial(compute_half, index),
         )
-        for shift, base in ((32, -(2**31)), (0, 0))
+        for index, base in ((1, -(2**31)), (0, 0))
     ]
 
 
@@ -234,10 +241,34 @@ def match_values(operand: Operand, minimum: int, maximum: int, is_inside: bool =
     return match_all([*get_validity(operand), predicate]) if needs_validity else predicate
 
 
+def list_options(operand: Operand, options: Iterable[int]) -> list[int]:
+    """Return the distinct options that are in the range of operand, in ascending order."""
+    minimum, maximum = operand.encoding.base, operand.encoding.maximum
+    return sorted({item for item in options if minimum <= item <= maximum})
+
+
+def _encode_options(encoding: Encoding, values: Sequence[int]) -> Values:
+    return np.array([value - encoding.base for value in values], UNSIGNED_TYPES[encoding.bit_width])
+
+
+def rank_options(operand: Operand, values: Sequence[int]) -> Operand:
+    """Return the index of operand in a nonempty result of list_options, or else its length."""
+    keys = from_numpy(_encode_options(operand.encoding, values))
+    encoding = get_integer_encoding(0, keys.length, False)
+
+    def compute(rows: RowSource) -> Vector:
+        codes = convert_vector(rows.get_vector(operand), keys.bit_width)
+        ends = (kernels.fill_vector(codes.length, 32, end) for end in (0, keys.length))
+        indexes = kernels.search_ranges(keys, codes, *ends)
+        is_found = match_equal(codes, kernels.gather_values(keys, indexes))
+        return kernels.blend_values(encoding.bit_width, is_found, indexes, keys.length)
+
+    return Operand(encoding, operand.tokens, compute)
+
+
 def match_options(operand: Operand, options: Iterable[int]) -> Predicate:
     """Return where operand is one of options."""
-    encoding = operand.encoding
-    values = sorted({item for item in options if encoding.base <= item <= encoding.maximum})
+    values = list_options(operand, options)
     if len(values) <= 1:
         return match_values(operand, values[0], values[0]) if values else NEVER
     # An index often answers the predicate, so the kernel calls are bound on first use.
@@ -251,10 +282,7 @@ def _bind_options(operand: Operand, values: Sequence[int]) -> Predicate:
     if len(values) <= _MAX_COMPARED_OPTION_COUNT:
         return match_any(match_values(operand, value, value) for value in values)
     # A table holds one code for each value of the low bits. Colliding codes need further ones.
-    encoding = operand.encoding
-    codes = np.array(
-        [value - encoding.base for value in values], UNSIGNED_TYPES[encoding.bit_width]
-    )
+    codes = _encode_options(operand.encoding, values)
     slot_width = 8 if len({value % 256 for value in values}) == len(values) else 16
     tests = []
 

@@ -27,6 +27,7 @@ from riverbend.model.relations import (
 )
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
+from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
@@ -49,6 +50,7 @@ class KernelMemory:
     ) -> None:
         self._cardinalities = cardinalities
         self._texts = texts
+        self._row_counts: dict[int, int] = {}
         steps = list(map(self._list_steps, aggregations))
         self.patient_bytes = max(sum(count * size for count, size in item) for item in steps)
         self.row_bytes = max(sum(size for _, size in item) for item in steps)
@@ -94,10 +96,19 @@ class KernelMemory:
         return steps
 
     def _count_rows(self, relation: Relation) -> int:
-        bound = evaluate_bound(
-            self._cardinalities.count_rows(relation), limits.MAX_PATIENT_ROW_COUNT
-        )
-        return min(bound, limits.MAX_PATIENT_RELATION_ROWS)
+        if id(relation) not in self._row_counts:
+            counts = list(map(self._count_rows, get_inputs(relation)))
+            if isinstance(relation, Join):
+                if isinstance(relation.right, Values):
+                    counts[1] = count_constant_matches(relation.condition, relation.right, True)
+                counts = [counts[0] * max(counts[1], 1)]
+            bound = self._cardinalities.count_rows(relation)
+            self._row_counts[id(relation)] = min(
+                evaluate_bound(bound, limits.MAX_PATIENT_ROW_COUNT),
+                sum(counts) if counts else bound,
+                limits.MAX_PATIENT_RELATION_ROWS,
+            )
+        return self._row_counts[id(relation)]
 
     def _count_held_rows(self, relation: Relation) -> int:
         counts = list(map(self._count_rows, get_inputs(relation)))
