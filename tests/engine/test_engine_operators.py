@@ -2,6 +2,7 @@
 
 import pytest
 
+from riverbend.engine.operators import ranges
 from tests.engine.cases import write_synthetic_rows
 from tests.engine.test_engine_differential import assert_same_values
 from tests.query.harness import compile_sql
@@ -40,6 +41,7 @@ def assert_same_columns(snapshot, columns, clauses):
         "diagnosis_code",
         "total_cost",
         "visit_id, visit_type",
+        "right(total_cost::VARCHAR, 1) || left(procedure_code, 1), sex",
         "year(admit_date), visit_type",
         "procedure_code, year(admit_date)",
         "year(admit_date), diagnosis_code, age, total_cost",
@@ -124,3 +126,28 @@ def test_ranges_around_a_patients_single_row(condition, sides, snapshot):
     tables = sides.format(f"(FROM visits QUALIFY row_number() OVER ({ORDER}) = 1)")
     clauses = f"FROM {tables} ON v.patient_id = s.patient_id AND {condition}"
     assert_same_columns(snapshot, ["v.age", "s.age"], clauses)
+
+
+@pytest.mark.parametrize("max_pairs_per_row", [0, 10**6])
+@pytest.mark.parametrize(
+    "template",
+    [
+        f"{{}} OVER ({ORDER} ROWS BETWEEN 15 PRECEDING AND 2 PRECEDING)",
+        f"{{}} OVER ({ORDER} ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        "{} OVER (PARTITION BY patient_id, left(total_cost::VARCHAR, 1) "
+        "ORDER BY age RANGE 2 PRECEDING)",
+        "(SELECT {} FROM visits WHERE patient_id = a.patient_id AND admit_date < a.admit_date)",
+        """(SELECT {} FROM visits WHERE patient_id = a.patient_id
+            AND visit_type = a.visit_type AND total_cost > a.total_cost)""",
+    ],
+)
+def test_order_statistics_of_ranges(template, max_pairs_per_row, snapshot, monkeypatch):
+    monkeypatch.setattr(ranges, "MAX_TESTED_PAIRS_PER_ROW", max_pairs_per_row)
+    functions = [
+        "count(DISTINCT diagnosis_code)",
+        "count(DISTINCT hba1c > 6)",
+        "count(DISTINCT right(total_cost::VARCHAR, 1) || left(procedure_code, 1))",
+    ]
+    if "SELECT" in template:
+        functions += ["median(total_cost)", "quantile_disc(systolic_bp, 0.9)"]
+    assert_same_columns(snapshot, list(map(template.format, functions)), "FROM visits a")

@@ -1,11 +1,15 @@
 """Conversion between stored dates and months since January 1970."""
 
+import functools
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.model.expressions import MAX_DATE, MIN_DATE
+
+# The Gregorian calendar repeats after 400 years, which have this many of each datetime unit.
+_CYCLE_LENGTHS = {"M8[D]": 146_097, "M8[M]": 4_800}
 
 
 def to_months(days: NDArray[Any]) -> NDArray[Any]:
@@ -19,9 +23,16 @@ def to_days(months: NDArray[Any]) -> NDArray[Any]:
 
 
 def _convert_dates(numbers: NDArray[Any], source_type: str, target_type: str) -> NDArray[Any]:
-    """Convert between datetime units. That is slow, so each number is converted only once."""
-    lowest, highest = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
-    if highest - lowest >= len(numbers) // 2:
-        return numbers.astype(source_type).astype(target_type).astype(np.int64)
-    table = np.arange(lowest, highest + 1).astype(source_type).astype(target_type)
-    return table.astype(np.int64).take(np.asarray(numbers - lowest))
+    """Convert between datetime units by lookup, which is several times faster than astype."""
+    numbers = numbers.astype(np.int64, copy=False)
+    cycles = numbers // _CYCLE_LENGTHS[source_type]
+    offsets = np.asarray(numbers - cycles * _CYCLE_LENGTHS[source_type])
+    results: NDArray[Any] = cycles * _CYCLE_LENGTHS[target_type]
+    results += _tabulate_cycle(source_type, target_type).take(offsets)
+    return results
+
+
+@functools.cache
+def _tabulate_cycle(source_type: str, target_type: str) -> NDArray[Any]:
+    dates = np.arange(_CYCLE_LENGTHS[source_type]).astype(source_type)
+    return dates.astype(target_type).astype(np.int32)

@@ -126,7 +126,11 @@ def _bind_grouping(binder: Binder, group: relations.Group, source: Operator) -> 
 def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand]:
     """Return the keys that split a patient's rows further than the others do."""
     return remove_determined_keys(
-        [key for key in dict.fromkeys(keys) if not source.is_patient_level(key)]
+        [
+            key.equality_form or key
+            for key in dict.fromkeys(keys)
+            if not source.is_patient_level(key)
+        ]
     )
 
 

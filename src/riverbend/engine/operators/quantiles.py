@@ -2,12 +2,14 @@
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.operators.order_statistics import find_ranked_rows
 from riverbend.engine.operators.ordering import sort_rows
 from riverbend.engine.operators.rows import Rows
 from riverbend.engine.scalars.doubles import create_number, to_formula
 from riverbend.engine.scalars.encodings import ANY_INTEGER, get_integer_encoding
 from riverbend.engine.scalars.formulas import Formula
 from riverbend.engine.scalars.operands import Operand, create_column
+from riverbend.engine.vectors import add_vectors, concatenate_vectors
 
 _RUN_LENGTH = create_column(get_integer_encoding(0, 2**31, False))
 
@@ -39,14 +41,33 @@ class Quantile:
 
     def compute_result(self, rows: Rows) -> Vector:
         """Return the codes of the quantile of each run."""
-        vectors, run_count = {_RUN_LENGTH: rows.run_lengths}, rows.count_runs()
-        ordered = sort_rows(rows, [self._argument])
-        for column, rank in zip(self._columns, self._ranks, strict=True):
-            codes = rank.compute_vector(run_count, vectors.__getitem__)
-            indexes = kernels.combine_values(32, codes, 1, rows.offsets, 1, ANY_INTEGER.base, 0)
-            if ordered:
-                indexes = kernels.gather_values(ordered.permutation, indexes)
-            vectors[column] = kernels.gather_values(rows.get_vector(self._argument), indexes)
+        indexes = [
+            add_vectors(item, rows.offsets) for item in self._compute_ranks(rows.run_lengths)
+        ]
+        if ordered := sort_rows(rows, [self._argument]):
+            indexes = [kernels.gather_values(ordered.permutation, item) for item in indexes]
+        return self._interpolate_rows(rows, indexes, rows.run_lengths)
+
+    def reduce_ranges(self, rows: Rows, lows: Vector, highs: Vector) -> Vector:
+        """Return the codes of the quantile of each nonempty range, which lies within one run."""
+        lengths = add_vectors(highs, lows, -1)
+        queries = [(lows, highs, ranks) for ranks in self._compute_ranks(lengths)]
+        found = find_ranked_rows(
+            rows, self._argument, *map(concatenate_vectors, zip(*queries, strict=True))
+        )
+        count = lengths.length
+        indexes = [
+            kernels.slice_vector(found, index * count, count, 0) for index in range(len(queries))
+        ]
+        return self._interpolate_rows(rows, indexes, lengths)
+
+    def _compute_ranks(self, lengths: Vector) -> list[Vector]:
+        codes = (rank.compute_vector(lengths.length, lambda _: lengths) for rank in self._ranks)
+        return [add_vectors(item, ANY_INTEGER.base) for item in codes]
+
+    def _interpolate_rows(self, rows: Rows, indexes: list[Vector], lengths: Vector) -> Vector:
+        values = [kernels.gather_values(rows.get_vector(self._argument), item) for item in indexes]
         if self._result is None:
-            return vectors[self._columns[0]]
-        return self._result.compute_vector(run_count, vectors.__getitem__)
+            return values[0]
+        vectors = {_RUN_LENGTH: lengths, **dict(zip(self._columns, values, strict=True))}
+        return self._result.compute_vector(lengths.length, vectors.__getitem__)

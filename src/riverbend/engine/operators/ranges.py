@@ -7,6 +7,7 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
+from riverbend.engine.operators.order_statistics import count_distinct_keys
 from riverbend.engine.operators.ordering import pack_keys, select_distinct, sort_rows
 from riverbend.engine.operators.reductions import (
     SCAN_OPERATORS,
@@ -229,6 +230,10 @@ class Ranges:
             is_new = find_mask(select_distinct(right, [argument], reduction.is_sorted), right)
             counts = kernels.scan_runs(SCAN_SUM, convert_vector(is_new, 32), right.starts)
             return kernels.gather_values(counts, add_vectors(highs, -1))
+        if function == "count_distinct" and not self.has_few_pairs:
+            return count_distinct_keys(right, argument, lows, highs)
+        if reduction.quantile and not self.has_few_pairs:
+            return reduction.quantile.reduce_ranges(right, lows, highs)
         values = widen_vector(right.get_vector(argument))
         if ordered := sort_rows(right, pack_keys(reduction.sort_keys)):
             ranks = kernels.scatter_values(create_sequence(0, right.length), ordered.permutation)

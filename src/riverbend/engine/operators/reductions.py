@@ -150,6 +150,8 @@ class ReductionBinder:
             order_by = aggregate.order_by if isinstance(aggregate, Aggregate) else ()
             sort_keys = create_sort_keys(bind_order(self._binder, order_by), self._source)
             return self.bind_value(function, argument, conjuncts, sort_keys)
+        if function == "count_distinct":
+            argument = argument.equality_form or argument
         conjuncts = list_conjuncts([*conjuncts, *get_validity(argument)])
         argument = argument.when_valid or argument
         if function == "count_distinct":

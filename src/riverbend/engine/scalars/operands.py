@@ -97,6 +97,8 @@ class Operand:
     formula: Formula | None = None
     # For a text that is computed row by row: its value as a part of a larger DuckDB expression.
     definition: "Definition | None" = None
+    # A cheaper operand whose codes, within one vector, are equal or NULL exactly where these are.
+    equality_form: "Operand | None" = None
     # For a count or a rank: cheaper tests of whether it is above its least value, and equal to it.
     least_value_tests: "Sequence[Predicate]" = ()
     # Computes the values without encoding them.

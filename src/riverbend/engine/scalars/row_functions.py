@@ -26,7 +26,7 @@ from riverbend.engine.scalars.operands import (
     draw_serial_number,
 )
 from riverbend.engine.scalars.tables import Table, Term, create_reader, get_tokens, to_operand
-from riverbend.engine.vectors import to_numpy
+from riverbend.engine.vectors import from_numpy, to_numpy
 from riverbend.model.expressions import (
     BOOLEAN,
     DOUBLE,
@@ -45,6 +45,7 @@ Function = Operation | Call
 # A larger definition is not copied into the expressions that read it.
 _MAX_INLINED_NODE_COUNT = 64
 _DATE_PART_MAXIMUMS = {"year": 9999, "month": 12, "day": 31}
+_ROW_INDEX = get_integer_encoding(0, 2**31, True)
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -117,6 +118,21 @@ def _list_sources(terms: Sequence[Term]) -> list[Operand]:
     return list(dict.fromkeys(itertools.chain(*lists)))
 
 
+class _Selection:
+    """The rows of `parent` that are in mask, as a RowSource."""
+
+    def __init__(self, parent: RowSource, mask: Vector) -> None:
+        self.arrays: dict[Operand, Array] = {}
+        self.length = kernels.count_bits(mask)
+        self._parent, self._mask = parent, mask
+
+    def get_vector(self, operand: Operand) -> Vector:
+        return kernels.compress_vector(self._parent.get_vector(operand), self._mask)
+
+    def match_stored(self, column: Operand, low: int, high: int, mask: Vector | int) -> None:
+        return None
+
+
 def _evaluate_rows(
     evaluate: Callable[[Sequence[Array]], Array],
     readers: Sequence[Callable[[RowSource], Array]],
@@ -124,14 +140,13 @@ def _evaluate_rows(
     rows: RowSource,
 ) -> Array:
     """Return evaluate(the readers' values). Rows that are equal in sources share a result."""
-    arrays = [read_array(rows) for read_array in readers]
     if not sources or not rows.length:
-        return evaluate(arrays)
+        return evaluate([read_array(rows) for read_array in readers])
     representatives = _find_representatives([to_numpy(rows.get_vector(item)) for item in sources])
     is_evaluated = representatives == np.arange(rows.length)
-    indexes = np.flatnonzero(is_evaluated)
+    selection = _Selection(rows, from_numpy(is_evaluated))
     ranks = np.cumsum(is_evaluated).take(representatives) - 1
-    return evaluate([array.take_rows(indexes) for array in arrays]).take_rows(ranks)
+    return evaluate([read_array(selection) for read_array in readers]).take_rows(ranks)
 
 
 def _find_representatives(columns: Sequence[Values]) -> Values:
@@ -160,7 +175,20 @@ def _create_operand(
 
     operand = Operand(encoding, NO_TOKENS.union(*map(get_tokens, arguments)), compute_codes)
     operand.compute_array = compute_array
+    if encoding is ANY_TEXT:
+        compute_indexes = partial(_index_texts, compute_array)
+        operand.equality_form = Operand(_ROW_INDEX, operand.tokens, compute_indexes)
     return operand
+
+
+def _index_texts(compute_array: Callable[[RowSource], Array], rows: RowSource) -> Vector:
+    """Return the index of the first row with each row's text. Unlike ANY_TEXT, it needs no sort."""
+    array = compute_array(rows)
+    kernels.add_peak_bytes(array.values.nbytes)
+    first_rows: dict[str, int] = {}
+    indexes = map(first_rows.setdefault, array.values.tolist(), itertools.count())
+    codes = np.fromiter(indexes, np.int64, len(array.values))
+    return _ROW_INDEX.encode_vector(Array(codes, array.nulls), rows.length)
 
 
 def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> Encoding:

@@ -28,6 +28,8 @@ _MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
 _MAX_TERM = 5e11
 # A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. These cover values up to 2e55.
 _LIMB_UNITS = (2.0**138, 2.0**92, 2.0**46)
+# The highest limb may be this much larger, which suffices for 4,096 rows at the end of the range.
+_MAX_LIMB_EXCESS = 32
 _UNITS = ValueType("decimal", 0)
 
 
@@ -154,7 +156,9 @@ class AggregateLowering:
     ) -> Expression:
         """Sum a double whose range suits no one scale, as 64-bit limbs and a fraction."""
         totals = []
-        for unit in (build.make_constant(item) for item in _LIMB_UNITS if item < magnitude):
+        for unit in (
+            build.make_constant(item) for item in _LIMB_UNITS if item * _MAX_LIMB_EXCESS < magnitude
+        ):
             limb = build.make_operation("round", DOUBLE, build.make_divide(value, unit))
             totals.append(build.make_multiply(self._add_fixed_point_sum(limb, condition, 0), unit))
             value = build.make_subtract(value, build.make_multiply(limb, unit))
