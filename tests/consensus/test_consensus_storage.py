@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 from riverbend.consensus import files, log_storage, state_storage, witness
-from riverbend.consensus.core import choose_hard_state
+from riverbend.consensus.raft_state import choose_hard_state
 from riverbend.consensus.records import (
     DiskStatus,
     Entry,

@@ -2,8 +2,8 @@
 
 import dataclasses
 
-from riverbend.consensus.core import StoredState
 from riverbend.consensus.log import RaftLog
+from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import HardState, SnapshotInfo, WriteBatch
 
 

@@ -5,7 +5,7 @@ import sys
 import textwrap
 from unittest import mock
 
-from riverbend.consensus import core
+from riverbend.consensus import raft_state
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import Election
 from riverbend.consensus.leadership import Leadership
@@ -40,13 +40,13 @@ CONSENSUS_BUGS = {
     ),
     "read before the first commit": (Leadership, "_release_reads", "not self.has_committed()", "0"),
     "trusting an old disk": (
-        core,
+        raft_state,
         "choose_hard_state",
         "stored.matches_witness and",
         "state.nonce and",
     ),
     "trusting a disk without a witness": (
-        core,
+        raft_state,
         "choose_hard_state",
         "stored.matches_witness and",
         "stored.matches_witness is not False and state.nonce and",

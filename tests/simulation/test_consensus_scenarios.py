@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from riverbend.consensus import leadership, messages
-from riverbend.consensus.core import DivergedError
+from riverbend.consensus.raft_state import DivergedError
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import (

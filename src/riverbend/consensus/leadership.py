@@ -2,10 +2,10 @@
 
 from collections import deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
+from riverbend.consensus.raft_state import RaftState
 from riverbend.consensus.records import DiskStatus, Entry
 from riverbend.consensus.timing import (
     CONTACT_TIMEOUT_SECONDS,
@@ -15,9 +15,6 @@ from riverbend.consensus.timing import (
     SUBSCRIPTION_SECONDS,
 )
 from riverbend.system.configuration import Member
-
-if TYPE_CHECKING:
-    from riverbend.consensus.core import RaftCore
 
 MAX_APPEND_BYTES = 2**20
 MAX_IN_FLIGHT_BYTES = 32 * 2**20
@@ -63,7 +60,7 @@ class Leadership:
     unanimous_nonces lists the voters if the election was won without an active majority.
     """
 
-    def __init__(self, core: "RaftCore", unanimous_nonces: dict[str, int]) -> None:
+    def __init__(self, core: RaftState, unanimous_nonces: dict[str, int]) -> None:
         self.followers: dict[str, Progress] = {}
         # The replicas that are catching up before they are added. They count toward nothing.
         self.joiners: tuple[Member, ...] = ()

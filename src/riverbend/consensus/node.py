@@ -8,7 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.consensus import messages
-from riverbend.consensus.core import RaftCore, StoredState, get_epoch
+from riverbend.consensus.core import RaftCore, get_epoch
+from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import EpochObserver, StateMachine

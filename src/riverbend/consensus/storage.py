@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 
 from riverbend.consensus import files
-from riverbend.consensus.core import StoredState
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.log_storage import LogStorage, RecordLocation
+from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import HardState, Position, WriteBatch
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.witness import Witness
