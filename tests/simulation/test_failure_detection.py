@@ -2,6 +2,7 @@
 
 import pytest
 
+from riverbend.consensus import messages
 from tests.simulation.scenario import Scenario
 
 
@@ -42,14 +43,28 @@ def test_leader_with_a_busy_event_loop_is_kept_until_the_election_timeout():
     scenario.finish()
 
 
-def test_follower_whose_probes_are_lost_keeps_its_leader():
+def test_follower_whose_keepalives_and_probes_are_lost_keeps_its_leader():
     scenario = Scenario(3)
     leader, second, _ = scenario.replicas
     terms = get_terms(scenario)
-    scenario.hold_messages(type(None), sender=second)
+    scenario.network.should_hold = lambda sender, receiver, message: (
+        second.name in (sender, receiver) and isinstance(message, messages.Keepalive | None)
+    )
     assert not scenario.simulation.run_until(lambda: second.node.core.leader != leader.name, 10)
-    assert scenario.network.held_messages
+    assert any(None in held for held in scenario.network.held_messages)
     assert get_terms(scenario) == terms
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_leader_that_runs_is_never_probed(is_loaded):
+    scenario = Scenario(3, is_subscribed=False)
+    if is_loaded:
+        scenario.workload.send_requests()
+    sent_messages = []
+    scenario.network.should_hold = lambda _, __, message: sent_messages.append(message)
+    scenario.run_for(5)
+    assert any(isinstance(message, messages.Keepalive) for message in sent_messages)
+    assert None not in sent_messages
 
 
 @pytest.mark.parametrize("sync_seconds", [(2, 2), (0.002, 2), (2, 0.002), (10, 10)])

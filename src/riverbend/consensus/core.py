@@ -114,7 +114,7 @@ class RaftCore(RaftState):
     def get_tick_delay(self) -> float:
         """Return the number of seconds after which tick is due."""
         if self.leadership:
-            due_time = self.leadership.heartbeat_time
+            due_time = min(self.leadership.heartbeat_time, self.leadership.keepalive_time)
         else:
             due_time = min(self._get_campaign_time(), self._get_probe_time())
         return max(0.0, min(due_time - self.clock.now, timing.MAX_TICK_SECONDS))
@@ -319,6 +319,8 @@ class RaftCore(RaftState):
         if isinstance(message, messages.Append):
             self._follow_leader(sender)
             self._handle_append(sender, message)
+        elif isinstance(message, messages.Keepalive) and sender == self.leader:
+            self._follow_leader(sender)
         elif isinstance(message, messages.Heartbeat):
             self._handle_heartbeat(sender, message)
         elif isinstance(message, messages.Activate) and message.receiver_nonce == self.nonce:
@@ -342,7 +344,9 @@ class RaftCore(RaftState):
     def _follow_leader(self, leader: str) -> None:
         if leader == self.leader:
             silence_seconds = self.clock.now - self._leader_contact_time
-            self.clock.observe_delay(silence_seconds - timing.HEARTBEAT_SECONDS)
+            is_voter = self.name in self.voter_names
+            expected_seconds = timing.KEEPALIVE_SECONDS if is_voter else timing.HEARTBEAT_SECONDS
+            self.clock.observe_delay(silence_seconds - expected_seconds)
         self.leader = leader
         self.election = self._pre_vote = None
         self._probe.record_contact()

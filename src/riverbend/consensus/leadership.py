@@ -1,5 +1,6 @@
 """What a leader does during its term: replication, commitment, reads and rejoins."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -11,6 +12,7 @@ from riverbend.consensus.timing import (
     CONTACT_TIMEOUT_SECONDS,
     DEFERRED_APPEND_SECONDS,
     HEARTBEAT_SECONDS,
+    KEEPALIVE_SECONDS,
     RESPONSE_INTERVAL_SECONDS,
     SUBSCRIPTION_SECONDS,
 )
@@ -35,6 +37,8 @@ class Progress:
     in_flight: deque[tuple[int, int]] = field(default_factory=deque)
     in_flight_byte_count: int = 0
     sent_commit_index: int = 0
+    # When the last append, heartbeat or keepalive was sent.
+    sent_time: float = 0.0
     # The last index whose commit one of the follower's own requests waits for.
     awaited_index: int = 0
     # Until this time the follower waits for the commit of every entry.
@@ -66,6 +70,7 @@ class Leadership:
         self.joiners: tuple[Member, ...] = ()
         self.first_index = core.log.last_index + 1
         self.heartbeat_time = core.clock.now
+        self.keepalive_time = core.clock.now
         self._core = core
         self._unanimous_nonces = unanimous_nonces
         self._start_time = core.clock.now
@@ -236,6 +241,8 @@ class Leadership:
         if self._reads:
             self._release_reads()
         self._replicate_to_followers(is_heartbeat_due)
+        if is_heartbeat_due or core.clock.now >= self.keepalive_time:
+            self._send_keepalives()
         if self._transfer_deadline is not None:
             self._advance_transfer(self._transfer_deadline)
 
@@ -261,11 +268,23 @@ class Leadership:
             progress.is_active and progress.contact_time > contact_limit
             for progress in self.followers.values()
         )
-        for name in self.followers:
+        for name, progress in self.followers.items():
             if includes_learners or name in core.voter_names:
+                progress.sent_time = core.clock.now
                 core.send(
                     name, messages.Heartbeat(self._read_round, commit_position, expects_response)
                 )
+
+    def _send_keepalives(self) -> None:
+        core, now = self._core, self._core.clock.now
+        self.keepalive_time = math.inf
+        for name, progress in self.followers.items():
+            if name in core.voter_names:
+                if now >= progress.sent_time + KEEPALIVE_SECONDS:
+                    progress.sent_time = now
+                    core.send(name, messages.Keepalive())
+                due_time = progress.sent_time + KEEPALIVE_SECONDS
+                self.keepalive_time = min(self.keepalive_time, due_time)
 
     def _choose_spare_followers(self) -> None:
         """Mark the active followers that are not needed for a majority.
@@ -376,6 +395,7 @@ class Leadership:
         commit_index = self._get_announced_index(progress)
         progress.sent_commit_index = min(commit_index, progress.next_index - 1)
         append = messages.Append(progress.epoch, previous, entries, commit_index, expects_response)
+        progress.sent_time = core.clock.now
         core.send(name, append)
 
     def has_committed(self) -> bool:

@@ -136,6 +136,10 @@ class Subscribe(Message, tag=17):
     """Asks for every entry and commit notice at once, for SUBSCRIPTION_SECONDS."""
 
 
+class Keepalive(Message, tag=18):
+    """Shows that the leader runs, when it has nothing else to send. It has no response."""
+
+
 AnyMessage = (
     VoteRequest
     | VoteResponse
@@ -154,4 +158,5 @@ AnyMessage = (
     | MembershipRequest
     | MembershipResponse
     | Subscribe
+    | Keepalive
 )

@@ -14,14 +14,19 @@ from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import EpochObserver, StateMachine
 from riverbend.consensus.status import describe_problem
-from riverbend.consensus.timing import SUBSCRIPTION_RENEWAL_SECONDS, Clock
+from riverbend.consensus.timing import (
+    MAX_TICK_SECONDS,
+    PROBE_INTERVAL_SECONDS,
+    SUBSCRIPTION_RENEWAL_SECONDS,
+    Clock,
+)
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 
 MAX_COMMAND_BYTES = 32 * 2**20
 _MAX_CACHED_BYTES = 96 * 2**20
-# Below this size, the cache is trimmed only once per tick.
-_EVICTION_BYTES = 2**18
+# Below this size, the cache is trimmed only once per tick, and so at least at this interval.
+_EVICTION_BYTES, _EVICTION_SECONDS = 2**18, 2.0
 # Timers may fire slightly early, and must not spin when they do.
 _MIN_TICK_SECONDS = 0.002
 _RESPONSE_TYPES = (messages.ProposeResponse, messages.ReadResponse, messages.MembershipResponse)
@@ -63,6 +68,7 @@ class ConsensusNode:
         self.applied_index = stored.snapshot.position.index
         # The first flush sets both. The second disregards a leader's deferred appends.
         self.tick_time = self._regular_tick_time = math.inf
+        self._last_tick_time = monotonic_time
         self._applied_term = stored.snapshot.position.term
         self._state_machine = state_machine
         self._requests = RequestTracker(self.core)
@@ -131,9 +137,9 @@ class ConsensusNode:
         problem = describe_problem(self.core) or "the group did not commit before the timeout"
         return f"{self.core.name} is unavailable: {problem}"
 
-    def has_requests(self) -> bool:
-        """Return whether a request is pending, which applying an entry may have unblocked."""
-        return self._requests.has_requests()
+    def has_blocked_requests(self) -> bool:
+        """Return whether a request is pending that applying an entry may have unblocked."""
+        return self._requests.has_blocked_requests()
 
     def abort_requests(self) -> None:
         """Fail all pending requests, because the replica is stopping."""
@@ -160,6 +166,7 @@ class ConsensusNode:
         """Act on the timeouts that have expired."""
         self.clock.observe_delay(self.clock.monotonic_time - self.tick_time)
         self.tick_time = self._regular_tick_time = math.inf
+        self._last_tick_time = self.clock.monotonic_time
         self.core.tick()
         if self._requests.has_requests():
             self._requests.expire_requests(self.clock.monotonic_time, self._describe_failure)
@@ -196,8 +203,16 @@ class ConsensusNode:
 
     def _update_tick_time(self) -> None:
         core, now = self.core, self.clock.monotonic_time
-        tick_time = now + max(core.get_tick_delay(), _MIN_TICK_SECONDS)
-        tick_time = self._regular_tick_time = min(self._regular_tick_time, tick_time)
+        delay_seconds = core.get_tick_delay()
+        tick_time = self._regular_tick_time
+        # Each message of its leader postpones a follower's tick, which would find nothing to do.
+        if delay_seconds > PROBE_INTERVAL_SECONDS / 2 and not core.leadership:
+            interval_seconds = (
+                MAX_TICK_SECONDS if self._requests.has_requests() else _EVICTION_SECONDS
+            )
+            tick_time = max(tick_time, self._last_tick_time + interval_seconds)
+        tick_time = min(tick_time, now + max(delay_seconds, _MIN_TICK_SECONDS))
+        self._regular_tick_time = tick_time
         # A commit ends the stall delay, and so cancels a wake-up that would find nothing to do.
         if core.leadership and (stall_delay := core.leadership.get_stall_delay()):
             tick_time = min(tick_time, self.tick_time, now + max(stall_delay, _MIN_TICK_SECONDS))

@@ -351,7 +351,7 @@ class Replica:
             has_backlog = self._snapshots.has_backlog()
             if has_backlog:
                 self._snapshots.apply_entries()
-                has_more = has_more or self._snapshots.has_backlog() or node.has_requests()
+                has_more = has_more or self._snapshots.has_backlog() or node.has_blocked_requests()
             self._network.check_links(node.clock.now)
             self._start_checkpoint_if_due()
         except Exception as error:

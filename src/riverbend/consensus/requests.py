@@ -84,6 +84,10 @@ class RequestTracker:
         """Return whether any request is pending."""
         return bool(self._proposals or self._queries)
 
+    def has_blocked_requests(self) -> bool:
+        """Return whether a query is pending, or a proposal has not been sent."""
+        return bool(self._unsent_ids or self._queries)
+
     def flush(self, applied_term: int) -> bool:
         """Send what is due. Return whether another call would send more."""
         core = self._core

@@ -1,6 +1,8 @@
 """Timeouts, and a clock that adapts them to an overloaded machine."""
 
 HEARTBEAT_SECONDS = 0.25
+# A leader sends each voter a message at least this often, which costs far less than being probed.
+KEEPALIVE_SECONDS = 0.085
 # The longest interval between ticks.
 MAX_TICK_SECONDS = 0.3
 # A follower campaigns after this much silence, plus a random share of the jitter.
@@ -8,7 +10,7 @@ ELECTION_TIMEOUT_SECONDS = 0.8
 ELECTION_JITTER_SECONDS = 0.2
 # A follower probes a leader that has been silent for the first, and campaigns if the response takes
 # longer than the second.
-PROBE_INTERVAL_SECONDS, PROBE_TIMEOUT_SECONDS = 0.09, 0.12
+PROBE_INTERVAL_SECONDS, PROBE_TIMEOUT_SECONDS = 0.1, 0.11
 # A replica that has heard from its leader this recently refuses pre-votes.
 LEADER_STICKINESS_SECONDS = 0.6
 # A peer that has been silent for this long is unreachable.

@@ -8,7 +8,6 @@ server without a newer list declines it, before any key exchange or signature.
 """
 
 import asyncio
-import contextlib
 import re
 from collections.abc import Callable
 from typing import Any, cast
@@ -136,11 +135,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def _decrypt_slice(self, ciphertext: bytes, chunks: list[bytes]) -> None:
         if ciphertext:
             self._tls.bio_write(ciphertext)
-        with contextlib.suppress(SSL.WantReadError):
+        try:
             if not self._is_established:
                 self._continue_handshake()
             while True:
                 chunks.append(self._tls.recv(_SLICE_BYTES))
+        except SSL.WantReadError:
+            return
 
     def _continue_handshake(self) -> None:
         try:
@@ -156,11 +157,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self.handshake.get_loop().call_soon(self.write, b"")
 
     def _take_ciphertext(self) -> bytes:
-        chunks: list[bytes] = []
-        with contextlib.suppress(SSL.WantReadError):
-            while not chunks or len(chunks[-1]) == _READ_BYTES:
-                chunks.append(self._tls.bio_read(_READ_BYTES))
-        return b"".join(chunks)
+        ciphertext = b""
+        try:
+            while len(chunk := self._tls.bio_read(_READ_BYTES)) == _READ_BYTES:
+                ciphertext += chunk
+        except SSL.WantReadError:
+            return ciphertext
+        return ciphertext + chunk
 
     def _send_ciphertext(self) -> None:
         if not self._socket.is_closing():
