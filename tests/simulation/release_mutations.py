@@ -85,7 +85,7 @@ RELEASE_BUGS = {
     ),
     "recovering no revocation": (
         "acknowledged revocation",
-        (Restoration, "_recover_entry", "self._governance.record_decision(entry)", "pass"),
+        (Restoration, "_recover_entry", "self._governance.record_decision", ""),
     ),
     "ignoring the session fence": (
         "precedes the recovery|has no debit|noised again",
@@ -162,7 +162,7 @@ RELEASE_BUGS = {
     ),
     "reading a budget before the recovery": (
         "budget omits a released partial",
-        (Restoration, "are_budgets_current", "self.confirmed_epoch >= epoch and", ""),
+        (Restoration, "are_budgets_current", "self.confirmed_epoch < epoch or", ""),
     ),
     "rejecting an integrated request": (
         "outcome .* became rejected",
