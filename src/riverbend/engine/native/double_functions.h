@@ -29,7 +29,7 @@ static void execute_tile(double (*slots)[DOUBLE_TILE_LENGTH], const Instruction 
         double *output = slots[index];
         if (item.opcode <= DOUBLE_LOAD_INTEGER) {
             Vector *input = inputs[item.a];
-            u64 codes[DOUBLE_TILE_LENGTH];
+            _Alignas(64) u64 codes[DOUBLE_TILE_LENGTH];
             get_typed(64)->convert[get_width_index(input->bit_width)](
                 item.opcode == DOUBLE_LOAD ? (void *)output : codes,
                 get_address(input->data, first, input->bit_width), size);

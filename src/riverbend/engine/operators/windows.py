@@ -103,6 +103,7 @@ class Partitions:
         self._ordering = ordering
         self._tokens = tokens
         self._frames: dict[Frame, Ranges] = {}
+        self._shifted_masks: dict[int, Vector] = {}
 
     @cached_property
     def _sorted(self) -> Permuted | None:
@@ -178,13 +179,19 @@ class Partitions:
 
     def mark_shifted(self, offset: int) -> Vector:
         """Return the rows whose partition has a row `offset` rows later."""
+        if offset not in self._shifted_masks:
+            self._shifted_masks[offset] = self._compute_shifted_mask(offset)
+        return self._shifted_masks[offset]
+
+    def _compute_shifted_mask(self, offset: int) -> Vector:
+        starts = self.rows.starts
+        if not offset:
+            return create_ones(starts.length)
         if abs(offset) <= _MAX_BIT_SHIFT_COUNT:
             # No row up to that one may start a partition.
-            starts, mask = self.rows.starts, create_ones(self.rows.length)
-            for shift in range(min(offset, 0) + 1, max(offset, 0) + 1):
-                shifted = kernels.slice_vector(starts, shift, starts.length, 1)
-                mask = kernels.combine_bits(AND_NOT, mask, shifted)
-            return mask
+            nearer = self.mark_shifted(offset - 1 if offset > 0 else offset + 1)
+            shifted = kernels.slice_vector(starts, offset + (offset < 0), starts.length, 1)
+            return kernels.combine_bits(AND_NOT, nearer, shifted)
         if offset < 0:
             return kernels.match_range(32, self.count_preceding(), 0, -offset, 2**32 - 1, 0)
         return kernels.match_range(32, self._count_remaining(), 0, offset + 1, 2**32 - 1, 0)
@@ -341,6 +348,9 @@ class Window(Operator):
         sorted_source.inherit_facts(self._source)
         if self._ordering.order_keys:
             sorted_source.sorted_operands = frozenset()
+        if function.frame.unit == "rows" and start is not None and end is not None:
+            # A short frame has narrow counts and sums. A limit of 1 would describe the patient.
+            sorted_source.max_row_count = min(self.max_row_count, max(end - start + 1, 2))
         aggregates = ReductionBinder(
             binder, sorted_source, may_be_empty=(start or 0) > 0 or (end or 0) < 0
         )

@@ -11,10 +11,17 @@ from functools import partial, reduce
 import numpy as np
 
 from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arithmetic import match_values
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.encodings import ANY_DOUBLE, ANY_INTEGER, MAX_CODE_COUNT, Encoding
 from riverbend.engine.scalars.formulas import Formula
-from riverbend.engine.scalars.operands import Operand, Predicate, create_predicate
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Predicate,
+    create_predicate,
+    get_validity,
+    list_conjuncts,
+)
 from riverbend.engine.scalars.tables import Term, create_boolean, to_condition, to_table
 from riverbend.engine.vectors import (
     DOUBLE_FUNCTIONS,
@@ -108,7 +115,37 @@ def _create_operand(encoding: Encoding, codes: Formula) -> Operand:
 def _create_double(formula: Formula) -> Operand:
     operand = _create_operand(ANY_DOUBLE, Formula("encode", formula))
     operand.formula = formula
+    operand.validity = _list_validity(formula)
     return operand
+
+
+def _list_validity(formula: Formula) -> list[Predicate] | None:
+    """Return where an integer or a quotient of integers, such as a mean, is not NULL.
+
+    Neither can overflow, so their operands decide it. Return None for any other formula.
+    """
+    if formula.opcode == "divide":
+        dividend, divisor = formula.arguments
+        if divisor.opcode == "constant":
+            (number,) = struct.unpack("<d", struct.pack("<Q", *divisor.numbers))
+            return _list_validity(dividend) if 1 <= number < math.inf else None
+        validity, source = _list_validity(dividend), _get_integer_source(divisor)
+        if validity is None or source is None:
+            return None
+        return list_conjuncts([*validity, *get_validity(source), match_values(source, 0, 0, False)])
+    source = _get_integer_source(formula)
+    return None if source is None else list(get_validity(source))
+
+
+def _get_integer_source(formula: Formula) -> Operand | None:
+    """Return the integer operand whose value, or NULL, formula is."""
+    source = formula.source
+    if formula.opcode != "load_integer" or not isinstance(source, Operand):
+        return None
+    encoding, (base, null_code) = source.encoding, formula.numbers
+    is_null_same = null_code == encoding.count if encoding.nullable else null_code >= encoding.count
+    is_same = encoding.is_integer and base == encoding.base and is_null_same
+    return source if is_same and not encoding.is_private else None
 
 
 def _compare_formulas(operator: str, formulas: list[Formula], expected: bool) -> Predicate:
