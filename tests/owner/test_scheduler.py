@@ -26,8 +26,8 @@ def test_wait_is_the_slot_whatever_the_scan_takes(scan_seconds):
     hospital = HospitalModel()
     work = hospital.submit_run(create_slot(12.0), scan_seconds)
     hospital.run_for(30)
-    assert hospital.get_wait(work) == pytest.approx(12.0 + OVERHEAD_SECONDS)
-    assert hospital.stored_slots == [12.0]
+    assert hospital.get_wait(work) == pytest.approx(12.0 * 17 / 16 + OVERHEAD_SECONDS)
+    assert not hospital.stored_slots
 
 
 def test_run_that_cannot_meet_its_deadline_is_never_started():
@@ -44,12 +44,12 @@ def test_no_scan_continues_after_the_deadline_and_an_interrupted_one_raises_its_
     hospital.run_for(60)
     scans = [attempt for attempt in hospital.attempts if attempt.task.timeout_seconds]
     assert {scan.start_time + scan.task.timeout_seconds for scan in scans} == {2}
-    assert slot.get_duration(1, 1) > 2
+    assert slot.seconds + slot.get_margin_seconds(1) > 2 and hospital.stored_slots
 
 
 def test_cancelled_queued_run_is_never_started():
     hospital = HospitalModel()
-    hospital.submit_run(create_slot(), 0.001).has_ended = True
+    hospital.scheduler.cancel_work(hospital.submit_run(create_slot(), 0.001))
     hospital.run_for(1)
     assert not hospital.attempts and not hospital.releases
 
@@ -85,6 +85,23 @@ def test_queued_runs_of_one_statistic_share_scans_up_to_its_limit():
     assert len(hospital.attempts) < 15 and max(map(hospital.get_wait, works)) < 0.2
 
 
+def test_runs_with_equal_parameters_take_the_time_of_one():
+    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
+    works = [hospital.submit_run(slot, 0.0, parameters=b"equal") for _ in range(90)]
+    hospital.run_for(1)
+    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS)
+
+
+def test_no_two_overruns_have_the_same_noise_scale_although_their_batches_are_concurrent():
+    hospital, slot = HospitalModel(worker_count=8), create_slot(seconds=0.004)
+    for _ in range(20):
+        hospital.submit_run(slot, 0.05)
+        hospital.run_for(0.001)
+    hospital.run_for(1)
+    scales = {attempt.job.batch.noise_scale for attempt in hospital.attempts}
+    assert len(scales) == slot.overrun_count == len(hospital.stored_slots) == 20
+
+
 def test_invalid_run_fails_alone():
     hospital, slot = HospitalModel(), create_slot(seconds=0.004)
     works = [hospital.submit_run(slot, 0.001, is_invalid=index == 4) for index in range(30)]
@@ -100,23 +117,25 @@ def test_job_of_a_stuck_worker_is_hedged(stuck_count):
     assert max(list_count_waits(hospital)) < 0.35
 
 
-def test_hedge_finds_a_worker_although_all_others_wait_behind_the_stuck_job():
+@pytest.mark.parametrize(("stuck_count", "max_seconds"), [(1, 0.2), (2, 0.35)])
+def test_stuck_workers_do_not_block_the_other_jobs_of_their_statistic(stuck_count, max_seconds):
     hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    hospital.slowdowns = {hospital.workers[0]: math.inf}
+    slot.max_run_count = 2
+    hospital.slowdowns = dict.fromkeys(hospital.workers[:stuck_count], math.inf)
     works = [hospital.submit_run(slot, 0.001) for _ in range(9)]
     hospital.run_for(1)
-    assert max(map(hospital.get_wait, works)) < 0.2
+    assert max(map(hospital.get_wait, works)) < max_seconds
 
 
 def test_slow_replica_raises_no_slot_and_adds_little():
-    hospital, slot, works = HospitalModel(worker_count=2), create_slot(0.016, 0.064), []
+    hospital, slot, works = HospitalModel(worker_count=2), create_slot(0.004, 0.064), []
     hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)
     for index in range(200):
         works.append(hospital.submit_run(slot, 0.04, f"researcher-{index}"))
         hospital.run_for(0.1)
     hospital.run_for(30)
-    assert slot.seconds == 0.064
-    assert max(map(hospital.get_wait, works)) < slot.get_duration(1, 1) + 0.3
+    assert not slot.overrun_count
+    assert max(map(hospital.get_wait, works)) < 0.064 + 0.3
 
 
 def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs():

@@ -17,6 +17,6 @@ def test_slot_only_rises_survives_a_restart_and_ends_with_its_year():
     state = OwnerState()
     state.open(database)
     assert state.ledger.position == position
-    assert state.slots.get_seconds(2030, "h/visits", b"code") == 0.008
-    assert state.slots.get_seconds(2030, "h/visits", b"other") == 0
-    assert state.slots.get_seconds(2031, "h/visits", b"code") == 0
+    assert state.slots.get_slot(2030, "h/visits", b"code") == (0.008, 2)
+    assert state.slots.get_slot(2030, "h/visits", b"other") == (0, 0)
+    assert state.slots.get_slot(2031, "h/visits", b"code") == (0, 0)

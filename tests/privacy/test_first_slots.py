@@ -1,14 +1,17 @@
 """SQL that makes one patient costly gets a first slot that covers her."""
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars import calls
 from riverbend.model.request_file import load_request_draft
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.plan_cache import MIN_SLOT_SECONDS, PlanCache, compute_min_slot_seconds
+from riverbend.owner.compute.plan_cache import PlanCache
 from riverbend.protocol.encoding import encode
+from riverbend.query.analysis.patient_time import _CLASS_SECONDS
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.render.evaluation import execute_query
@@ -18,15 +21,17 @@ from tests.query.harness import compile_sql, make_statistic
 
 PAIRS = "visits a JOIN visits b USING (patient_id)"
 ANY_DATE = "(admit_date + total_cost::INT)"
+# The pairs that the join limit admits, relative to those of 1,500 rows.
+PAIR_RATIO = (4096 / 1500) ** 2
 # The CPU time that a patient with at most 1,500 rows was measured to add.
 MEASURED_SECONDS = {
     "(SELECT median(age * n % 977) AS m FROM visits, range(2000) t(n) GROUP BY patient_id) "
     "WHERE m > 1": 0.18,
     "visits, range(2000) t(n) WHERE sqrt(total_cost * n) > age": 0.125,
     "visits WHERE EXISTS (FROM range(2000) t(n) WHERE sqrt(total_cost * n) = age)": 0.04,
-    f"{PAIRS} WHERE week(a.admit_date + b.total_cost::INT) = 1": 0.24,
+    f"{PAIRS} WHERE week(a.admit_date + b.total_cost::INT) = 1": 0.24 * PAIR_RATIO,
     f"{PAIRS} WHERE pow(a.total_cost, b.age / 100) + ln(a.age + b.total_cost) "
-    "+ exp(a.age / (b.total_cost + 1)) > 9": 0.19,
+    "+ exp(a.age / (b.total_cost + 1)) > 9": 0.19 * PAIR_RATIO,
     "visits WHERE 1 < " + "+".join(f"pow(total_cost + {i}, age / 100)" for i in range(100)): 0.002,
     "visits WHERE 1 < " + "+".join(f"week({ANY_DATE} + {i})" for i in range(50)): 0.17,
 }
@@ -45,14 +50,28 @@ def compile_count(source):
 def test_a_costly_plan_gets_a_longer_slot(source, snapshot):
     statistic, plan = make_statistic(f"SELECT count(*) FROM {source}"), compile_count(source)
     code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
-    seconds = PlanCache(snapshot.directory).get_statistic(code).limits.min_slot_seconds
-    assert 32 <= seconds / MEASURED_SECONDS[source] <= 256
+    seconds = PlanCache(snapshot.directory).get_statistic(code).limits.patient_seconds
+    assert 0.5 <= seconds / MEASURED_SECONDS[source] <= 4
+
+
+@pytest.mark.parametrize(
+    ("function", "version", "row_count", "measured_seconds"),
+    [("avg", 2, 4096, 0.134), ("median", 2, 1500, 0.27), ("median", UNSET, 4096, 2.057)],
+)
+def test_the_slot_covers_the_largest_patient_whom_the_join_limit_admits(
+    function, version, row_count, measured_seconds, snapshot
+):
+    statistic = make_statistic(f"""SELECT count(*) FROM (
+        SELECT {function}(abs(a.age - b.age)) AS m FROM {PAIRS} GROUP BY patient_id) WHERE m > 1""")
+    plan = compile_statistic(replace(statistic, version=version), snapshot.schema)
+    assert plan.aggregations[0].max_unchecked_rows == row_count
+    assert plan.patient_seconds >= measured_seconds
 
 
 def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
     for path in EXAMPLE_PATHS:
         plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
-        assert compute_min_slot_seconds(plan) == MIN_SLOT_SECONDS[plan.cost_class], path
+        assert plan.patient_seconds == _CLASS_SECONDS[plan.cost_class], path
 
 
 @pytest.mark.parametrize(
@@ -73,7 +92,7 @@ def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
             JOIN (VALUES {", ".join(map(str, entries))}) t(code, low, high) ON {condition}
             GROUP BY patient_id) WHERE m > 1"""
         plan = compile_count(source)
-        return compute_min_slot_seconds(plan) / MIN_SLOT_SECONDS[plan.cost_class]
+        return plan.patient_seconds / _CLASS_SECONDS[plan.cost_class]
 
     assert compute_slot_ratio((f"E{100 + i}", i, i) for i in range(40)) == 1
     assert compute_slot_ratio((f"E{i // 39}", 0, i) for i in range(40)) > 2
@@ -85,7 +104,7 @@ def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
 def test_a_slow_pattern_on_a_padded_code_gets_a_longer_slot(test):
     text = "CASE WHEN diagnosis_code = 'A81.0' THEN rpad(diagnosis_code, 1000, 'a') END"
     plan = compile_count(f"(SELECT {text} AS text FROM visits) WHERE {test}")
-    assert compute_min_slot_seconds(plan) > 0.3
+    assert plan.patient_seconds > 0.3 / 64
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,8 @@ from tests.query.harness import compile_sql
 VISIT = generate_rows(0)[0] | {"age": 50}
 COUNT = "SELECT COUNT(*) FROM visits a"
 SELF_JOIN = f"{COUNT} JOIN visits b ON a.patient_id = b.patient_id AND a.age <= b.age"
+SLIDING_COUNT = """count(DISTINCT age) OVER (
+    PARTITION BY patient_id ORDER BY admit_date RANGE INTERVAL 30 DAYS PRECEDING)"""
 MATCHES = "FROM visits b WHERE b.patient_id = a.patient_id AND b.age <= a.age"
 
 
@@ -42,14 +44,17 @@ def execute_everywhere(plan, snapshot, part_count=1):
         (COUNT, MAX_PATIENT_ROW_COUNT),
         (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES})", MAX_PATIENT_ROW_COUNT),
         (f"{COUNT} WHERE (SELECT avg(b.age) {MATCHES}) > 1", MAX_PATIENT_ROW_COUNT),
-        (f"{COUNT} WHERE (SELECT median(b.age) {MATCHES}) > 1", 4096),
+        (f"{COUNT} WHERE (SELECT median(b.age) {MATCHES}) > 1", 1500),
+        (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES} AND a.age * b.age = 77)", 4096),
+        (f"{COUNT} WHERE (SELECT sum(a.age * b.age % 7) {MATCHES}) > 1", 4096),
+        (f"SELECT COUNT(*) FROM (SELECT {SLIDING_COUNT} AS n FROM visits) WHERE n > 1", 4096),
         (f"{COUNT} WHERE a.age = 1 OR EXISTS (SELECT 1 {MATCHES})", 4096),
         (SELF_JOIN, 4096),
         (f"{COUNT}, range(2000)", 8388),
         (f"{SELF_JOIN}, range(400)", 167),
     ],
 )
-def test_the_limit_follows_from_the_rows_that_an_operator_holds(sql, expected_row_count):
+def test_the_limit_follows_from_the_rows_that_an_operator_holds_or_pairs(sql, expected_row_count):
     assert compile_sql(sql).aggregations[0].max_unchecked_rows == expected_row_count
 
 

@@ -71,7 +71,7 @@ class FakeWorker:
             except RiverbendError as error:
                 reply.set_exception(error)
         elif isinstance(task, tasks.PlanStatistic):
-            reply.set_result(encode(tasks.PlanLimits(0.004, tasks.MAX_BATCH_COUNT)))
+            reply.set_result(encode(tasks.PlanLimits(0.0001, tasks.MAX_BATCH_COUNT)))
         else:
             runs = [self._observe_run(signed, assignment) for signed in task.runs]
             path_counts = self._simulation.path_counts

@@ -26,9 +26,11 @@ class RunCost(NamedTuple):
     is_invalid: bool
 
 
-def create_slot(min_seconds=0.004, seconds=0.0):
-    """Return a slot, which counts as measured if seconds is given."""
-    return Slot(min_seconds, seconds or min_seconds, tasks.MAX_BATCH_COUNT, bool(seconds))
+def create_slot(margin_seconds=0.004, seconds=0.0):
+    """Return a slot, which counts as measured if a lone run's padded seconds are given."""
+    patient_seconds = margin_seconds / Slot(1.0, 1).get_margin_seconds(1)
+    scan_seconds = max(seconds - margin_seconds, 0.0)
+    return Slot(patient_seconds, tasks.MAX_BATCH_COUNT, scan_seconds, is_measured=bool(seconds))
 
 
 def compute_scan_seconds(task, has_patient):
@@ -49,7 +51,8 @@ class HospitalModel:
         self.now = 0.0
         self.scheduler = scheduler_type(random.Random(seed))
         self.workers = [WorkerId(name, index) for name in "abc" for index in range(worker_count)]
-        self.scheduler.set_workers(dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID])))
+        self.scheduler.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
+        self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
         self.crashing_workers = set()
         # Whether a run that ends with UnavailableError is submitted again, as a leader does.
@@ -70,8 +73,9 @@ class HospitalModel:
         )
         task = tasks.ComputePartials("hospital/visits", SNAPSHOT_ID, [run], b"")
         work = Work(task, researcher, self.now, self.now + timeout_seconds, SNAPSHOT_ID, slot)
+        work.parameters = options.get("parameters", b"%d" % run.number)
         self.scheduler.add_work(work)
-        self._schedule(work.deadline, setattr, work, "has_ended", True)
+        self._schedule(work.deadline, self.scheduler.cancel_work, work)
         return work
 
     def get_wait(self, work):
@@ -117,7 +121,7 @@ class HospitalModel:
         task, slowdown = attempt.task, self.slowdowns.get(attempt.worker, 1)
         if slowdown == math.inf:
             return
-        needed_seconds = compute_scan_seconds(task, self._has_patient)
+        needed_seconds = self.compute_scan_seconds(task, self._has_patient)
         cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
         is_finished = cpu_seconds == needed_seconds
         if task.exact_parts:

@@ -4,9 +4,13 @@ import pytest
 
 from riverbend.owner.compute.scheduler import Scheduler
 from tests.simulation.mutations import mutate_function
-from tests.simulation.timing_campaign import CASES, STRATEGIES, compute_accuracy, list_log_ratios
+from tests.simulation.timing_campaign import (
+    COVERED_CASES,
+    STRATEGIES,
+    compute_accuracy,
+    list_log_ratios,
+)
 
-COVERED_CASES = [name for name in CASES if "pairs, 4,096" not in name]
 # Each makes one decision read a scan's measured time.
 LEAKS = {
     "the scan's time is not subtracted": (
@@ -19,21 +23,21 @@ LEAKS = {
     "a worker is free at its reply": (
         "queued",
         Scheduler,
-        "_list_idle_workers",
-        "max(job.end_time, attempt.base_time + job.padded_seconds)",
-        "attempt.base_time",
+        "finish_attempt",
+        "[attempt.worker] = base_time + job.padded_seconds",
+        "[attempt.worker] = now",
     ),
     "a reply prevents the hedge": (
         "hedge",
         Scheduler,
-        "_complete_jobs",
-        "if job.attempts:",
-        "if job.attempts and not job.first_finished:",
+        "advance",
+        "if job.hedge_time <= now",
+        "if job.hedge_time <= now and not job.first_finished",
     ),
     "only an interrupted scan is repeated": (
         "overrun",
         Scheduler,
-        "_publish_slot",
+        "_record_scan",
         "return slot.is_measured and ",
         "return ",
     ),
@@ -43,7 +47,7 @@ LEAKS = {
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("case", COVERED_CASES)
 def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
-    assert compute_accuracy(list_log_ratios(CASES[case], strategy, trial_count=40)) < 0.63
+    assert compute_accuracy(list_log_ratios(COVERED_CASES[case], strategy, trial_count=40)) < 0.63
 
 
 @pytest.mark.parametrize("leak", LEAKS)
@@ -51,4 +55,4 @@ def test_replay_exposes_a_deliberate_leak(leak):
     strategy, *mutation = LEAKS[leak]
     with mutate_function(*mutation), pytest.raises((AssertionError, ValueError, KeyError)):
         for case in COVERED_CASES:
-            list_log_ratios(CASES[case], strategy, trial_count=10)
+            list_log_ratios(COVERED_CASES[case], strategy, trial_count=10)

@@ -1,6 +1,6 @@
 """Measures how well answer times tell a dataset with one patient from one without her.
 
-Usage: python -m tests.simulation.timing_campaign [--trial-count 1000]
+Usage: python -m tests.simulation.timing_campaign [--trial-count 200]
 
 The distinguisher is the likelihood-ratio test on every draw of the slot, with exact knowledge of
 every scan's cost in both datasets. No observer does better, provided that the draws determine the
@@ -8,14 +8,20 @@ whole schedule. Each trial checks that, by replaying its draws on the other data
 """
 
 import argparse
+import functools
 import math
 import random
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.plan_cache import MIN_SLOT_SECONDS
 from riverbend.owner.compute.scheduler import Scheduler
-from riverbend.owner.compute.slots import SLOT_STEP, compute_hazard
+from riverbend.owner.compute.slots import NOISE_SHIFT, Slot
+from riverbend.query.compiler import compile_statistic
+from tests.query.harness import make_statistic
 from tests.simulation.hospital_model import (
     OVERHEAD_SECONDS,
     HospitalModel,
@@ -27,22 +33,34 @@ from tests.simulation.hospital_model import (
 class Case(NamedTuple):
     """patient_seconds is the CPU time that the patient adds, as measured with the engine."""
 
-    cost_class: str
+    source: str
     patient_seconds: float
+    is_version_1: bool = False
 
 
-CASES = {
-    "linear, 4,096 rows": Case("linear", 0.00025),
-    "mean over pairs, 1,500 rows": Case("enumerated_pairs", 0.013),
-    "median over pairs, 1,500 rows": Case("sorted_pairs", 0.183),
-    "mean over pairs, 4,096 rows": Case("enumerated_pairs", 0.134),
-    "median over pairs, 4,096 rows": Case("sorted_pairs", 2.057),
+_LINEAR = "(SELECT max(age) AS m FROM visits GROUP BY patient_id)"
+_PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
+    FROM visits a JOIN visits b USING (patient_id) GROUP BY patient_id)"""
+# A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
+COVERED_CASES = {
+    "linear, 4,096 rows": Case(_LINEAR, 0.00025),
+    "mean over pairs, 4,096 rows": Case(_PAIRS.format("avg"), 0.134),
+    "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
+    "the same from 0.1, 4,096 rows": Case(_PAIRS.format("median"), 2.057, is_version_1=True),
+}
+CASES = COVERED_CASES | {
+    "linear, 4 times the cost": Case(_LINEAR, 0.001),
+    "linear, 24 times the cost": Case(_LINEAR, 0.006),
 }
 # "plain" repeats a scan of 20 ms. The others choose parameters that set the scan's cost to a
-# threshold: that of the draw, of the CPU limit, of the deadline or of the hedge.
-STRATEGIES = ("plain", "tuned", "queued", "overrun", "deadline", "hedge", "queued hedge")
+# threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge.
+STRATEGIES = (
+    *("plain", "tuned", "queued", "concurrent", "split"),
+    *("overrun", "deadline", "hedge", "queued hedge"),
+)
 _ROUND_COUNT = 40
-_MAX_SLOT_RATIO = 64
+# An attack ends when it has made a scan this many times longer than the patient's cost.
+_MAX_SLOT_RATIO = 20_000
 # Events are rounded to this, as the event loop's clock rounds them, so rounding errors order none.
 _CLOCK_DIGITS = 7
 
@@ -55,46 +73,56 @@ class _RecordingScheduler(Scheduler):
         self.draws, self.log_ratio = {}, 0.0
         self._replayed_draws = replayed_draws
 
-    def _pad_job(self, job, attempt):
-        attempt.base_time = round(attempt.base_time, _CLOCK_DIGITS)
-        super()._pad_job(job, attempt)
-        slot, counts = job.batch.slot, (len(job.works), job.batch.part_count)
-        if not slot or not isinstance(job.outcome, tasks.Computed):
-            return
-        key = round(attempt.start_time, 4), attempt.worker, job.has_yielded
+    def finish_attempt(self, attempt, outcome, now):
+        super().finish_attempt(attempt, outcome, now)
+        attempt.job.end_time = round(attempt.job.end_time, _CLOCK_DIGITS)
+        self._idle_times[attempt.worker] = round(self._idle_times[attempt.worker], _CLOCK_DIGITS)
+
+    def _draw_padded_seconds(self, attempt, cpu_seconds):
+        task, batch = attempt.task, attempt.job.batch
+        key = round(attempt.start_time, 4), attempt.worker
         if self._replayed_draws:
-            # A job that yields discards its draw, or has not yet made one.
-            keys = key, (*key[:2], not job.has_yielded)
-            job.slot_seconds = self._replayed_draws.get(keys[0]) or self._replayed_draws[keys[1]]
-            job.padded_seconds = slot.get_duration(*counts, job.slot_seconds)
-            job.end_time = attempt.base_time + job.padded_seconds
-        self.draws[key] = job.slot_seconds
-        task, seconds = attempt.task, slot.seconds
+            return self._replayed_draws[key]
+        seconds = self.draws[key] = super()._draw_padded_seconds(attempt, cpu_seconds)
         limit_seconds = min(task.max_cpu_seconds, task.timeout_seconds)
-        while seconds <= job.slot_seconds:
-            for has_patient, sign in ((True, 1), (False, -1)):
-                cpu_seconds = min(compute_scan_seconds(task, has_patient), limit_seconds)
-                hazard = compute_hazard(cpu_seconds, slot.get_duration(*counts, seconds))
-                has_risen = seconds < job.slot_seconds
-                self.log_ratio += sign * (math.log(-math.expm1(-hazard)) if has_risen else -hazard)
-            seconds *= SLOT_STEP
+        for has_patient, sign in ((True, 1), (False, -1)):
+            cpu_seconds = min(compute_scan_seconds(task, has_patient), limit_seconds)
+            self.log_ratio += sign * _compute_log_likelihood(batch, cpu_seconds, seconds)
+        return seconds
+
+
+def _compute_log_likelihood(batch, cpu_seconds, padded_seconds):
+    """Return Gumbel's log density for an overrun, and otherwise its log probability of none."""
+    if padded_seconds < cpu_seconds:
+        return -math.inf
+    log_hazard = math.log(NOISE_SHIFT) + (cpu_seconds - padded_seconds) / batch.noise_scale
+    return log_hazard * (padded_seconds > batch.job_seconds) - math.exp(log_hazard)
+
+
+@functools.cache
+def _estimate_patient_seconds(case):
+    statistic = make_statistic(f"SELECT count(*) FROM {case.source} WHERE m > 1")
+    statistic = replace(statistic, version=UNSET) if case.is_version_1 else statistic
+    return compile_statistic(statistic, load_schema("visits")).patient_seconds
 
 
 def _run_round(hospital, case, strategy, slot, probe_slot):
-    seconds = slot.get_duration(1, 1)
-    copy_count, timeout_seconds = 1, 1e6
-    cost_seconds = {"plain": 0.02, "overrun": 0.5 + 3 * seconds}.get(strategy, 0.8 * seconds)
-    if strategy == "queued":
-        copy_count, cost_seconds = 6, 0.7 * slot.seconds
+    copy_count = {"queued": 6, "concurrent": 6, "queued hedge": 3}.get(strategy, 1)
+    seconds, timeout_seconds = slot.get_scan_seconds(1) + slot.get_margin_seconds(1), 1e7
+    cost_seconds = seconds - 2 * slot.get_noise_scale(1)
+    if strategy == "overrun":
+        cost_seconds = 0.5 + 3 * seconds
+    elif strategy in ("concurrent", "split"):
+        cost_seconds = seconds + 3 * slot.get_margin_seconds(1)
     elif strategy.endswith("hedge"):
-        copy_count = 1 if strategy == "hedge" else 3
         cost_seconds = seconds + hospital.scheduler._hedge_seconds - OVERHEAD_SECONDS
     elif strategy == "deadline":
         timeout_seconds = cost_seconds = 1.1 * seconds
-    if strategy != "plain":
-        cost_seconds -= case.patient_seconds / 2
+    cost_seconds = 0.02 if strategy == "plain" else cost_seconds - case.patient_seconds / 2
     for _ in range(copy_count):
         hospital.submit_run(slot, cost_seconds, "rika", timeout_seconds, case.patient_seconds)
+        if strategy == "concurrent":
+            hospital.run_for(0.00013)
     for _ in range(3):
         hospital.run_for(0.437 * cost_seconds)
         hospital.submit_run(probe_slot, 0.001, "prober")
@@ -102,14 +130,14 @@ def _run_round(hospital, case, strategy, slot, probe_slot):
 
 
 def _run_attack(case, strategy, seed, has_patient, replayed_draws=None):
-    hospital = HospitalModel(
-        seed, 1, has_patient, lambda generator: _RecordingScheduler(generator, replayed_draws)
-    )
-    slot, probe_slot = create_slot(MIN_SLOT_SECONDS[case.cost_class]), create_slot()
-    hospital.submit_run(slot, 0.0)
-    hospital.run_for(100)
+    worker_count = 8 if strategy in ("concurrent", "split") else 1
+    create_scheduler = functools.partial(_RecordingScheduler, replayed_draws=replayed_draws)
+    hospital = HospitalModel(seed, worker_count, has_patient, create_scheduler)
+    slot, probe_slot = Slot(_estimate_patient_seconds(case), tasks.MAX_BATCH_COUNT), create_slot()
+    hospital.submit_run(slot, 0.0, timeout_seconds=1000)
+    hospital.run_for(1000)
     for _ in range(_ROUND_COUNT):
-        if slot.seconds < _MAX_SLOT_RATIO * slot.min_seconds:
+        if slot.seconds < _MAX_SLOT_RATIO * slot.patient_seconds:
             _run_round(hospital, case, strategy, slot, probe_slot)
     return hospital
 
@@ -155,7 +183,7 @@ def compute_accuracy(log_ratios, statistic_count=1):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--trial-count", type=int, default=1000)
+    parser.add_argument("--trial-count", type=int, default=200)
     trial_count = parser.parse_args().trial_count
     print("Accuracy with 1, 10 and 40 statistics")
     print(f"{'':30}", *(f"{strategy:>14}" for strategy in STRATEGIES))

@@ -23,7 +23,7 @@ from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.kernel_memory import KernelMemory
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
-from riverbend.query.analysis.patient_time import PatientTime
+from riverbend.query.analysis.patient_time import estimate_patient_seconds
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
@@ -77,13 +77,12 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     duckdb_reason = memory.find_duckdb_reason()
     costs = CostAnalysis(compilation.cardinalities, compilation.inference)
     cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
-    arguments = (
-        cost_class,
-        duckdb_reason is not None,
-        compilation.cardinalities,
-        compilation.inference,
+    cardinalities, texts = compilation.cardinalities, compilation.checks.text_lengths
+    arguments = cost_class, duckdb_reason is not None, statistic.is_version_1
+    aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
+    patient_seconds = estimate_patient_seconds(
+        aggregations, cardinalities, compilation.inference, *arguments
     )
-    patient_seconds = sum(PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
     return Plan(
         tuple(aggregations),
         _build_release(query, aggregations, compilation),
@@ -141,12 +140,7 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     if not compilation.declarations.is_version_1:
         rewriter = PairRewriter(compilation.cardinalities, compilation.inference)
         aggregation = rewriter.rewrite_aggregation(aggregation)
-    return add_row_limits(
-        aggregation,
-        compilation.cardinalities,
-        compilation.checks.text_lengths,
-        compilation.declarations.is_version_1,
-    )
+    return aggregation
 
 
 def _build_release(

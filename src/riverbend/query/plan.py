@@ -63,8 +63,8 @@ class Aggregation(msgspec.Struct, frozen=True):
     """Computes the exact components of `table`. This is the privacy boundary.
 
     A patient is left out if, for one of `row_limits`, the product of her row counts in its
-    relations exceeds `max_row_product`. She might exhaust memory, and that failure would reveal
-    her without noise. For each other patient, and each of `samples`:
+    relations exceeds `max_row_product`. She might exhaust memory or outlast a slot, which would
+    reveal her without noise. For each other patient, and each of `samples`:
 
     1. Evaluate `input`. A row's cell is the one whose key values equal `keys` (NULL equals NULL).
        Drop the rows that have no cell or are not in the sample.

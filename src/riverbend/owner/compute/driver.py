@@ -12,7 +12,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
-from riverbend.owner.compute.jobs import Attempt, Release, StoreSlot, Work, WorkerId
+from riverbend.owner.compute.jobs import Attempt, Release, StoreOverrun, Work, WorkerId
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.owner.compute.slots import Slot
 from riverbend.owner.compute.supervisor import WorkerSupervisor
@@ -36,10 +36,10 @@ _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 
 
 class _SlotKey(NamedTuple):
+    year: int
     dataset: str
     code_digest: bytes
     snapshot_id: str
-    year: int
 
 
 class ComputeDriver:
@@ -67,7 +67,6 @@ class ComputeDriver:
         self._slots: dict[_SlotKey, Slot] = {}
         self._slot_keys: dict[Slot, _SlotKey] = {}
         self._planning_locks: dict[_SlotKey, asyncio.Lock] = {}
-        self._snapshot_ids: dict[WorkerId, frozenset[str]] = {}
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
@@ -92,9 +91,8 @@ class ComputeDriver:
             for replica, count, ids in replicas
             for index in range(count)
         }
-        if snapshot_ids != self._snapshot_ids:
-            self._snapshot_ids = snapshot_ids
-            self._scheduler.set_workers(snapshot_ids)
+        if snapshot_ids != self._scheduler.workers:
+            self._scheduler.workers = snapshot_ids
             self.needs_planning.set()
             self._timer.schedule_soon()
 
@@ -104,9 +102,10 @@ class ComputeDriver:
         """Return the candidate for a task of one run. deadline is on the event loop's clock."""
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
-        key = _SlotKey(task.dataset, digest, task.snapshot_id, self._state.budgets.year)
-        slot = self._slots.get(key) or await self._load_slot(key, run)
-        work = Work(task, run.researcher, arrival_time, deadline, task.snapshot_id, slot)
+        key = _SlotKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
+        slot = self._slots.get(key) or await self._load_slot(key, run.request_id, run.researcher)
+        parameters = encode(run.parameters)
+        work = Work(task, run.researcher, arrival_time, deadline, key.snapshot_id, slot, parameters)
         candidate: Candidate = await self._run_work(work)
         self._last_run_time = self._loop.time()
         return candidate
@@ -127,7 +126,7 @@ class ComputeDriver:
 
     async def plan_statistics(self) -> None:
         """Until cancelled, have every worker plan the newest requests ahead of their first run."""
-        planned: dict[tuple[bytes, str], set[WorkerId]] = {}
+        planned: dict[_SlotKey, set[WorkerId]] = {}
         digests: dict[tuple[str, str], bytes] = {}
         while True:
             self.needs_planning.clear()
@@ -139,47 +138,48 @@ class ComputeDriver:
             }
             for (request_id, dataset), digest in digests.items():
                 snapshot_id = self._state.governance.datasets[dataset].snapshot_id
-                task = tasks.PlanStatistic(request_id, dataset, snapshot_id)
-                key = digest, snapshot_id
-                workers = planned.setdefault(key, previous.get(key, set()) & {*self._snapshot_ids})
-                await self._plan_on_workers(task, workers)
+                key = _SlotKey(self._state.budgets.year, dataset, digest, snapshot_id)
+                workers = self._scheduler.workers.keys() & previous.get(key, ())
+                await self._plan_on_workers(key, request_id, planned.setdefault(key, workers))
             await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
             await self.needs_planning.wait()
 
-    async def _plan_on_workers(self, task: tasks.PlanStatistic, planned: set[WorkerId]) -> None:
+    async def _plan_on_workers(
+        self, key: _SlotKey, request_id: str, planned: set[WorkerId]
+    ) -> None:
         """Plan on one replica at a time, so that a new run finds idle workers."""
-        snapshot_id = task.snapshot_id
         while workers := [
             worker
-            for worker, snapshot_ids in self._snapshot_ids.items()
-            if snapshot_id in snapshot_ids and worker not in planned
+            for worker, snapshot_ids in self._scheduler.workers.items()
+            if key.snapshot_id in snapshot_ids and worker not in planned
         ]:
             await self.wait_until_idle()
             workers = [worker for worker in workers if worker.replica == workers[0].replica]
             planned.update(workers)
-            now = self._loop.time()
-            works = [
-                Work(task, BACKGROUND_RESEARCHER, now, math.inf, snapshot_id, None, worker)
-                for worker in workers
-            ]
+            plan = functools.partial(self._plan_statistic, key, request_id, BACKGROUND_RESEARCHER)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
-                    await asyncio.gather(*map(self._run_work, works), return_exceptions=True)
+                    await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
-    async def _load_slot(self, key: _SlotKey, run: RunDocument) -> Slot:
+    async def _load_slot(self, key: _SlotKey, request_id: str, researcher: str) -> Slot:
         async with self._planning_locks.setdefault(key, asyncio.Lock()):
             if key not in self._slots:
-                task = tasks.PlanStatistic(run.request_id, key.dataset, key.snapshot_id)
-                work = Work(task, run.researcher, self._loop.time(), snapshot_id=key.snapshot_id)
-                limits: tasks.PlanLimits = await self._run_work(work)
-                seconds = self._state.slots.get_seconds(key.year, key.dataset, key.code_digest)
-                min_seconds = limits.min_slot_seconds
-                slot = Slot(
-                    min_seconds, max(min_seconds, seconds), limits.max_run_count, seconds > 0
-                )
-                self._slots[key], self._slot_keys[slot] = slot, key
+                await self._plan_statistic(key, request_id, researcher, None)
                 self._planning_locks.pop(key, None)
             return self._slots[key]
+
+    async def _plan_statistic(
+        self, key: _SlotKey, request_id: str, researcher: str, worker: WorkerId | None
+    ) -> None:
+        """Have a worker plan a statistic, and create its slot from the plan's limits."""
+        task = tasks.PlanStatistic(request_id, key.dataset, key.snapshot_id)
+        work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
+        work.required_worker = worker
+        limits: tasks.PlanLimits = await self._run_work(work)
+        if key not in self._slots:
+            seconds, count = self._state.slots.get_slot(key.year, key.dataset, key.code_digest)
+            slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
+            self._slots[key], self._slot_keys[slot] = slot, key
 
     async def _run_work(self, work: Work) -> Any:
         future = self._futures[work] = self._loop.create_future()
@@ -191,9 +191,9 @@ class ComputeDriver:
         try:
             return await future
         finally:
-            work.has_ended = True
             del self._futures[work]
-            if future.cancelled():
+            if not work.has_ended:
+                self._scheduler.cancel_work(work)
                 self._timer.schedule_soon()
 
     def _advance_scheduler(self) -> None:
@@ -201,7 +201,7 @@ class ComputeDriver:
             match effect:
                 case Attempt():
                     self._start_attempt(effect)
-                case StoreSlot(slot) if key := self._slot_keys.get(slot):
+                case StoreOverrun(slot) if key := self._slot_keys.get(slot):
                     fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
                     command = encode(RaiseSlot(get_unix_milliseconds(), *fields))
                     self._replica.propose(command).add_done_callback(discard_outcome)

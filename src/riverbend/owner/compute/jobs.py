@@ -32,24 +32,29 @@ class Work:
     # The snapshot that a worker needs for the task, if any.
     snapshot_id: str = ""
     slot: Slot | None = None
+    # Runs of a batch with equal encoded parameters are computed once.
+    parameters: bytes = b""
     required_worker: WorkerId | None = None
-    # Set on release, and by the caller to cancel.
     has_ended: bool = False
 
 
 @dataclass(slots=True, eq=False)
 class Batch:
-    """part_count is 0 until the first job starts."""
+    """The fields from part_count to noise_scale are set when the first job starts."""
 
     works: list[Work]
     slot: Slot | None
     accepts_runs: bool = True
-    part_count: int = 0
+    # The replies of the finished parts. A batch without a slot adds those of an earlier one.
+    parts: list[tasks.Computed] = field(default_factory=list)
+    part_count: int = 1
+    distinct_run_count: int = 1
+    scan_seconds: float = 0.0
+    # The duration of each part, unless it overruns.
+    job_seconds: float = 0.0
+    noise_scale: float = 0.0
     started_part_count: int = 0
-    finished_parts: list[bytes] = field(default_factory=list)
-    part_versions: list[bytes] = field(default_factory=list)
-    # The finished_parts of an earlier batch, which this one adds. It then has no slot.
-    exact_parts: list[bytes] = field(default_factory=list)
+    overrun_seconds: float = 0.0
 
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""
@@ -58,38 +63,29 @@ class Batch:
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """outcome is the first attempt's reply or error. The job is complete at end_time."""
+    """outcome is the reply or error of first_finished. The job is complete at end_time."""
 
     batch: Batch
-    # A copy of batch.works, which is emptied when the runs are queued again.
+    # batch.works, which is replaced with an empty list when the runs are queued again.
     works: list[Work]
     task: tasks.Task
     attempts: list["Attempt"] = field(default_factory=list)
     lost_attempt_count: int = 0
-    has_yielded: bool = False
+    # When another attempt is due.
+    hedge_time: float = math.inf
     first_finished: "Attempt | None" = None
     outcome: object = None
-    # The results of the slot's draw.
-    slot_seconds: float = 0.0
     padded_seconds: float = 0.0
     end_time: float = math.inf
 
-    def get_duration(self) -> float:
-        """Return the padded time at the slot's published value."""
-        slot = self.batch.slot
-        return slot.get_duration(len(self.works), self.batch.part_count) if slot else 0.0
 
-
-@dataclass(slots=True, eq=False)
-class Attempt:
-    """As an effect: send task to worker, and pass the outcome to Scheduler.finish_attempt."""
+class Attempt(NamedTuple):
+    """An effect: send task to worker, and pass the outcome to Scheduler.finish_attempt."""
 
     job: Job
     worker: WorkerId
     task: tasks.Task
     start_time: float
-    # When the reply would have arrived if the scan had taken no time. Padding counts from here.
-    base_time: float = math.inf
 
 
 class Release(NamedTuple):
@@ -99,10 +95,10 @@ class Release(NamedTuple):
     outcome: object
 
 
-class StoreSlot(NamedTuple):
-    """An effect: propose the slot to the log, ahead of the holds of later releases."""
+class StoreOverrun(NamedTuple):
+    """An effect: propose an overrun of slot to the log, ahead of the holds of later releases."""
 
     slot: Slot
 
 
-Effect = Attempt | Release | StoreSlot
+Effect = Attempt | Release | StoreOverrun

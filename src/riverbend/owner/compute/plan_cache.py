@@ -9,19 +9,10 @@ from riverbend.model.schema import Schema
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
 from riverbend.query.compiler import compile_statistic
-from riverbend.query.plan import CostClass, Plan
+from riverbend.query.plan import Plan
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.errors import InvalidRequestError
 
-# About 64 times the CPU time that one patient adds to a scan. See docs/privacy.md#answer-time.
-MIN_SLOT_SECONDS: dict[CostClass, float] = {
-    "single_pass": 0.004,
-    "linear": 0.016,
-    "duckdb": 0.1,
-    "enumerated_pairs": 1.0,
-    "sorted_pairs": 12.0,
-}
-_SLOT_FACTOR = 64
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
@@ -33,11 +24,6 @@ class PlannedStatistic(NamedTuple):
     code: tasks.Code
     prepared: PreparedStatistic
     limits: tasks.PlanLimits
-
-
-def compute_min_slot_seconds(plan: Plan) -> float:
-    """Return the first slot of plan: that of its cost class, or more if the plan is costlier."""
-    return max(MIN_SLOT_SECONDS[plan.cost_class], _SLOT_FACTOR * plan.patient_seconds)
 
 
 @functools.lru_cache(_MAX_PLAN_COUNT)
@@ -76,5 +62,5 @@ class PlanCache:
         run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
-        limits = tasks.PlanLimits(compute_min_slot_seconds(plan), run_count)
+        limits = tasks.PlanLimits(plan.patient_seconds, run_count)
         return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits)

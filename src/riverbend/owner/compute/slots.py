@@ -1,52 +1,60 @@
-"""Padded slots: the time that a scan is made to take. See docs/privacy.md#answer-time."""
+"""Padded slots: the time that a scan is made to take. See docs/privacy.md#answer-time.
+
+A scan takes its slot's duration, or its CPU time plus noise if that is longer: an overrun. This is
+the sparse vector technique with Gumbel noise, so the evidence about a patient grows only with the
+number of overruns. Each overrun widens the noise, which gives that evidence a finite sum.
+"""
 
 import math
 import random
 from dataclasses import dataclass, field
 
-SLOT_STEP = math.sqrt(2)
-_HAZARD_SLOPE, _MAX_HAZARD = 20, 16
+# After k overruns, the noise scale per run is _SCALE_STEP * (_FIRST_LEVEL + k) * patient_seconds.
+_SCALE_STEP, _FIRST_LEVEL = 1.3, 4
+# A duration includes a margin of this many noise scales.
+_MARGIN_SCALES = 7
+# The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
+NOISE_SHIFT = 16
+# Runs of a batch share reads and average out their parameters, so n of them cost n to this power.
+_BATCH_EXPONENT = 0.7
+# The share of an overrun by which a measured slot rises. An outlier is unlikely to repeat.
+_OVERRUN_WEIGHT = 0.5
 
 
-def compute_hazard(cpu_seconds: float, padded_seconds: float) -> float:
-    """Return h, such that a scan raises its slot by a step with probability 1 - exp(-h)."""
-    ratio = cpu_seconds / padded_seconds
-    return _MAX_HAZARD * math.exp(_HAZARD_SLOPE * (ratio - 1)) if ratio < 1 else math.inf
+def add_time_noise(cpu_seconds: float, noise_scale: float, generator: random.Random) -> float:
+    """Return the noised CPU time of a scan, which is at least cpu_seconds."""
+    return cpu_seconds + noise_scale * max(0.0, math.log(NOISE_SHIFT / generator.expovariate(1)))
 
 
 @dataclass(slots=True, eq=False)
 class Slot:
-    """The padded time per run of one statistic on one snapshot. It only rises."""
+    """What the scheduler knows of one statistic's cost. run_count counts distinct parameters."""
 
-    # About 64 times the CPU time that one patient can add. It follows from the plan alone.
-    min_seconds: float
-    seconds: float
+    # The CPU time that one patient can add to a run. It follows from the plan alone.
+    patient_seconds: float
     max_run_count: int
+    # The duration of one run without its margin. It only rises, and only by overruns.
+    seconds: float = 0.0
+    overrun_count: int = 0
     # False until a scan has finished within its CPU limit.
     is_measured: bool = False
     # The workers that have built the statistic's lookup tables, and so scan faster.
     used_workers: set[tuple[str, int]] = field(default_factory=set)
 
-    def get_duration(self, run_count: int, part_count: int, seconds: float = 0.0) -> float:
-        """Return the padded time of one part of a batch, for a slot of seconds or else this one.
+    def get_noise_scale(self, run_count: int, open_batch_count: int = 0) -> float:
+        """Return the scale for a new batch. Each open batch may still overrun, so it counts."""
+        level = _FIRST_LEVEL + self.overrun_count + open_batch_count
+        return _SCALE_STEP * level * self.patient_seconds * run_count
 
-        Runs of a batch share their reads and average out their parameters, so the first counts
-        nearly twice.
-        """
-        seconds = seconds or self.seconds
-        return ((run_count + 1) * seconds - self.min_seconds) / part_count
+    def get_margin_seconds(self, run_count: int) -> float:
+        """Return the margin of each part of a batch. One part holds all of a patient's rows."""
+        return _MARGIN_SCALES * self.get_noise_scale(run_count)
 
-    def get_max_part_count(self) -> int:
-        """Return how far a scan may be split. A patient is a larger share of a smaller part."""
-        return int(math.sqrt(self.seconds / self.min_seconds) + 1e-3)
+    def get_scan_seconds(self, run_count: int) -> float:
+        """Return the time that the parts of a batch divide among them."""
+        return self.seconds * math.pow(run_count, _BATCH_EXPONENT)
 
-    def draw_seconds(
-        self, cpu_seconds: float, run_count: int, part_count: int, generator: random.Random
-    ) -> float:
-        """Return the slot after a scan that took cpu_seconds. Its duration exceeds cpu_seconds."""
-        seconds = self.seconds
-        while True:
-            padded_seconds = self.get_duration(run_count, part_count, seconds)
-            if generator.expovariate(1) > compute_hazard(cpu_seconds, padded_seconds):
-                return seconds
-            seconds *= SLOT_STEP
+    def raise_seconds(self, scan_seconds: float, overrun_seconds: float, run_count: int) -> None:
+        """Take the total overrun of a batch that started with scan_seconds."""
+        scan_seconds += overrun_seconds * (_OVERRUN_WEIGHT if self.is_measured else 1)
+        self.seconds = max(self.seconds, scan_seconds / math.pow(run_count, _BATCH_EXPONENT))

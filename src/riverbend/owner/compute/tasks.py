@@ -49,7 +49,7 @@ class VerifyIntegration(Call[None], frozen=True):
 class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     """What the scheduler knows of a plan. Neither value depends on the data."""
 
-    min_slot_seconds: float
+    patient_seconds: float
     max_run_count: int
 
 

@@ -15,10 +15,10 @@ from riverbend.model.relations import (
     Relation,
     Scan,
     Window,
-    WindowFunction,
     get_inputs,
     walk_relation,
 )
+from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
@@ -26,6 +26,11 @@ from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.plan import COST_CLASSES, Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
+# The most pairs of one patient in one operator, for each class that enumerates pairs.
+MAX_PAIR_COUNTS = {
+    "enumerated_pairs": limits.MAX_PATIENT_RELATION_ROWS,
+    "sorted_pairs": limits.MAX_SORTED_PAIRS,
+}
 _SORTING_AGGREGATES = ("count_distinct", "quantile_disc", "quantile_cont")
 
 
@@ -72,7 +77,7 @@ class CostAnalysis:
         ):
             yield "sorted_pairs" if sorts_rows(relation) else "enumerated_pairs"
         elif isinstance(relation, Window) and self._count_rows(relation) >= ROW_COUNT:
-            yield from map(_classify_window_function, relation.functions)
+            yield "enumerated_pairs" if enumerates_frames(relation) else "linear"
         else:
             yield "linear"
 
@@ -95,6 +100,6 @@ def sorts_rows(relation: Relation) -> bool:
     return isinstance(relation, Window)
 
 
-def _classify_window_function(function: WindowFunction) -> CostClass:
-    is_sliding_distinct = function.function == "count_distinct" and function.frame.start
-    return "sorted_pairs" if is_sliding_distinct else "linear"
+def enumerates_frames(window: Window) -> bool:
+    """Return whether `window` pairs each row with every row of its frame."""
+    return any(item.function == "count_distinct" and item.frame.start for item in window.functions)

@@ -6,6 +6,7 @@ The factors were measured in journal/review-of-privacy.md.
 
 import math
 import re
+from collections.abc import Sequence
 
 from riverbend.model.expressions import (
     DOUBLE,
@@ -31,17 +32,27 @@ from riverbend.model.relations import (
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
-from riverbend.query.analysis.costs import sorts_rows
+from riverbend.query.analysis.costs import MAX_PAIR_COUNTS, enumerates_frames, sorts_rows
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.plan import Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
-# The rows of the patient, in a plan whose work is linear and in one over pairs.
-_ROW_COUNT, _PAIRED_ROW_COUNT = 4096, 1500
+# The rows of the patient, unless a row limit leaves her out.
+_ROW_COUNT = 4096
+# The lowest estimate for her, as measured on the costliest ordinary plan of each class.
+_CLASS_SECONDS: dict[CostClass, float] = {
+    "single_pass": 0.0000625,
+    "linear": 0.00025,
+    "duckdb": 0.0016,
+    "enumerated_pairs": 0.134,
+    "sorted_pairs": 2.057,
+}
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
+# Per row and row of its frame.
+_FRAME_TIME = 13
 _FUNCTION_TIMES = {
     **dict.fromkeys(("integer_divide", "modulo"), 2),
     **dict.fromkeys(("ln", "exp", "power", "log2", "log10"), 15),
@@ -69,19 +80,35 @@ _NATIVE_UNITS = {
 }
 
 
-class PatientTime:
+def estimate_patient_seconds(
+    aggregations: Sequence[Aggregation],
+    cardinalities: CardinalityAnalysis,
+    inference: DomainInference,
+    cost_class: CostClass,
+    uses_duckdb: bool,
+    is_version_1: bool,
+) -> float:
+    """Return the time of the plan's cost class, or of its operators if they take longer."""
+    pair_counts = {} if is_version_1 else MAX_PAIR_COUNTS
+    row_count = math.isqrt(pair_counts.get(cost_class, _ROW_COUNT**2))
+    arguments = row_count, uses_duckdb, cardinalities, inference
+    seconds = sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
+    return max(seconds, _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2)
+
+
+class _PatientTime:
     """The estimate for one aggregation, for a patient whose rows all pass every filter."""
 
     def __init__(
         self,
         aggregation: Aggregation,
-        cost_class: CostClass,
+        row_count: int,
         uses_duckdb: bool,
         cardinalities: CardinalityAnalysis,
         inference: DomainInference,
     ) -> None:
         self._aggregation = aggregation
-        self._row_count = _PAIRED_ROW_COUNT if cost_class.endswith("_pairs") else _ROW_COUNT
+        self._row_count = row_count
         self._uses_duckdb = uses_duckdb
         self._cardinalities = cardinalities
         self._tables = LookupTables(aggregation.input, inference)
@@ -158,6 +185,8 @@ class PatientTime:
             return time
         functions = relation.functions if isinstance(relation, Window) else relation.aggregates
         row_time = _OPERATOR_TIME * max(len(functions), 1) + _SORT_TIME * sorts_rows(relation)
+        if isinstance(relation, Window) and enumerates_frames(relation):
+            time += min(row_count, self._row_count) ** 2 * _FRAME_TIME
         return time + _weigh_rows(row_count) * row_time
 
     def _reads_several_columns(self, join: Join) -> bool:

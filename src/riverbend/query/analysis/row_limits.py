@@ -1,12 +1,21 @@
-"""Chooses the limits that keep one patient within MAX_PATIENT_BYTES, from the plan alone."""
+"""Chooses the limits that bound one patient's memory and pairs of rows, from the plan alone."""
 
 import bisect
+import functools
 import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from riverbend.model.relations import Join, Relation, Scan, Values, get_inputs, walk_relation
+from riverbend.model.relations import (
+    Join,
+    Relation,
+    Scan,
+    Values,
+    Window,
+    get_inputs,
+    walk_relation,
+)
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import (
     ROW_COUNT,
@@ -15,9 +24,11 @@ from riverbend.query.analysis.cardinality import (
     holds_pairs,
     list_coefficients,
 )
+from riverbend.query.analysis.costs import MAX_PAIR_COUNTS, enumerates_frames
+from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.memory import MemoryAnalysis, RowCounts
 from riverbend.query.analysis.text_lengths import TextLengthCheck
-from riverbend.query.plan import Aggregation
+from riverbend.query.plan import Aggregation, CostClass
 
 
 class _LimitedRowCounts:
@@ -27,12 +38,17 @@ class _LimitedRowCounts:
     """
 
     def __init__(
-        self, root: Relation, cardinalities: CardinalityAnalysis, max_row_product: int
+        self,
+        root: Relation,
+        cardinalities: CardinalityAnalysis,
+        uses_duckdb: bool,
+        max_row_product: int,
     ) -> None:
         self.factors: list[tuple[Relation, ...]] = []
         self.row_counts: dict[int, int] = {}
         self._pair_counts: dict[int, int] = {}
         self._cardinalities = cardinalities
+        self._uses_duckdb = uses_duckdb
         self._max_row_product = max_row_product
         self._stored_row_count = min(limits.MAX_PATIENT_ROW_COUNT, max_row_product)
         for node in reversed(list(walk_relation(root))):
@@ -50,6 +66,9 @@ class _LimitedRowCounts:
                 return len(node.rows)
             case Join():
                 return self._propagate_join(node)
+            case Window() if enumerates_frames(node):
+                if self.count_rows(node.input) ** 2 > self._max_row_product:
+                    self.factors.append((node.input, node.input))
         return sum(map(self.count_rows, get_inputs(node)))
 
     def _propagate_join(self, join: Join) -> int:
@@ -59,8 +78,9 @@ class _LimitedRowCounts:
         pair_count = min(
             evaluate_bound(bound, self._stored_row_count), left_count * self.count_rows(join.right)
         )
-        # A join that holds no pairs needs a limit only for its time, if that is over quadratic.
-        needs_limit = is_expanding or holds_pairs(join) or bound >= ROW_COUNT**3
+        # A join that holds no pairs needs a limit only for its time.
+        is_enumerated = bound >= ROW_COUNT**2 and (self._uses_duckdb or not is_searched(join))
+        needs_limit = is_expanding or holds_pairs(join) or is_enumerated or bound >= ROW_COUNT**3
         if pair_count > self._max_row_product and needs_limit:
             self.factors.append(get_inputs(join))
             pair_count = self._max_row_product
@@ -78,6 +98,8 @@ def add_row_limits(
     aggregation: Aggregation,
     cardinalities: CardinalityAnalysis,
     texts: TextLengthCheck,
+    cost_class: CostClass,
+    uses_duckdb: bool,
     is_version_1: bool,
 ) -> Aggregation:
     """Return `aggregation` with its row limits. Version 1 limits the stored rows instead."""
@@ -88,12 +110,18 @@ def add_row_limits(
     root, patient_bytes = aggregation.input, estimate_bytes(cardinalities)
     aggregation = replace(aggregation, byte_coefficients=list_coefficients(patient_bytes))
     max_row_product = cardinalities.compute_max_stored_rows(root, patient_bytes)
-    if max_row_product >= limits.MAX_PATIENT_ROW_COUNT:
+    limits_pairs = cost_class in MAX_PAIR_COUNTS and not is_version_1
+    if max_row_product >= limits.MAX_PATIENT_ROW_COUNT and not limits_pairs:
         return aggregation
     nodes = list(walk_relation(root))
     factors: list[tuple[Relation, ...]] = [(node,) for node in nodes if isinstance(node, Scan)]
     if not is_version_1:
-        join_limits = _find_join_limits(root, cardinalities, estimate_bytes, max_row_product)
+        join_limits = _find_join_limits(
+            functools.partial(_LimitedRowCounts, root, cardinalities, uses_duckdb),
+            estimate_bytes,
+            min(max_row_product, limits.MAX_PATIENT_ROW_COUNT),
+            MAX_PAIR_COUNTS.get(cost_class, limits.MAX_PATIENT_RELATION_ROWS),
+        )
         max_row_product, factors = join_limits or (max_row_product, factors)
     bounds = [math.prod(map(cardinalities.count_rows, inputs)) for inputs in factors]
     indexes = {id(node): index for index, node in enumerate(nodes)}
@@ -111,15 +139,14 @@ def add_row_limits(
 
 
 def _find_join_limits(
-    root: Relation,
-    cardinalities: CardinalityAnalysis,
+    count_rows: Callable[[int], _LimitedRowCounts],
     estimate_bytes: Callable[[RowCounts], int],
     max_stored_rows: int,
+    max_row_product: int,
 ) -> tuple[int, list[tuple[Relation, ...]]] | None:
     """Return a max_row_product over `max_stored_rows` that fits in memory, with its factors."""
-    max_row_product = limits.MAX_PATIENT_RELATION_ROWS
     while max_row_product > max_stored_rows:
-        counts = _LimitedRowCounts(root, cardinalities, max_row_product)
+        counts = count_rows(max_row_product)
         excess = max(
             estimate_bytes(counts) / limits.MAX_PATIENT_BYTES,
             max(counts.row_counts.values()) / limits.MAX_PATIENT_RELATION_ROWS,
