@@ -24,6 +24,7 @@ import numpy as np
 from benchmarks.duckdb_cache import create_cache_file
 from benchmarks.engine_traffic import count_snapshot_bytes
 from benchmarks.machine import describe_hardware
+from benchmarks.rows_read import find_scanned_tables
 from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
@@ -49,6 +50,8 @@ class Result(NamedTuple):
     byte_count: float
     duckdb_seconds: float
     is_correct: bool
+    # Of all tables that the plan scans.
+    row_count: int
 
 
 class Timer:
@@ -106,6 +109,7 @@ def measure_statistic(
         duckdb_times.append(time.process_time() - started_at)
         is_correct &= np.array_equal(prepared.execute(run), expected)
     duckdb_seconds = statistics.mean(duckdb_times or [float("nan")])
+    table_names = find_scanned_tables(statistic, snapshot.schema)
     return Result(
         path.parent.name,
         first,
@@ -114,6 +118,7 @@ def measure_statistic(
         byte_count,
         duckdb_seconds,
         is_correct,
+        sum(snapshot.get_table(name).row_count for name in table_names),
     )
 
 
@@ -165,6 +170,10 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
     print_row("mean of the mix", lambda key: compute_mix_mean(results, operator.attrgetter(key)))
     print_row("plain mean", lambda key: statistics.mean(getattr(item, key) for item in results))
     print_row("maximum", lambda key: max(getattr(item, key) for item in results))
+    row_seconds = sum(item.mean_seconds for item in results) / sum(
+        item.row_count for item in results
+    )
+    print(f"{row_seconds * 1e9:.3f} CPU ns per row read")
     return all(result.is_correct for result in results)
 
 

@@ -26,6 +26,7 @@ import msgspec
 EPOCH = date(1970, 1, 1)
 MIN_DATE = (date.min - EPOCH).days
 MAX_DATE = (date.max - EPOCH).days
+DATE_PART_RANGES = {"year": (1, date.max.year), "month": (1, 12), "day": (1, 31)}
 
 Kind = Literal["boolean", "integer", "decimal", "double", "date", "text", "identifier"]
 Value = bool | int | float | str | None

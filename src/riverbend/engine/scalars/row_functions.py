@@ -29,6 +29,7 @@ from riverbend.engine.scalars.tables import Table, Term, create_reader, get_toke
 from riverbend.engine.vectors import from_numpy, to_numpy
 from riverbend.model.expressions import (
     BOOLEAN,
+    DATE_PART_RANGES,
     DOUBLE,
     MAX_DATE,
     MIN_DATE,
@@ -44,7 +45,6 @@ from riverbend.model.expressions import (
 Function = Operation | Call
 # A larger definition is not copied into the expressions that read it.
 _MAX_INLINED_NODE_COUNT = 64
-_DATE_PART_MAXIMUMS = {"year": 9999, "month": 12, "day": 31}
 _ROW_INDEX = get_integer_encoding(0, 2**31, True)
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
@@ -201,8 +201,8 @@ def _choose_result_encoding(function: Function, arguments: Sequence[Term]) -> En
             return ANY_TEXT
         case "date":
             return get_integer_encoding(MIN_DATE, MAX_DATE, True)
-    if isinstance(function, Operation) and function.operator in _DATE_PART_MAXIMUMS:
-        return get_integer_encoding(1, _DATE_PART_MAXIMUMS[function.operator], True)
+    if isinstance(function, Operation) and function.operator in DATE_PART_RANGES:
+        return get_integer_encoding(*DATE_PART_RANGES[function.operator], True)
     if isinstance(function, Operation) and function.operator in ("abs", "integer_divide", "modulo"):
         limit = to_operand(arguments[-1 if function.operator == "modulo" else 0]).encoding
         magnitude = min(max(-limit.base, limit.maximum), ANY_INTEGER.maximum)

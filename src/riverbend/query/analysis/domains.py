@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 from riverbend.model.expressions import (
     BOOLEAN,
+    DATE_PART_RANGES,
     DOUBLE,
     MAX_DATE,
     MIN_DATE,
@@ -27,7 +28,6 @@ from riverbend.query.render.evaluation import evaluate_expression
 MAX_ENUMERATED_VALUES = 20_000
 _HUGE_MAGNITUDE = 10**12
 _MONOTONE_OPERATORS = ("cast", "floor", "ceil", "round", "sqrt", "ln", "exp", "year")
-_DATE_PART_RANGES = {"month": (1, 12), "day": (1, 31)}
 _PARTIAL_FUNCTION_PREFIXES = (
     "text_to_",
     "log",
@@ -159,10 +159,10 @@ def derive_range(expression: Operation | Call, arguments: Sequence[Domain]) -> D
         return Domain(0, 1, is_nullable=is_nullable and operator != "is_null")
     if any(argument.low > argument.high for argument in arguments):
         return make_listed_domain([None])
-    if operator in _DATE_PART_RANGES:
-        return Domain(*_DATE_PART_RANGES[operator], is_nullable=is_nullable)
     if operator in _MONOTONE_OPERATORS:
         return _derive_monotone(expression, arguments[0])
+    if operator in DATE_PART_RANGES:
+        return Domain(*DATE_PART_RANGES[operator], is_nullable=is_nullable)
     result = _derive_arithmetic(expression, arguments[0], arguments[-1])
     low, high = {"date": (MIN_DATE, MAX_DATE), "double": (-1e308, 1e308)}.get(
         expression.type.kind, (-MAX_INTEGER, MAX_INTEGER)

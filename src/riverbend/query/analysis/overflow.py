@@ -2,7 +2,15 @@
 
 import math
 
-from riverbend.model.expressions import DOUBLE, Column, Constant, Expression, Operation, Parameter
+from riverbend.model.expressions import (
+    DATE_PART_RANGES,
+    DOUBLE,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+)
 from riverbend.model.relations import Relation, UnionAll, Values, get_inputs
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
@@ -15,7 +23,6 @@ _CHECKED_ROW_COUNT = 4096
 _EXACT_KINDS = ("integer", "decimal")
 _GROWING_OPERATORS = ("add", "subtract", "multiply", "cast")
 _COUNTING_FUNCTIONS = ("count", "count_distinct", "row_number", "rank", "dense_rank")
-_DATE_PART_MAGNITUDES = {"year": 9999, "month": 12, "day": 31}
 
 
 class OverflowCheck:
@@ -138,7 +145,9 @@ def _combine_magnitudes(operation: Operation, operands: list[float]) -> float:
             return math.sqrt(operands[0])
         case "ln":
             return math.log(max(operands[0], math.e))
-    return _DATE_PART_MAGNITUDES.get(operation.operator) or max(operands)
+        case name if name in DATE_PART_RANGES:
+            return DATE_PART_RANGES[name][1]
+    return max(operands)
 
 
 def _check_magnitude(magnitude: float, expression: Expression, subject: str) -> None:
