@@ -53,9 +53,10 @@ def assert_same_values(plan, snapshot, parameters, context=""):
 
 
 def assert_same_batch_values(plan, snapshot, parameters, seed):
-    """Compare a batch, with other parameters between two equal runs, with separate executions."""
+    """Compare runs that have all, some or no values in common with separate executions."""
     drawn = QueryGenerator(f"batch {seed}", False).generate_parameters()
     batch = [parameters, {name: drawn[name] for name in parameters}, parameters]
+    batch += [parameters | {name: drawn[name]} for name in parameters]
     prepared = executor.prepare_statistic(plan, snapshot)
     expected = [prepared.execute(item) for item in batch]
     np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"seed {seed}")

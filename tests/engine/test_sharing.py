@@ -36,3 +36,44 @@ def test_runs_with_equal_parameters_are_computed_once(snapshot):
     a, b, c = {"low": 50, "high": 90}, {"low": 20, "high": 90}, {"high": 50, "low": 20}
     expected = count_calls("accumulate_cells", plan, snapshot, [a, b, c])
     assert count_calls("accumulate_cells", plan, snapshot, [a, b, dict(a), c, b]) == expected > 0
+
+
+@pytest.mark.parametrize(
+    ("kernel_name", "sql"),
+    [
+        ("bound_patients", "SELECT age >= $age, count(*) FROM visits WHERE sex = 'F' GROUP BY 1"),
+        (
+            "set_bits",
+            """SELECT sum(length_of_stay) FROM visits
+            WHERE left(diagnosis_code, 3) IN ('I50', 'J44') AND age >= $age""",
+        ),
+        (
+            "search_ranges",
+            """SELECT a.age >= $age, count(*) FROM visits a WHERE EXISTS (FROM visits b
+            WHERE b.patient_id = a.patient_id AND b.admit_date - a.admit_date BETWEEN 1 AND 30)
+            GROUP BY 1""",
+        ),
+        (
+            "sort_runs",
+            """SELECT count(*) FROM visits a WHERE visit_type = 'inpatient' AND EXISTS (
+            FROM (FROM visits QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY hba1c) > 9) b
+            WHERE b.patient_id = a.patient_id AND b.admit_date - a.admit_date > $age)""",
+        ),
+    ],
+    ids=["bound", "merged partitions", "join", "narrowed input of a join"],
+)
+def test_further_runs_do_not_repeat_work_without_parameters(kernel_name, sql, snapshot):
+    plan = compile_sql(sql, 2, parameters={"age": AGE})
+    batch = [{"age": age} for age in (10, 30, 50, 60, 70)]
+    expected = count_calls(kernel_name, plan, snapshot, batch[:2])
+    assert count_calls(kernel_name, plan, snapshot, batch) == expected > 0
+
+
+def test_a_window_is_computed_once_for_each_value_of_its_parameter(snapshot):
+    sql = """SELECT count_if(previous >= $high) FROM (
+        SELECT lag(age) OVER (PARTITION BY patient_id ORDER BY total_cost) AS previous
+        FROM visits WHERE age >= $low)"""
+    plan = compile_sql(sql, parameters={"low": AGE, "high": AGE})
+    batch = [{"high": 60 + index, "low": (20, 40)[index % 2]} for index in range(6)]
+    expected = 2 * count_calls("sort_runs", plan, snapshot, batch[:1])
+    assert count_calls("sort_runs", plan, snapshot, batch) == expected > 0

@@ -1,7 +1,7 @@
 """Computes the exact components of a statistic on a snapshot. See docs/engine.md."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -13,12 +13,11 @@ from riverbend.engine.memory import limit_static_cache
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import create_key_indexes
-from riverbend.engine.operators.sharing import SharedRows
+from riverbend.engine.operators.sharing import Readers, SharedRows
 from riverbend.engine.operators.storage import SegmentVectors, get_storage
 from riverbend.engine.reference import executor as reference
-from riverbend.engine.scalars.binder import Binder, Parameters, StaticCache
+from riverbend.engine.scalars.binder import BatchCache, Binder, Parameters, StaticCache
 from riverbend.engine.scalars.encodings import ANY_TEXT
-from riverbend.engine.scalars.operands import draw_serial_number
 from riverbend.engine.vectors import BlockTooLargeError
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.query.plan import Plan
@@ -35,8 +34,7 @@ class _Scan(NamedTuple):
     """The same aggregation of some runs, which advance together block by block."""
 
     aggregations: Sequence[Aggregation]
-    # No parameter affects an operand whose serial number is lower.
-    min_serial_number: int
+    readers: Readers
     max_block_row_count: int
 
 
@@ -83,25 +81,16 @@ class PreparedStatistic:
             self._storage.find_boundary(part_index, part_count),
             self._storage.find_boundary(part_index + 1, part_count),
         )
-        if len(batch) > 1 and not self._static_cache:
-            # This binds what no parameter affects, which the runs then share.
-            list(self._bind_aggregations(batch[0]))
-        min_serial_number = draw_serial_number()
-        for index, aggregations in enumerate(
-            zip(*map(self._bind_aggregations, batch), strict=True)
-        ):
+        for index in range(len(self._plan.aggregations)):
+            aggregations = self._bind_aggregations(index, batch)
             # Runs that read very different shares of the rows need blocks of different sizes.
             groups: dict[int, list[Aggregation]] = {}
             for item in aggregations:
                 cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
-                self._scan_ranges(
-                    _Scan(group, min_serial_number, self._plan.max_block_row_count),
-                    index,
-                    cost_class,
-                    ranges,
-                )
+                scan = _Scan(group, {}, self._plan.max_block_row_count)
+                self._scan_ranges(scan, index, cost_class, ranges)
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
                 cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
@@ -128,12 +117,18 @@ class PreparedStatistic:
                 row_count = _add_range(scan, segment, first, end, row_count)
         self._block_row_counts[key] = row_count
 
-    def _bind_aggregations(self, parameters: Parameters) -> Iterator[Aggregation]:
-        for aggregation, key_indexes in zip(
-            self._plan.aggregations, self._key_indexes, strict=True
-        ):
-            create_binder = partial(Binder, parameters, self._static_cache)
-            yield Aggregation(create_binder, self._storage, aggregation, key_indexes)
+    def _bind_aggregations(self, index: int, batch: Sequence[Parameters]) -> list[Aggregation]:
+        """Bind the last run first, so that each run finds what it has in common with later ones."""
+        batch_cache: BatchCache = {}
+        return [
+            Aggregation(
+                partial(Binder, parameters, self._static_cache, batch_cache),
+                self._storage,
+                self._plan.aggregations[index],
+                self._key_indexes[index],
+            )
+            for parameters in reversed(batch)
+        ][::-1]
 
 
 def _list_distinct_runs(batch: Sequence[Parameters]) -> list[Parameters]:
@@ -167,10 +162,12 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
     """Add one block of patients, and return the row count that would have suited it."""
     block = Block(segment, first, end)
     ANY_TEXT.start_block()
-    sharing = SharedRows(block, scan.min_serial_number) if len(scan.aggregations) > 1 else None
+    sharing = SharedRows(block, scan.readers) if len(scan.aggregations) > 1 else None
     length, byte_count, stored_byte_count, failed = block.length, 0, 0, []
     kernels.reset_peak_bytes()
     for aggregation in scan.aggregations:
+        if sharing:
+            sharing.start_run(aggregation.serial_number)
         try:
             aggregation.add_block(block)
         except BlockTooLargeError:

@@ -37,9 +37,14 @@ def map_expressions(part: Part, transform: Callable[[Expression, str], Expressio
 
 def list_expressions(part: object) -> list[Expression]:
     """Return the expressions that `part` reads, without those of its inputs."""
-    expressions: list[Expression] = []
-    map_expressions(part, lambda expression, _: expressions.append(expression))
-    return expressions
+    if isinstance(part, Expression):
+        return [part]
+    if isinstance(part, msgspec.Struct):
+        names = part.__struct_fields__
+        part = tuple([getattr(part, name) for name in names if name not in _SKIPPED_FIELDS])
+    if not isinstance(part, tuple):
+        return []
+    return [expression for item in part for expression in list_expressions(item)]
 
 
 def replace_inputs(relation: Relation, inputs: Sequence[Relation]) -> Relation:

@@ -13,7 +13,7 @@ from riverbend.engine.operators.samples import Sample
 from riverbend.engine.operators.storage import Storage
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import list_conjuncts
+from riverbend.engine.scalars.operands import draw_serial_number, list_conjuncts
 from riverbend.engine.vectors import invert_bits
 from riverbend.query import plan
 
@@ -28,6 +28,8 @@ class Aggregation:
         aggregation: plan.Aggregation,
         key_indexes: Sequence[KeyIndex],
     ) -> None:
+        # The operands that this run is the first to bind have higher numbers.
+        self.serial_number = draw_serial_number()
         binder = create_binder()
         source = bind_relation(binder, storage, aggregation.input)
         cells = binder.reuse_binding(

@@ -1,12 +1,20 @@
 """The base class of the operators, which are bound for one run, and the filter."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Self
 
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.rows import Rows, filter_rows
-from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, list_conjuncts
+from riverbend.engine.scalars.operands import (
+    NO_TOKENS,
+    Operand,
+    Predicate,
+    Tokens,
+    draw_serial_number,
+    list_conjuncts,
+)
 
 MAX_ROW_COUNT = 2**31 - 1
 
@@ -74,29 +82,33 @@ class Filter(Operator):
 
     def __init__(self, source: Operator, conjuncts: list[Predicate]) -> None:
         self.inherit_facts(source)
-        self._source = source
+        self.source = source
         self._conjuncts = conjuncts
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        return filter_rows(self._source.execute(block, candidates), self._conjuncts)
+        return filter_rows(self.source.execute(block, candidates), self._conjuncts)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
-        return self._source.add_filter([*self._conjuncts, *conjuncts])
+        return self.source.add_filter([*self._conjuncts, *conjuncts])
 
 
 class Shared(Operator):
-    """An operator that no parameter affects. The runs of a batch execute it once for each block."""
+    """An operator that several runs of a batch may have. They execute it once for each block."""
 
     def __init__(self, source: Operator) -> None:
         self.inherit_facts(source)
         self._source = source
+        self._serial_number = draw_serial_number()
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        if block.sharing and candidates is None:
-            return block.sharing.reuse_rows(self, lambda: self._source.execute(block, None))
+        sharing = block.sharing
+        if sharing and sharing.is_shared(self._serial_number) and sharing.has_groups(candidates):
+            execute = partial(self._source.execute, block, candidates)
+            return sharing.reuse_result((self, candidates), execute)
         return self._source.execute(block, candidates)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
-        operator = Filter(self, conjuncts)
-        operator.inherit_facts(self._source.apply_conjuncts(conjuncts))
+        operator = self._source.apply_conjuncts(conjuncts)
+        if isinstance(operator, Filter) and operator.source is self._source:
+            operator.source = self
         return operator

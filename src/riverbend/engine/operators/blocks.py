@@ -351,7 +351,7 @@ def read_partition(block: Block, prefix: str, partition: int) -> Rows:
     """Return the rows of block that are in one partition. The one after the last is empty."""
     if block.sharing:
         key = prefix, partition
-        return block.sharing.reuse_rows(key, partial(_find_partition, block, *key))
+        return block.sharing.reuse_result(key, partial(_find_partition, block, *key))
     return _find_partition(block, prefix, partition)
 
 
@@ -418,7 +418,7 @@ class MergedPartitions(Subset):
     def _read_entries(self, partitions: Sequence[int]) -> Rows:
         create = partial(PartitionEntries, self._block, self._prefix, partitions)
         if sharing := self._block.sharing:
-            return sharing.reuse_rows((self._prefix, tuple(partitions)), create)
+            return sharing.reuse_result((self._prefix, tuple(partitions)), create)
         return create()
 
     def read_unordered(self, subset: Rows, columns: Sequence[Operand | None]) -> Rows:

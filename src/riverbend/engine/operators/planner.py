@@ -19,14 +19,16 @@ from riverbend.query.rewriting import list_expressions
 
 def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:
     """Return the operator of relation, and define its columns in binder."""
-    if not isinstance(relation, relations.Group | relations.Window) or binder.memoize(
-        (id(relation), "has parameters"), (), partial(_has_parameters, relation)
-    ):
+    if isinstance(relation, relations.Scan | relations.Project):
+        return _bind_operator(binder, storage, relation)
+    parameters = _list_parameters(binder, relation)
+    if parameters and len({item.name for item in parameters}) == len(binder.parameters):
+        # No other run of the batch has all the same values.
         return _bind_operator(binder, storage, relation)
     columns = relations.get_columns(relation)
     operator, terms = binder.reuse_binding(
         (id(relation), "shared"),
-        (),
+        binder.bind_terms(parameters),
         lambda: (Shared(_bind_operator(binder, storage, relation)), binder.bind_terms(columns)),
         itemgetter(1),
     )
@@ -35,9 +37,16 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
     return operator
 
 
-def _has_parameters(relation: relations.Relation) -> bool:
-    roots = (root for node in relations.walk_relation(relation) for root in list_expressions(node))
-    return any(isinstance(node, Parameter) for root in roots for node in walk_expression(root))
+def _list_parameters(binder: Binder, relation: relations.Relation) -> list[Parameter]:
+    """Return the parameters that relation or its inputs read."""
+
+    def find_parameters() -> list[Parameter]:
+        nodes = [node for root in list_expressions(relation) for node in walk_expression(root)]
+        for item in relations.get_inputs(relation):
+            nodes += _list_parameters(binder, item)
+        return list(dict.fromkeys(node for node in nodes if isinstance(node, Parameter)))
+
+    return binder.memoize((id(relation), "parameters"), (), find_parameters)
 
 
 def _bind_operator(binder: Binder, storage: Storage, relation: relations.Relation) -> Operator:

@@ -6,7 +6,8 @@ aggregate, the runs and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Protocol, TypeVar
+from functools import partial
+from typing import Protocol, TypeVar, TypeVarTuple
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -39,13 +40,24 @@ class DeferredWork(Protocol):
 
 
 Work = TypeVar("Work", bound=DeferredWork)
+Result = TypeVar("Result")
+Arguments = TypeVarTuple("Arguments")
 
 
 class Sharing(Protocol):
     """What the runs of a batch share within one block. sharing.py implements it."""
 
-    def reuse_rows(self, key: object, create: Callable[[], "Rows"]) -> "Rows":
-        """Return create(), which depends only on key and the block."""
+    def count_readers(self, key: object) -> int:
+        """Return how many runs have passed key, in this block or an earlier one."""
+
+    def is_shared(self, serial_number: int) -> bool:
+        """Return whether another run may have the operand or operator with serial_number."""
+
+    def has_groups(self, groups: Vector | None) -> bool:
+        """Return whether groups is None, or the attribute of shared rows."""
+
+    def reuse_result(self, key: object, compute: Callable[[], Result]) -> Result:
+        """Return compute(), which depends only on key and the block."""
 
     def filter_rows(
         self, rows: "Rows", predicates: Sequence[Predicate], mask: Vector | None
@@ -313,6 +325,26 @@ class Wrapper(Rows):
         return self.inner.load_selected(column, mask)
 
 
+class Compacted(Wrapper):
+    """Selected rows as an origin: each column is copied out once, and read like a stored one."""
+
+    def __init__(self, inner: Rows) -> None:
+        super().__init__(inner)
+        self.finds_groups_directly = inner.finds_groups_directly
+
+    def compute_vector(self, operand: Operand) -> Vector:
+        return operand.compute(self) if operand.compute else self.inner.get_vector(operand)
+
+    def load_selected(self, column: Operand, mask: Vector) -> Vector:
+        return Rows.load_selected(self, column, mask)
+
+    def is_stored(self, operand: Operand | None) -> bool:
+        return operand is not None and bool(operand.stored_name)
+
+    def is_read_in_place(self, operand: Operand) -> bool:
+        return operand.compute is None
+
+
 class Regrouped(Wrapper):
     """The rows of inner in other runs. By default the runs are unchanged, and each is a group."""
 
@@ -414,6 +446,15 @@ class Repeated(Rows):
         return broadcast_vector(self._source.get_vector(operand), self._repeats)
 
 
+def call_once(
+    rows: Rows, function: Callable[[*Arguments], Result], *arguments: *Arguments
+) -> Result:
+    """Return function(*arguments). If rows are shared, all runs must pass equal arguments."""
+    if rows.sharing:
+        return rows.sharing.reuse_result((function, *arguments), partial(function, *arguments))
+    return function(*arguments)
+
+
 def select_rows(rows: Rows, mask: Vector) -> Rows:
     """Return the rows in mask."""
     return rows if is_full(mask) else Subset(rows, mask)
@@ -421,7 +462,11 @@ def select_rows(rows: Rows, mask: Vector) -> Rows:
 
 def restrict_rows(rows: Rows, groups: Vector | None) -> Rows:
     """Return the rows whose group is in the bitmap `groups`, or all rows if it is None."""
-    return rows if groups is None or is_full(groups) else rows.restrict_groups(groups)
+    if groups is None or is_full(groups):
+        return rows
+    if rows.sharing and rows.sharing.has_groups(groups):
+        return call_once(rows, rows.restrict_groups, groups)
+    return rows.restrict_groups(groups)
 
 
 def is_sparse(mask: Vector) -> bool:

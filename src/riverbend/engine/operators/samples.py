@@ -21,6 +21,7 @@ from riverbend.engine.operators.ordering import mark_key_changes, select_distinc
 from riverbend.engine.operators.rows import (
     Rows,
     Subset,
+    call_once,
     filter_origin,
     filter_rows,
     find_mask,
@@ -106,7 +107,7 @@ class Sample:
             if passes.only_counts_rows:
                 row_count, excess_count = count_bounded_rows(rows, limit)
                 return [(passes.row_passes[0][0], row_count)], excess_count
-            rows, excess_count = bound_rows(block, rows, limit)
+            rows, excess_count = call_once(rows, bound_rows, block, rows, limit)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
         additions = []

@@ -10,7 +10,12 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions, read_partition
-from riverbend.engine.operators.rows import Rows, filter_rows, restrict_rows
+from riverbend.engine.operators.rows import (
+    Compacted,
+    Rows,
+    filter_rows,
+    restrict_rows,
+)
 from riverbend.engine.operators.storage import ROW_NAME, ProjectionIndex, Storage
 from riverbend.engine.scalars.operands import (
     NEVER,
@@ -97,7 +102,22 @@ class Scan(Operator):
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         block = block.get_table(self._table_index)
-        access, conjuncts, mask = self._access, self._residual, None
+        sharing, access, conjuncts = block.sharing, self._access, self._residual
+        if sharing and access and not access.is_single and candidates is None:
+            # Runs that select the same merged partitions copy their rows out once.
+            shared = [item for item in conjuncts if sharing.is_shared(item.serial_number)]
+            key = access.predicate, *shared
+            if sharing.count_readers(key) > 1:
+                rows = sharing.reuse_result(
+                    key, lambda: Compacted(self._read_rows(block, shared, None))
+                )
+                return filter_rows(rows, [item for item in conjuncts if item not in shared])
+        return self._read_rows(block, conjuncts, candidates)
+
+    def _read_rows(
+        self, block: Block, conjuncts: Sequence[Predicate], candidates: Vector | None
+    ) -> Rows:
+        access, mask = self._access, None
         if access and access.is_single:
             rows = read_partition(block, access.prefix, access.partitions[0])
             # Any other column costs a cache miss per row, so it is read only for the candidates.

@@ -1,37 +1,42 @@
-"""Lets the runs of a batch compute once, within one block, the rows that no parameter affects."""
+"""Lets the runs of a batch compute once, within one block, what they have in common."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from operator import attrgetter
+from typing import Any, NamedTuple
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.operators.rows import Rows, Subset, Work, apply_predicates, find_mask
+from riverbend.engine.operators.rows import (
+    Result,
+    Rows,
+    Subset,
+    Work,
+    Wrapper,
+    apply_predicates,
+)
 from riverbend.engine.scalars.operands import Predicate
 from riverbend.engine.vectors import AND
 
+# The runs of a batch that have read each key, in any of its blocks.
+Readers = dict[object, set[int]]
 
-class _Entry:
-    """Shared rows, and the subsets between them and the shared rows from which they derive."""
 
-    def __init__(self, rows: Rows, sharing: "SharedRows") -> None:
-        self.rows = rows
-        # For the result of a filter: its rows as a mask of the filter's input, once it is needed.
-        self.mask: Vector | None = None
-        self.members = []
-        while rows.sharing is None:
-            rows.sharing = sharing
-            self.members.append(rows)
-            rows = rows.parent if isinstance(rows, Subset) else rows
+class _Entry(NamedTuple):
+    """A shared result, and the rows that became shared with it."""
+
+    result: Any
+    members: list[Rows]
 
 
 class SharedRows:
-    """The rows that one block's runs share. Rows that the next run does not read are freed."""
+    """What one block's runs share. A result that the next run does not read is freed."""
 
-    def __init__(self, block: Rows, min_serial_number: int) -> None:
-        """No parameter affects an operand whose serial number is below min_serial_number."""
-        self._min_serial_number = min_serial_number
+    def __init__(self, block: Rows, readers: Readers) -> None:
+        self._readers = readers
         self._block = block
+        self._min_serial_number = 0
+        self._shared_serial_numbers: set[int] = set()
         # The entries that the current run has read, and the others that the previous run read.
         self._entries: dict[object, _Entry] = {}
         self._previous_entries: dict[object, _Entry] = {}
@@ -45,33 +50,69 @@ class SharedRows:
             work = self._deferred_work[key] = create()
         return work
 
-    def reuse_rows(self, key: object, create: Callable[[], Rows]) -> Rows:
-        """Return create(), which depends only on key and the block."""
-        return self._get_entry(key, create).rows
+    def start_run(self, min_serial_number: int) -> None:
+        """No later run has an operand whose serial number is at least min_serial_number."""
+        self._min_serial_number = min_serial_number
 
-    def _get_entry(self, key: object, create: Callable[[], Rows]) -> _Entry:
-        entry = self._entries.get(key)
+    def is_shared(self, serial_number: int) -> bool:
+        """Return whether another run may have the operand or operator with serial_number."""
+        if serial_number < self._min_serial_number:
+            self._shared_serial_numbers.add(serial_number)
+        return serial_number in self._shared_serial_numbers
+
+    def count_readers(self, key: object) -> int:
+        """Return how many runs have passed key, in this block or an earlier one."""
+        readers = self._readers.setdefault(key, set())
+        readers.add(self._min_serial_number)
+        return len(readers)
+
+    def has_groups(self, groups: Vector | None) -> bool:
+        """Return whether groups is None, or the attribute of rows that this run has shared."""
+        members = (rows for entry in self._entries.values() for rows in entry.members)
+        return groups is None or any(rows.__dict__.get("groups") is groups for rows in members)
+
+    def reuse_result(self, key: object, compute: Callable[[], Result]) -> Result:
+        """Return compute(), which depends only on key and the block.
+
+        If that is rows, or a tuple that starts with rows, they become shared.
+        """
+        entry = self._entries.get(key) or self._previous_entries.pop(key, None)
         if entry is None:
-            entry = self._previous_entries.pop(key, None) or _Entry(create(), self)
-            self._entries[key] = entry
-        return entry
+            entry = _Entry(compute(), [])
+            rows = entry.result[0] if isinstance(entry.result, tuple) else entry.result
+            while isinstance(rows, Rows) and rows is not self._block:
+                rows.sharing = self
+                entry.members.append(rows)
+                rows = _get_input(rows)
+        self._entries[key] = entry
+        result: Result = entry.result
+        return result
 
     def filter_rows(self, rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
-        """Implement filter_rows for shared rows. Static predicates are tested first, and once."""
-        limit = self._min_serial_number
-        static = [item for item in predicates if item.serial_number < limit]
-        if mask is not None or len(static) < len(predicates):
-            # A computed predicate could cost more on all rows than on each run's few.
-            static = [item for item in static if rows.is_stored(item.source)]
-        if not static:
-            return apply_predicates(rows, predicates, mask)
-        entry = self._get_entry((rows, *static), partial(apply_predicates, rows, static, None))
-        if mask is None and len(static) == len(predicates):
-            return entry.rows
-        if entry.rows is not rows:
-            entry.mask = entry.mask or find_mask(entry.rows, rows)
-            mask = entry.mask if mask is None else kernels.combine_bits(AND, mask, entry.mask)
-        return apply_predicates(rows, [item for item in predicates if item not in static], mask)
+        """Implement filter_rows for shared rows. Shared predicates are tested first, and once."""
+        shared = [item for item in predicates if self.is_shared(item.serial_number)]
+        select = partial(self._select_rows, rows, predicates, shared, mask)
+        if mask is None and len(shared) == len(predicates):
+            return self.reuse_result((rows, *shared), select)
+        return select()
+
+    def _select_rows(
+        self,
+        rows: Rows,
+        predicates: Sequence[Predicate],
+        shared: Sequence[Predicate],
+        mask: Vector | None,
+    ) -> Rows:
+        # A computed predicate could cost more on all rows than on each run's few.
+        stored = [item for item in shared if rows.is_stored(item.source)]
+        if stored:
+            # More runs have an older predicate.
+            first, *others = sorted(stored, key=attrgetter("serial_number"))
+            bits = rows.get_vector(first)
+            for item in others:
+                bits = self.reuse_result((item, rows, bits), partial(item.narrow, rows, bits))
+            mask = bits if mask is None else kernels.combine_bits(AND, mask, bits)
+        return apply_predicates(rows, [item for item in predicates if item not in stored], mask)
 
     def end_run(self) -> None:
         """Free the vectors that only the current run could use."""
@@ -87,3 +128,9 @@ class SharedRows:
             self._deferred_work.popitem()[1].flush()
         del self._block
         self._previous_entries.clear()
+
+
+def _get_input(rows: Rows) -> Rows | None:
+    if isinstance(rows, Subset):
+        return rows.parent
+    return rows.inner if isinstance(rows, Wrapper) else None

@@ -64,6 +64,8 @@ Function = Operation | Call
 # and the terms that are bound from those. A term is static if it is a key. Each value of a text
 # parameter counts as a constant.
 StaticCache = dict[object, Any]
+# The other bindings of one batch. Runs with equal values of a parameter get the same terms.
+BatchCache = dict[object, Any]
 
 Result = TypeVar("Result")
 
@@ -84,10 +86,13 @@ _LOGIC = {name: Operation(name, (), BOOLEAN) for name in ("and", "or")}
 class Binder:
     """Holds one run's parameters and the terms of the columns that are defined so far."""
 
-    def __init__(self, parameters: Parameters, static_cache: StaticCache) -> None:
+    def __init__(
+        self, parameters: Parameters, static_cache: StaticCache, batch_cache: BatchCache
+    ) -> None:
         self.parameters = parameters
         self.columns: dict[str, Term] = {}
         self._static_cache = static_cache
+        self._batch_cache = batch_cache
         self._terms: dict[Function, Term] = {}
         if len(static_cache) > _MAX_CACHE_SIZE:
             static_cache.clear()
@@ -114,13 +119,13 @@ class Binder:
             if isinstance(value, str):
                 # A text parameter has few values, so the tables of each are worth keeping.
                 return self.bind_term(Constant(value, expression.type))
-            items = value if isinstance(value, tuple) else (value,)
-            return Table(
-                None,
-                create_array(
-                    [encode_value(item, expression.type) for item in items], expression.type
-                ),
-            )
+            key = expression, value
+            if key not in self._batch_cache:
+                items = value if isinstance(value, tuple) else (value,)
+                values = [encode_value(item, expression.type) for item in items]
+                self._batch_cache[key] = Table(None, create_array(values, expression.type))
+            table: Table = self._batch_cache[key]
+            return table
         term = self._terms.get(expression)
         if term is None:
             arguments = tuple(map(self.bind_term, expression.arguments))
@@ -140,12 +145,13 @@ class Binder:
         list_outputs: Callable[[Result], Sequence[Term]] | None = None,
         facts: object = None,
     ) -> Result:
-        """Return bind(), a function of name, inputs and facts. Keep it if the inputs are static.
+        """Return bind(), a function of name, inputs and facts, and keep it for the batch.
 
-        Only the result for the first facts is kept. Its outputs are then static too.
+        If the inputs are static, it is kept for later batches too, and its outputs become static.
+        Only the result for the first facts is kept.
         """
         cache, key = self._static_cache, (name, tuple(inputs))
-        entry: tuple[object, Result] | None = cache.get(key)
+        entry: tuple[object, Result] | None = cache.get(key) or self._batch_cache.get(key)
         if entry is not None:
             return entry[1] if entry[0] == facts else bind()
         result = bind()
@@ -153,6 +159,8 @@ class Binder:
             cache[key] = facts, result
             if list_outputs:
                 cache.update(dict.fromkeys(list_outputs(result)))
+        else:
+            self._batch_cache[key] = facts, result
         return result
 
     def bind_terms(self, expressions: Iterable[Expression | None]) -> list[Term]:

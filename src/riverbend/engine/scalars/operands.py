@@ -114,7 +114,7 @@ class Operand:
         self.tokens = tokens
         # None for a column, which the rows load themselves.
         self.compute = compute
-        # An operand that is older than a run's binding has been kept, so no parameter affects it.
+        # An operand that is older than a run's binding belongs to other runs too.
         self.serial_number = draw_serial_number()
 
     def get_array(self, rows: RowSource) -> Array:
