@@ -21,6 +21,7 @@ from riverbend.protocol.envelope import read_values
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.configuration import Profile, load_config
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.system.processes import ForkServer
 from riverbend.transport.identity import Credentials
 
 DATASET, NODE = "hospital-01/visits", "hospital-01-1"
@@ -90,7 +91,8 @@ class Study:
 
     @contextlib.asynccontextmanager
     async def run_workers(self, worker_count):
-        workers = supervisor.WorkerSupervisor(self.config_path, worker_count)
+        fork_server = ForkServer("riverbend.owner.compute.worker", self.config_path)
+        workers = supervisor.WorkerSupervisor(fork_server, worker_count)
         loops = [asyncio.create_task(workers.supervise_worker(n)) for n in range(worker_count)]
         try:
             await wait_until(lambda: len(workers._connections) == worker_count)

@@ -47,10 +47,10 @@ def compile_count(source):
 
 
 @pytest.mark.parametrize("source", MEASURED_SECONDS, ids=lambda source: source[:70])
-def test_a_costly_plan_gets_a_longer_slot(source, snapshot):
+def test_a_costly_plan_gets_a_longer_slot(source, snapshot, tmp_path):
     statistic, plan = make_statistic(f"SELECT count(*) FROM {source}"), compile_count(source)
     code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
-    seconds = PlanCache(snapshot.directory).get_statistic(code).limits.patient_seconds
+    seconds = PlanCache(snapshot.directory, tmp_path).get_statistic(code).limits.patient_seconds
     assert 0.5 <= seconds / MEASURED_SECONDS[source] <= 4
 
 

@@ -119,7 +119,7 @@ class FakeWorker:
 
 
 class FakeWorkerTemplate:
-    def __init__(self, module, config_path):
+    def __init__(self, fork_server):
         pass
 
     async def start_child(self):

@@ -19,9 +19,8 @@ from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Run
-from riverbend.node.base import Node, create_gauge, get_unix_milliseconds
+from riverbend.node.base import Node, get_unix_milliseconds
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
-from riverbend.node.histogram import DurationHistogram
 from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import calls
@@ -29,7 +28,8 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
-from riverbend.system.monitoring import Metric, Sample
+from riverbend.system.monitoring import DurationHistogram, Metric, Sample, create_gauge
+from riverbend.system.processes import ForkServer
 from riverbend.system.timers import Timer
 from riverbend.system.utilization import UtilizationMeter
 from riverbend.transport.identity import Identity
@@ -46,9 +46,9 @@ _OUTAGE_SECONDS = 0.5
 class HubNode(Node):
     """Every machine serves every call, so the leader's own work is ordering the log."""
 
-    def __init__(self, config_path: str, config: NodeConfig) -> None:
+    def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = state = HubState()
-        super().__init__(config_path, config, state)
+        super().__init__(config, state)
         replica, commit = self.replica, self.commit_command
         self._loop = asyncio.get_running_loop()
         self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
@@ -67,7 +67,7 @@ class HubNode(Node):
         )
         request_api = RequestApi(replica, state, commit, self.commit_revocations)
         request_api.register_calls(self.service)
-        self._template = ChildTemplate("riverbend.hub.child", config_path)
+        self._template = ChildTemplate(fork_server)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
         self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")

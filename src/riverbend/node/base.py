@@ -17,17 +17,9 @@ from riverbend.node.store import Command, Store, StoreRevocations
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.version import SOFTWARE_VERSION
-from riverbend.system.configuration import (
-    HUB_GROUP,
-    NodeConfig,
-    get_node_role,
-)
-from riverbend.system.errors import (
-    InvalidRequestError,
-    PermissionDeniedError,
-    RiverbendError,
-)
-from riverbend.system.monitoring import Metric, Sample, start_monitoring
+from riverbend.system.configuration import HUB_GROUP, NodeConfig, get_node_role
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.system.monitoring import Metric, Sample, create_gauge, start_monitoring
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.identity import ROLES, Credentials, Identity
 
@@ -66,16 +58,10 @@ async def record_command(
     return await commit_command(replica, command_type(get_unix_milliseconds(), *fields, **named))
 
 
-def create_gauge(name: str, description: str, value: float) -> Metric:
-    """Return a gauge with one unlabelled sample."""
-    return Metric(name, description, "gauge", [Sample(value)])
-
-
 class Node(abc.ABC):
     """One replica with its API."""
 
-    def __init__(self, config_path: str, config: NodeConfig, state: NodeState) -> None:
-        self.config_path = config_path
+    def __init__(self, config: NodeConfig, state: NodeState) -> None:
         self.config = config
         self.credentials = Credentials(config)
         identity = self.credentials.identity
@@ -204,6 +190,7 @@ class Node(abc.ABC):
         self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())
         gc.freeze()
+        gc.enable()
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})
         exit_code = await self._exit_code

@@ -29,10 +29,10 @@ _logger = logging.getLogger(__name__)
 
 
 class ChildTemplate:
-    """Starts children from `python -m module`, which must call run_template."""
+    """Starts children from server, whose module must call run_template."""
 
-    def __init__(self, module: str, config_path: str) -> None:
-        self._server = ForkServer(module, config_path)
+    def __init__(self, server: ForkServer) -> None:
+        self._server = server
         self._process_ids = weakref.WeakKeyDictionary[Connection, int]()
 
     async def start_child(

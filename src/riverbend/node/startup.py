@@ -1,26 +1,31 @@
 """The entry point of a node process."""
 
+import gc
 import logging
+import pkgutil
 import sys
-from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
 
-from riverbend.node.base import Node
 from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.files import try_lock_file
 from riverbend.system.monitoring import configure_logging
+from riverbend.system.processes import ForkServer
 
 _logger = logging.getLogger(__name__)
 
 
-def run_node(create_node: Callable[[str, NodeConfig], Node]) -> None:
-    """Run the node whose configuration file is the process's argument, and exit."""
+def run_node(class_name: str, child_module: str) -> None:
+    """Run the Node whose configuration file is the process's argument, and exit."""
 
     async def serve() -> int:
-        return await create_node(config_path, config).run_until_stopped()
+        # The children's template imports its libraries while this process imports the node's.
+        fork_server = ForkServer(child_module, config_path)
+        # Imports make no garbage. The node enables collection once it has started.
+        gc.disable()
+        return int(await pkgutil.resolve_name(class_name)(fork_server, config).run_until_stopped())
 
     try:
         config_path = str(Path(sys.argv[1]).absolute())

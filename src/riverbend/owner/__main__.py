@@ -1,6 +1,5 @@
 """Run an owner node: python -m riverbend.owner CONFIG."""
 
 from riverbend.node.startup import run_node
-from riverbend.owner.node import OwnerNode
 
-run_node(OwnerNode)
+run_node("riverbend.owner.node:OwnerNode", "riverbend.owner.compute.worker")

@@ -6,7 +6,7 @@ import logging
 from pathlib import Path
 
 from riverbend.consensus.witness import Witness
-from riverbend.node.base import Node, create_gauge
+from riverbend.node.base import Node
 from riverbend.node.service import limit_connection
 from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
@@ -26,7 +26,8 @@ from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
-from riverbend.system.monitoring import Metric, Sample
+from riverbend.system.monitoring import Metric, Sample, create_gauge
+from riverbend.system.processes import ForkServer
 from riverbend.transport.group import GroupClient
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket, listen
@@ -43,12 +44,12 @@ _SNAPSHOT_GRACE_SECONDS = 600.0
 class OwnerNode(Node):
     """Every replica answers calls and computes. Only the leader talks to the hub."""
 
-    def __init__(self, config_path: str, config: NodeConfig) -> None:
+    def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = OwnerState()
-        super().__init__(config_path, config, self.state)
+        super().__init__(config, self.state)
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
-        self.workers = WorkerSupervisor(config_path, config.worker_count or count_cores())
+        self.workers = WorkerSupervisor(fork_server, config.worker_count or count_cores())
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
         self.compute = ComputeDriver(
             self.state, self.replica, code, self.workers, self.peers, self.snapshots

@@ -4,7 +4,11 @@ aiohttp and prometheus_client are imported only when the endpoints are enabled, 
 would otherwise add to the start-up time and memory of every node.
 """
 
+import asyncio
+import bisect
 import datetime
+import importlib
+import itertools
 import logging
 import sys
 from collections.abc import Awaitable, Callable, Iterator
@@ -18,6 +22,7 @@ if TYPE_CHECKING:
     import prometheus_client
 
 _STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+_BOUNDS_SECONDS = (0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0)
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -35,6 +40,36 @@ class Metric(msgspec.Struct, frozen=True):
     help: str
     kind: Literal["gauge", "counter", "histogram"]
     samples: list[Sample]
+
+
+def create_gauge(name: str, description: str, value: float) -> Metric:
+    """Return a gauge with one unlabelled sample."""
+    return Metric(name, description, "gauge", [Sample(value)])
+
+
+class DurationHistogram:
+    """Counts durations. prometheus_client's own would load that library into every node."""
+
+    def __init__(self, name: str, description: str) -> None:
+        self._name = name
+        self._description = description
+        self._counts = [0] * (len(_BOUNDS_SECONDS) + 1)
+        self._total_seconds = 0.0
+
+    def record_duration(self, seconds: float) -> None:
+        """Count one duration."""
+        self._counts[bisect.bisect_left(_BOUNDS_SECONDS, seconds)] += 1
+        self._total_seconds += seconds
+
+    def collect_metric(self) -> Metric:
+        """Return the cumulative buckets, the count and the sum."""
+        buckets = zip((*_BOUNDS_SECONDS, "+Inf"), itertools.accumulate(self._counts), strict=True)
+        samples = [Sample(count, {"le": str(bound)}, "_bucket") for bound, count in buckets]
+        samples += [
+            Sample(sum(self._counts), {}, "_count"),
+            Sample(self._total_seconds, {}, "_sum"),
+        ]
+        return Metric(self._name, self._description, "histogram", samples)
 
 
 class _JsonFormatter(logging.Formatter):
@@ -97,6 +132,8 @@ async def start_monitoring(
     """
     if not address:
         return None
+    # The import takes 0.25 s, during which the event loop must serve the first election.
+    await asyncio.to_thread(importlib.import_module, "aiohttp.web")
     import prometheus_client
     from aiohttp import web
 

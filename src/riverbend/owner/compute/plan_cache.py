@@ -1,15 +1,18 @@
 """The statistics that a worker has ready to execute, by code and snapshot."""
 
-import functools
+import os
 from pathlib import Path
 from typing import NamedTuple
 
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic
+from riverbend.engine.version import ENGINE_VERSION
+from riverbend.model.expressions import Call
 from riverbend.model.schema import Schema
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
-from riverbend.query.compiler import compile_statistic
-from riverbend.query.plan import Plan
+from riverbend.query.plan import Plan, walk_plan
+from riverbend.query.plan_files import load_plan
+from riverbend.query.render.evaluation import get_memory_database
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.errors import InvalidRequestError
 
@@ -26,11 +29,10 @@ class PlannedStatistic(NamedTuple):
     limits: tasks.PlanLimits
 
 
-@functools.lru_cache(_MAX_PLAN_COUNT)
-def compile_code(encoded_code: bytes, schema: Schema) -> tuple[tasks.Code, Plan]:
+def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[tasks.Code, Plan]:
     """Check the SQL here, and require the release that the data owners were shown."""
     code = decode(encoded_code, tasks.Code)
-    plan = compile_statistic(code.statistic, schema)
+    plan = load_plan(code.statistic, schema, directory, ENGINE_VERSION)
     if plan.release != code.release or plan.columns_read != code.columns_read:
         raise InvalidRequestError("the request's release does not follow from its SQL and schema")
     return code, plan
@@ -39,7 +41,8 @@ def compile_code(encoded_code: bytes, schema: Schema) -> tuple[tasks.Code, Plan]
 class PlanCache:
     """The most recently used statistics of one snapshot, which stays mapped while this exists."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, plan_directory: Path) -> None:
+        self._plan_directory = plan_directory
         self.snapshot = open_snapshot(directory)
         # Page faults during a scan would count as its CPU time, and raise its slot.
         self.snapshot.prefault()
@@ -58,7 +61,10 @@ class PlanCache:
         del self._statistics[encoded_code]
 
     def _plan_statistic(self, encoded_code: bytes) -> PlannedStatistic:
-        code, plan = compile_code(encoded_code, self.snapshot.schema)
+        code, plan = compile_code(encoded_code, self.snapshot.schema, self._plan_directory)
+        if plan.duckdb_reason or any(isinstance(node, Call) for node in walk_plan(plan)):
+            # Loading DuckDB takes 0.1 s, which would otherwise count toward the first scan.
+            get_memory_database(os.getpid())
         run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)

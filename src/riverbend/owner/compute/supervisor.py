@@ -8,6 +8,7 @@ from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
+from riverbend.system.processes import ForkServer
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -20,10 +21,10 @@ _PLANNING_SECONDS = 5.0
 class WorkerSupervisor:
     """on_change is called when a worker has started or exited."""
 
-    def __init__(self, config_path: str, worker_count: int) -> None:
+    def __init__(self, fork_server: ForkServer, worker_count: int) -> None:
         self.worker_count = worker_count
         self.on_change: Callable[[], None] = lambda: None
-        self._template = ChildTemplate("riverbend.owner.compute.worker", config_path)
+        self._template = ChildTemplate(fork_server)
         self._connections: dict[int, Connection] = {}
         self._task_count = 0
 

@@ -134,15 +134,16 @@ class _Worker:
         self._idle_timer.schedule_after(_IDLE_SECONDS)
 
     def _run_task(self, task: tasks.Task, code: bytes) -> object:
+        plan_directory = self._config.verification_directory
         if isinstance(task, tasks.VerifyIntegration):
             request = verify_integration(self._credentials.verifier, task.entry)
             validate_draft(request.draft)
-            compile_code(encode(tasks.extract_code(request)), task.schema)
+            compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
         plans = self._plans.get(task.dataset)
         if plans is None or plans.snapshot.directory.name != task.snapshot_id:
             directory = self._config.snapshot_directory / task.snapshot_id
-            plans = self._plans[task.dataset] = PlanCache(directory)
+            plans = self._plans[task.dataset] = PlanCache(directory, plan_directory)
         if isinstance(task, tasks.PlanStatistic):
             return plans.get_statistic(code).limits
         return self._compute_partials(task, code, plans)
