@@ -1,9 +1,13 @@
 """Plans for which the engine narrows a result or skips work equal DuckDB."""
 
+import numpy as np
 import pytest
 
+from riverbend.engine import executor
 from tests.engine.cases import write_synthetic_rows
+from tests.engine.test_engine_differential import assert_same_values
 from tests.engine.test_engine_operators import ORDER, assert_same_columns
+from tests.query.harness import compile_sql
 
 
 @pytest.fixture(scope="module")
@@ -39,3 +43,57 @@ def test_a_quotient_of_integers_is_null_for_a_null_or_a_zero_divisor(snapshot):
         "total_cost / 0.5",
     ]
     assert_same_columns(snapshot, columns, "FROM visits")
+
+
+def test_a_count_of_a_nullable_condition_is_null_without_a_value(snapshot):
+    columns = "count_if(hba1c > 7)", "sum((systolic_bp > 140)::INT) FILTER (age > 60) >= 2"
+    assert_same_columns(snapshot, columns, "FROM visits GROUP BY patient_id")
+    assert_same_columns(snapshot, [f"count_if(hba1c > 7) OVER ({ORDER})"], "FROM visits")
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        "discharge_status",
+        "visit_type, age > 50",
+        "year(admit_date), visit_type",
+        "year(admit_date), sex, age // 20",
+    ],
+)
+def test_patients_are_counted_once_in_each_cell(keys, snapshot):
+    sql = f"""SELECT {keys}, count(DISTINCT patient_id), count(DISTINCT patient_id)
+        FILTER (total_cost > 300) / count(DISTINCT patient_id) FROM visits GROUP BY ALL"""
+    assert assert_same_values(compile_sql(sql, 3), snapshot, {}, sql).any()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "true",
+        "year(admit_date) = 2021",
+        "visit_type = 'inpatient'",
+        "left(diagnosis_code, 3) IN ('I50', 'J44', 'N18')",
+    ],
+)
+@pytest.mark.parametrize(
+    ("aggregate", "column", "bounds"),
+    [
+        ("avg", "total_cost", [50, 900]),
+        ("median", "total_cost", [0, 9000]),
+        ("sum", "length_of_stay", [0, 3]),
+    ],
+)
+def test_clamped_patients_are_counted_on_each_access_path(
+    aggregate, column, bounds, condition, snapshot
+):
+    sql = f"""SELECT sex, {aggregate}({column}) FROM visits
+        WHERE {condition} AND age >= $age GROUP BY 1"""
+    domains = {"age": {"type": "int", "min": 0, "max": 110}}
+    plan = compile_sql(sql, 2, parameters=domains, bounds={column: bounds})
+    batch = [{"age": age} for age in (0, 30, 60)]
+    expected = [assert_same_values(plan, snapshot, parameters, sql) for parameters in batch]
+    (sample,) = plan.aggregations[0].samples
+    causes = [test.cause for test in sample.cutoff_tests]
+    assert expected[0][causes.index("clamping") - len(causes)] > 0
+    actual = executor.prepare_statistic(plan, snapshot).execute_batch(batch)
+    np.testing.assert_array_equal(actual, expected)

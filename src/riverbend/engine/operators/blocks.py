@@ -29,6 +29,8 @@ MIN_ROWS_PER_RANGE = 100
 MAX_RANGE_SHARE = 0.6
 # The patient of each selected row is looked up if the block has this many rows for each of them.
 _MIN_ROWS_PER_RANKED_ROW = 120
+# The same for the entries of several partitions, which would first have to become a mask.
+_MIN_ROWS_PER_RANKED_ENTRY = 40
 # A smaller share of the rows is tested in the column's array, of which it needs few cache lines.
 _MIN_TREE_SEARCH_SHARE = 0.02
 
@@ -300,9 +302,9 @@ class ProjectionRows(Rows):
     def groups(self) -> Vector:
         return self._find_groups_of(self.starts)
 
-    @cached_property
+    @property
     def _row_numbers(self) -> Vector:
-        return self._read_array(ROW_NAME)
+        return self.get_vector(ROW)
 
     def _read_array(self, name: str) -> Vector:
         return self._block.read_range(self._prefix + name, self._first, self.length)
@@ -442,8 +444,9 @@ class MergedPartitions(Subset):
     def groups(self) -> Vector:
         block, prefix = self._block, self._prefix
         if self._conjuncts:
-            has_mask = "mask" in self.__dict__
-            return block.find_groups(self.mask) if has_mask else self._entries.groups
+            is_dense = self._entries.length * _MIN_ROWS_PER_RANKED_ENTRY > block.length
+            uses_mask = is_dense or "mask" in self.__dict__
+            return block.find_groups(self.mask) if uses_mask else self._entries.groups
         names = {item: f"{prefix}patients#{item}" for item in self._partitions}
         others = [item for item, name in names.items() if name not in block.segment.vectors]
         bitmaps = [

@@ -4,10 +4,18 @@ from collections.abc import Sequence
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.operators.blocks import Block
+from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.ordering import mark_key_changes, sort_rows
-from riverbend.engine.operators.rows import Rows, Subset, find_mask, find_origin, restrict_rows
-from riverbend.engine.scalars.operands import Operand, Predicate, match_any
+from riverbend.engine.operators.rows import (
+    Rows,
+    Subset,
+    filter_rows,
+    find_mask,
+    find_origin,
+    is_sparse,
+    restrict_rows,
+)
+from riverbend.engine.scalars.operands import Operand, Predicate, match_any, merge_tokens
 from riverbend.engine.vectors import AND_NOT, find_bits, invert_bits, scatter_vector
 
 
@@ -46,6 +54,24 @@ def bound_rows(block: Block, rows: Rows, limit: int) -> tuple[Rows, int]:
     return Subset(block, mask), excess_count
 
 
+def inherit_vectors(bounded: Subset, rows: Rows, operands: Sequence[Operand]) -> None:
+    """Give bounded, which bound_rows made in place, what rows has copied out for operands."""
+    tokens = merge_tokens(item for item in operands if item.compute)
+    while isinstance(rows, Subset):
+        held = [
+            item
+            for item in rows.vectors
+            if item in operands
+            or (item.stored_name and not item.is_bitmap and item.tokens <= tokens)
+        ]
+        if held:
+            kept = kernels.compress_vector(bounded.mask, find_mask(rows, bounded.parent))
+            for operand in held:
+                bounded.vectors[operand] = kernels.compress_vector(rows.vectors[operand], kept)
+            return
+        rows = rows.parent
+
+
 def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
     """Return the length of bound_rows(...), and the number of patients who lose a row."""
     last_rows = kernels.mark_last_rows(rows.starts, limit)
@@ -55,10 +81,23 @@ def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
 
 def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
     """Return how many patients have a row that satisfies any of tests, which few rows do."""
-    origin, mask = find_origin(rows), None
-    if origin is not rows and all(origin.is_stored(test.source) for test in tests):
-        rows, mask = origin, find_mask(rows, origin)
-    return Subset(rows, match_any(tests).narrow(rows, mask or 0)).count_runs()
+    sources, test = [item.source for item in tests], match_any(tests)
+    if isinstance(rows, MergedPartitions):
+        rows = rows.read_unordered(rows, sources)
+    origin = find_origin(rows)
+    if not all(map(origin.is_stored, sources)):
+        return Subset(rows, test.narrow(rows, 0)).count_runs()
+    mask = find_mask(rows, origin)
+    if origin.sharing and len(tests) == 1:
+        matches = find_mask(filter_rows(origin, tests, mask), origin)
+    elif is_sparse(mask):
+        # The values are copied out, so that adding them up does not read the column again.
+        matches = find_mask(Subset(rows, test.narrow(rows, 0)), origin)
+    else:
+        matches = test.narrow(origin, mask)
+    if origin.is_in_row_order:
+        return Subset(origin, matches).count_runs()
+    return kernels.count_bits(origin.find_groups(matches))
 
 
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import partial, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
 from riverbend.engine.scalars.operands import Operand, RowSource, get_validity, match_all
 from riverbend.engine.scalars.tables import combine_codes
 from riverbend.engine.vectors import (
+    OR,
     SCAN_MIN,
     SCAN_OR,
     UNSIGNED_TYPES,
@@ -189,11 +191,23 @@ def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Row
     changes = mark_key_changes(rows, keys, rows.starts)
     if is_sorted or kernels.count_bits(changes) == rows.count_runs():
         return select_rows(rows, changes)
+    if len(keys) == 1 and 0 < len(keys[0].planes) <= 3 and not isinstance(rows, Permuted):
+        return select_rows(rows, _mark_first_codes(rows, keys[0].planes))
     if 2 * kernels.count_bits(changes) < rows.length:
         starts = kernels.compress_vector(rows.starts, changes)
         rows = Subset(rows, changes)
         rows.starts = starts
     return select_rows(rows, _mark_distinct(rows, keys))
+
+
+def _mark_first_codes(rows: Rows, planes: Sequence[Operand]) -> Vector:
+    """Return each run's first row with each code of up to three planes."""
+    bitmaps, code_count = ([*map(rows.get_vector, planes)] * 3)[:3], 2 ** len(planes)
+    # The truth table of code 0, repeated over the kernel's three planes.
+    truth_table = 255 // (2**code_count - 1)
+    masks = (kernels.match_planes(truth_table << code, 0, *bitmaps) for code in range(code_count))
+    first_rows = (kernels.scan_bits(mask, rows.starts, True) for mask in masks)
+    return reduce(partial(kernels.combine_bits, OR), first_rows)
 
 
 def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:

@@ -249,7 +249,7 @@ class ReductionBinder:
         is_optional = bool(conjuncts) or self._may_be_empty
         if low == high or ((present != low) & (present != high)).any():
             return None
-        if function == "sum" and (low or is_optional or high > 2**31):
+        if function == "sum" and (low or high > (1 if is_optional else 2**31)):
             return None
         other, decisive = (high, low) if function == "min" else (low, high)
         tests = (
@@ -257,6 +257,8 @@ class ReductionBinder:
         )
         if function == "sum":
             count = self._bind_count("count", tests)
+            if is_optional:
+                return _create_optional_count(count, self._bind_presence(tuple(conjuncts)))
             return count if high == 1 else combine_terms([(count, high)])
         is_decided, results = self._bind_presence(tests), Array(np.array([other, decisive]))
         if not is_optional:
@@ -270,6 +272,20 @@ class ReductionBinder:
             True,
         )
         return Table(state, Array(np.array([other, decisive, 0]), np.array([False, False, True])))
+
+
+def _create_optional_count(count: Operand, has_row: Predicate) -> Operand:
+    """Return count where has_row holds, and NULL elsewhere."""
+    encoding = count.encoding.with_nullable(True)
+    operand = Operand(
+        encoding,
+        merge_tokens([count, has_row]),
+        lambda rows: kernels.blend_values(
+            encoding.bit_width, rows.get_vector(has_row), rows.get_vector(count), encoding.count
+        ),
+    )
+    operand.validity, operand.when_valid = [has_row], count
+    return operand
 
 
 def _get_sum_encoding(argument: Encoding, max_row_count: int) -> Encoding | None:

@@ -528,6 +528,9 @@ def find_holder(rows: Rows, operands: Sequence[Operand], may_read: bool = True) 
     holder = rows
     while not all(map(holder.vectors.__contains__, operands)):
         if isinstance(holder, Subset) and not holder.is_independent:
+            for operand in operands:
+                # A column that has been copied out is not read again.
+                may_read &= operand.is_bitmap or operand not in holder.vectors
             holder = holder.parent
             continue
         if holder is rows or not may_read:

@@ -14,11 +14,13 @@ from riverbend.engine.operators.bounds import (
     count_matching_patients,
     drop_cells,
     find_kept_rows,
+    inherit_vectors,
 )
-from riverbend.engine.operators.cells import Cells
+from riverbend.engine.operators.cells import CellNumber, Cells
 from riverbend.engine.operators.components import bind_outputs
 from riverbend.engine.operators.ordering import mark_key_changes, select_distinct
 from riverbend.engine.operators.rows import (
+    Regrouped,
     Rows,
     Subset,
     call_once,
@@ -26,11 +28,12 @@ from riverbend.engine.operators.rows import (
     filter_rows,
     find_mask,
     find_origin,
+    select_rows,
 )
 from riverbend.engine.operators.totals import Addends, PassResult, Total
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import Operand, Predicate, list_conjuncts
+from riverbend.engine.scalars.operands import NEVER, Operand, Predicate, list_conjuncts
 from riverbend.engine.vectors import invert_bits
 from riverbend.model.expressions import Operation
 from riverbend.query import plan
@@ -78,6 +81,8 @@ class Sample:
         """Return the arguments of add_block, given the source's rows in block."""
         if self._conjuncts:
             rows = filter_origin(rows, self._conjuncts)
+        # The tests come first, so that the passes can use the values that they have read.
+        counts = [count_matching_patients(rows, item) if item else 0 for item in self._cutoff_tests]
         additions: list[Addition] = []
         excess_counts = {"groups": 0, "rows": 0}
         if self._passes.patient_totals:
@@ -86,10 +91,8 @@ class Sample:
             row_additions, excess_counts["rows"] = self._sum_rows(block, rows)
             additions += row_additions
         return additions, [
-            count_matching_patients(rows, predicates)
-            if test.cause in ("clamping", "rounding")
-            else excess_counts[test.cause]
-            for test, predicates in zip(self._sample.cutoff_tests, self._cutoff_tests, strict=True)
+            excess_counts.get(test.cause, count)
+            for test, count in zip(self._sample.cutoff_tests, counts, strict=True)
         ]
 
     def add_block(self, additions: Sequence[Addition], cutoff_counts: Sequence[int]) -> None:
@@ -108,6 +111,9 @@ class Sample:
                 row_count, excess_count = count_bounded_rows(rows, limit)
                 return [(passes.row_passes[0][0], row_count)], excess_count
             rows, excess_count = call_once(rows, bound_rows, block, rows, limit)
+            is_in_place = rows is not source_rows and find_origin(rows) is block
+            if is_in_place and isinstance(rows, Subset) and not block.sharing:
+                inherit_vectors(rows, source_rows, passes.sources)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
         additions = []
@@ -133,12 +139,12 @@ class Sample:
                 (index, self._filter_patients(block, rows, total).count_runs())
                 for index, total in enumerate(totals)
             ], 0
-        is_single, is_sorted = self._source.max_row_count == 1, self._source.is_sorted(cell)
+        is_single = self._source.max_row_count == 1
         first_rows = rows if is_single else _select_only_cells(rows, cell)
         may_exceed = (
             first_rows is None and min(self._source.max_row_count, cell.encoding.size) > limit
         )
-        first_rows = first_rows or select_distinct(rows, [cell], is_sorted)
+        first_rows = first_rows or self._select_cells(rows, cell)
         kept, excess_count = find_kept_rows(block, first_rows, limit) if may_exceed else (None, 0)
         if kept is not None:
             if any(total.conjuncts for total in totals):
@@ -154,9 +160,23 @@ class Sample:
                     if is_complete
                     else filter_rows(rows, total.conjuncts)
                 )
-                counted = counted if is_single else select_distinct(counted, [cell], is_sorted)
+                counted = counted if is_single else self._select_cells(counted, cell)
             additions.append((index, self._passes.passes[index].read_addends(counted)))
         return additions, excess_count
+
+    def _select_cells(self, rows: Rows, cell: Operand) -> Rows:
+        """Return each patient's first row in each cell."""
+        number, is_sorted = self._cells.number, self._source.is_sorted
+        if is_sorted(cell) or not any(map(is_sorted, number.keys)):
+            return select_distinct(rows, [cell], is_sorted(cell))
+        # Sorted keys, such as a year, cut the runs. Only the other digits can repeat within those.
+        sorted_keys = list(filter(is_sorted, number.keys))
+        first_rows = mark_key_changes(rows, sorted_keys, rows.starts)
+        others = CellNumber(number.planes, [key for key in number.keys if key not in sorted_keys])
+        if others.operand:
+            runs = Regrouped(rows, first_rows)
+            first_rows = find_mask(select_distinct(runs, [others.operand], False), runs)
+        return select_rows(rows, first_rows)
 
     def collect_values(self) -> dict[int, Values]:
         """Return the values of each of the sample's components, by its index in the table."""
@@ -183,10 +203,12 @@ class Sample:
 
 def _bind_alternatives(binder: Binder, test: plan.CutoffTest) -> list[Predicate]:
     """Bind each end of a range separately. With NULL's code, their union would not be a range."""
-    condition = test.condition
-    if isinstance(condition, Operation) and condition.operator == "or":
-        return list(map(binder.bind_condition, condition.arguments))
-    return [binder.bind_condition(condition)]
+    if test.cause not in ("clamping", "rounding"):
+        return []
+    parts = [test.condition]
+    if isinstance(test.condition, Operation) and test.condition.operator == "or":
+        parts = [*test.condition.arguments]
+    return [item for item in map(binder.bind_condition, parts) if item is not NEVER]
 
 
 def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:

@@ -100,6 +100,13 @@ class Scan(Operator):
         scan._plan_access([*self._conjuncts, *conjuncts])
         return scan
 
+    def find_indexed_filter(self, predicates: Sequence[Predicate]) -> Operator | None:
+        scan = super().find_indexed_filter(predicates)
+        access = scan._access if isinstance(scan, Scan) else None
+        # Testing bit planes costs less than merging their partitions.
+        source = access.predicate.source if access and not access.is_single else None
+        return None if source and source.planes else scan
+
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         block = block.get_table(self._table_index)
         sharing, access, conjuncts = block.sharing, self._access, self._residual

@@ -252,6 +252,7 @@ class Passes:
         )
         for _, item in self.row_passes:
             item.shares_sources = any(reader_counts[source] > 1 for source in item.sources)
+        self.sources = list(reader_counts)
         # If a row pass has a key or a value: the operands that they all read, None if unknown.
         self.columns: list[Operand | None] = []
         if reader_counts:
