@@ -26,7 +26,7 @@ def test_wait_is_the_slot_whatever_the_scan_takes(scan_seconds):
     hospital = HospitalModel()
     work = hospital.submit_run(create_slot(12.0), scan_seconds)
     hospital.run_for(30)
-    assert hospital.get_wait(work) == pytest.approx(12.0 * 17 / 16 + OVERHEAD_SECONDS)
+    assert hospital.get_wait(work) == pytest.approx(12.25 + OVERHEAD_SECONDS)
     assert not hospital.stored_slots
 
 
@@ -67,6 +67,13 @@ def test_first_run_of_a_heavy_statistic_is_split_and_delays_others_by_one_job():
     work = hospital.submit_run(create_slot(0.016), 40.0, "heavy")
     assert max(list_count_waits(hospital)) < 1
     assert hospital.get_wait(work) < 30
+
+
+def test_equal_runs_of_a_heavy_statistic_delay_others_by_one_job():
+    hospital, slot = HospitalModel(), create_slot(0.016, 10.0)
+    works = [hospital.submit_run(slot, 1.0, f"heavy-{index}", parameters=b"") for index in range(6)]
+    assert max(list_count_waits(hospital)) < 0.25
+    assert max(map(hospital.get_wait, works)) < 5
 
 
 def test_backlog_of_one_researcher_delays_others_by_one_job():
@@ -125,6 +132,16 @@ def test_stuck_workers_do_not_block_the_other_jobs_of_their_statistic(stuck_coun
     works = [hospital.submit_run(slot, 0.001) for _ in range(9)]
     hospital.run_for(1)
     assert max(map(hospital.get_wait, works)) < max_seconds
+
+
+def test_stuck_first_scan_of_an_ended_run_does_not_block_its_statistic():
+    hospital, slot = HospitalModel(), create_slot()
+    hospital.slowdowns = {hospital.workers[0]: math.inf}
+    hospital.submit_run(slot, 0.001, timeout_seconds=0.1)
+    hospital.run_for(0.2)
+    work = hospital.submit_run(slot, 0.001)
+    hospital.run_for(1)
+    assert hospital.get_wait(work) < 0.02
 
 
 def test_slow_replica_raises_no_slot_and_adds_little():

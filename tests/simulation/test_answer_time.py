@@ -47,7 +47,7 @@ LEAKS = {
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("case", COVERED_CASES)
 def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
-    assert compute_accuracy(list_log_ratios(COVERED_CASES[case], strategy, trial_count=40)) < 0.63
+    assert compute_accuracy(list_log_ratios(COVERED_CASES[case], strategy, trial_count=40)) < 0.61
 
 
 @pytest.mark.parametrize("leak", LEAKS)

@@ -2,7 +2,7 @@
 
 Usage: python -m tests.simulation.timing_campaign [--trial-count 200]
 
-The distinguisher is the likelihood-ratio test on every draw of the slot, with exact knowledge of
+The distinguisher is the likelihood-ratio test on every padded time, with exact knowledge of
 every scan's cost in both datasets. No observer does better, provided that the draws determine the
 whole schedule. Each trial checks that, by replaying its draws on the other dataset.
 """
@@ -10,6 +10,7 @@ whole schedule. Each trial checks that, by replaying its draws on the other data
 import argparse
 import functools
 import math
+import multiprocessing
 import random
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.owner.compute.slots import NOISE_SHIFT, Slot
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.cores import count_cores
 from tests.query.harness import make_statistic
 from tests.simulation.hospital_model import (
     OVERHEAD_SECONDS,
@@ -172,11 +174,12 @@ def list_log_ratios(case, strategy, trial_count):
 def compute_accuracy(log_ratios, statistic_count=1):
     """Return how often the test is right when it sees statistic_count independent slots."""
     generator = random.Random(0)
-    sums = [
-        sum(generator.choices(ratios, k=statistic_count))
-        for ratios in log_ratios
-        for _ in range(5000)
-    ]
+    # A ratio r favours the true dataset with probability 1 / (1 + exp(-r)). Drawing its sign anew
+    # removes the sampling error of the mean, which statistic_count would multiply.
+    values = [sign * ratio for ratios in log_ratios for ratio in ratios for sign in (1, -1)]
+    weights = [1 + math.tanh(value / 2) for value in values]
+    draws = generator.choices(values, weights, k=10_000 * statistic_count)
+    sums = [sum(draws[index::10_000]) for index in range(10_000)]
     # Given the ratio, the test is right with this probability.
     return sum(1 / (1 + math.exp(-abs(total))) for total in sums) / len(sums)
 
@@ -187,12 +190,16 @@ def main():
     trial_count = parser.parse_args().trial_count
     print("Accuracy with 1, 10 and 40 statistics")
     print(f"{'':30}", *(f"{strategy:>14}" for strategy in STRATEGIES))
-    for name, case in CASES.items():
-        cells = []
-        for strategy in STRATEGIES:
-            log_ratios = list_log_ratios(case, strategy, trial_count)
-            cells.append(" ".join(f"{compute_accuracy(log_ratios, n):4.0%}" for n in (1, 10, 40)))
-        print(f"{name:30}", *cells, flush=True)
+    with multiprocessing.Pool(count_cores()) as pool:
+        for name, case in CASES.items():
+            results = pool.starmap(
+                list_log_ratios, [(case, item, trial_count) for item in STRATEGIES], 1
+            )
+            cells = [
+                " ".join(f"{compute_accuracy(item, n):4.0%}" for n in (1, 10, 40))
+                for item in results
+            ]
+            print(f"{name:30}", *cells, flush=True)
 
 
 if __name__ == "__main__":

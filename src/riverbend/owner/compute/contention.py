@@ -12,8 +12,9 @@ class ContentionDetector:
     """A hospital is contended if most of its replicas with recent jobs are."""
 
     def __init__(self) -> None:
-        # Unless another job is recorded, the hospital counts as contended until this time.
-        self.end_time = -math.inf
+        self.is_contended = False
+        # Until this time, the hospital has been contended recently.
+        self.expiry_time = -math.inf
         # By replica: the time of its last job, and a decaying sum of the jobs' excess waits.
         self._samples: dict[str, tuple[float, float]] = {}
 
@@ -26,4 +27,6 @@ class ContentionDetector:
         self._samples[replica] = now, seconds + wait_seconds - _MIN_WAIT_SHARE * padded_seconds
         samples = self._samples.values()
         votes = [seconds > 0 for time, seconds in samples if now < time + _MAX_AGE_SECONDS]
-        self.end_time = now + _MAX_AGE_SECONDS if 2 * sum(votes) > len(votes) else -math.inf
+        self.is_contended = 2 * sum(votes) > len(votes)
+        if self.is_contended:
+            self.expiry_time = now + _MAX_AGE_SECONDS

@@ -50,8 +50,9 @@ class Batch:
     part_count: int = 1
     distinct_run_count: int = 1
     scan_seconds: float = 0.0
-    # The duration of each part, unless it overruns.
+    # The duration of each part unless it overruns, and what it would be for a single run.
     job_seconds: float = 0.0
+    single_job_seconds: float = 0.0
     noise_scale: float = 0.0
     started_part_count: int = 0
     overrun_seconds: float = 0.0

@@ -28,16 +28,15 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 
 # A batch grows until its margin takes this long, and is split until each part's scan does.
 _PART_SECONDS, _CONTENDED_PART_SECONDS = 0.08, 0.2
-# A scan is split over idle workers down to this duration.
-_MIN_PART_SECONDS = 0.005
-_MAX_PART_COUNT = 64
+# The runs of a batch, each alone on all workers, would take at most this long together.
+_MAX_BATCH_SECONDS = 0.8
 # A batch takes only runs whose virtual start time is at most this far after that of its first.
 _MAX_OVERTAKE_SECONDS = 0.4
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SECONDS = 0.4
 _LONG_JOB_SHARES = ((4.0, 1 / 4), (_LONG_JOB_SECONDS, 2 / 3))
-# A long job first waits for this share of its duration, in which contention can show.
-_LONG_JOB_DELAY_SHARE = 1 / 16
+# A long job first waits this long, in which contention can show.
+_LONG_JOB_DELAY_SECONDS = 0.25
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
 _FAIR_SHARE = 3 / 4
 # A scan is interrupted after this much CPU time plus this many times its duration.
@@ -147,7 +146,6 @@ class Scheduler:
     def get_stall_seconds(self, now: float) -> float:
         """Return how long work has been pending, past any padding, without a completed job."""
         padded_seconds = max((job.batch.job_seconds for job in self._jobs), default=0.0)
-        padded_seconds *= 1 + _LONG_JOB_DELAY_SHARE
         return self._has_pending_work * (now - self._progress_time - padded_seconds)
 
     def _has_passed(self, time: float) -> bool:
@@ -157,7 +155,7 @@ class Scheduler:
         return time <= self._now
 
     def _is_contended(self) -> bool:
-        return self._now < self._contention.end_time
+        return self._contention.is_contended and self._now < self._contention.expiry_time
 
     def _queue_batch(self, batch: Batch) -> None:
         if batch.is_needed():
@@ -205,7 +203,7 @@ class Scheduler:
             )
             slot.raise_seconds(batch.scan_seconds, batch.overrun_seconds, batch.distinct_run_count)
             self._charge_researchers(job, seconds * len(job.attempts))
-        if batch.job_seconds <= _LONG_JOB_SECONDS:
+        if batch.single_job_seconds <= _LONG_JOB_SECONDS:
             times = outcome.core_wait_seconds, job.padded_seconds, self._now
             self._contention.record_job(worker.replica, *times)
         delay_seconds = min(self._now - start_time - job.padded_seconds, self._hedge_seconds)
@@ -255,24 +253,22 @@ class Scheduler:
             self._start_attempt(job, min(workers, key=lambda worker: worker.replica in replicas))
 
     def _get_virtual_start_time(self, batch: Batch) -> float:
-        """Of the started batches, only the parts of a lone run queue again behind others."""
+        """A batch with several distinct runs is short, so it keeps its position once started."""
         work = batch.works[0]
-        is_started = (
-            batch.started_part_count and len(batch.works) > 1 if batch.slot else batch.parts
-        )
-        clock = 0.0 if is_started else self._virtual_clocks.get(work.researcher, 0.0)
-        return max(work.arrival_time, clock)
+        if batch.distinct_run_count > 1 or (batch.parts and not batch.slot):
+            return work.arrival_time
+        return max(work.arrival_time, self._virtual_clocks.get(work.researcher, 0.0))
 
     def _charge_researchers(self, job: Job, seconds: float) -> None:
-        seconds /= len(job.works) * _FAIR_SHARE * max(1, len(self.workers))
+        arrival_times = {work.researcher: work.arrival_time for work in job.works}
+        seconds /= min(len(arrival_times), job.batch.distinct_run_count)
+        seconds /= _FAIR_SHARE * max(1, len(self.workers))
         # Time in which nobody else waited earns no credit.
         times = (batch.works[0].arrival_time for batch in self._queue if batch is not job.batch)
         min_time = next(times, self._now)
-        for work in job.works:
-            clock = self._virtual_clocks.get(work.researcher, 0.0)
-            self._virtual_clocks[work.researcher] = (
-                max(work.arrival_time, clock, min_time) + seconds
-            )
+        for name, time in arrival_times.items():
+            clock = max(time, min_time, self._virtual_clocks.get(name, 0.0))
+            self._virtual_clocks[name] = clock + seconds
 
     def _start_next_job(self) -> bool:
         """Start or refuse the first batch that need not wait. Return False if there is none."""
@@ -307,7 +303,9 @@ class Scheduler:
         """On contended cores, parallel scans only take time from hospitals with longer queues."""
         if not self._is_contended() or not self._queue[0].slot:
             return False
-        scan_count = sum(0 < job.batch.job_seconds <= _LONG_JOB_SECONDS for job in self._jobs)
+        scan_count = sum(
+            0 < job.batch.single_job_seconds <= _LONG_JOB_SECONDS for job in self._jobs
+        )
         queued = [batch.slot.seconds for batch in self._queue if batch.slot]
         backlog_seconds = sum(seconds for seconds in queued if seconds <= _LONG_JOB_SECONDS)
         age_count = self.get_queue_age_seconds(self._now) / _AGE_SECONDS_PER_JOB
@@ -324,21 +322,23 @@ class Scheduler:
         """Tell whether the batch would take workers or cores that shorter jobs need."""
         if not (slot := batch.slot):
             return False
-        if not slot.is_measured and any(job.batch.slot is slot for job in self._jobs):
+        batches = [job.batch for job in self._jobs for _ in job.attempts]
+        if not slot.is_measured and any(item.slot is slot and item.is_needed() for item in batches):
             return True
-        seconds = batch.job_seconds or _split_scan(slot, 1, _PART_SECONDS)[1]
+        seconds = batch.single_job_seconds or slot.split_scan(1, _PART_SECONDS, 1)[1]
         if seconds <= _LONG_JOB_SECONDS:
             return False
         min_seconds, max_count = self._get_worker_limit(seconds)
-        count = sum(len(job.attempts) for job in self._jobs if job.batch.job_seconds > min_seconds)
+        count = sum(item.single_job_seconds > min_seconds for item in batches)
         # On contended cores it would slow the shorter jobs, so it waits up to its own duration.
         arrival_time = batch.works[0].arrival_time
-        start_time = max(arrival_time + _LONG_JOB_DELAY_SHARE * seconds, self._contention.end_time)
+        start_time = max(arrival_time + _LONG_JOB_DELAY_SECONDS, self._contention.expiry_time)
         return count >= max_count or not self._has_passed(min(start_time, arrival_time + seconds))
 
     def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
         """Add queued runs to a batch of one, and split it. Refuse a run that cannot be in time."""
-        part_count, seconds = _split_scan(slot, 1, _PART_SECONDS)
+        part_count, seconds = slot.split_scan(1, _PART_SECONDS, 1)
+        batch.single_job_seconds = seconds
         seconds *= math.ceil(part_count / self._get_worker_limit(seconds)[1])
         if (remaining_seconds := batch.works[0].deadline - self._now) < seconds:
             message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
@@ -347,33 +347,36 @@ class Scheduler:
         part_seconds = _PART_SECONDS
         if self._is_contended():
             part_seconds, idle_count = _CONTENDED_PART_SECONDS, 1
-        others = [item for item in self._queue if item.slot is slot and item is not batch]
+        if batch.accepts_runs and slot.is_measured:
+            max_count = min(_MAX_BATCH_SECONDS, remaining_seconds) / seconds
+            self._add_runs(batch, slot, min(max_count, part_seconds / slot.get_margin_seconds(1)))
+        batches = {*self._queue, *(job.batch for job in self._jobs)}
+        open_count = len(
+            [item for item in batches if item.slot is slot and item.started_part_count]
+        )
+        run_count, spare_count = (
+            batch.distinct_run_count,
+            (idle_count + 1) // (len(self._queue) + 1),
+        )
+        batch.noise_scale = slot.get_noise_scale(run_count, open_count)
+        batch.scan_seconds = slot.get_scan_seconds(run_count)
+        batch.part_count, batch.job_seconds = slot.split_scan(run_count, part_seconds, spare_count)
+
+    def _add_runs(self, batch: Batch, slot: Slot, max_distinct_count: float) -> None:
         parameters = {batch.works[0].parameters}
         max_time = self._get_virtual_start_time(batch) + _MAX_OVERTAKE_SECONDS
-        max_run_count = slot.max_run_count if batch.accepts_runs and slot.is_measured else 1
-        max_distinct_count = min(
-            part_seconds / slot.get_margin_seconds(1), part_seconds * 8 / seconds
-        )
-        for other in others:
-            if len(batch.works) >= max_run_count or other.works[0].arrival_time > max_time:
+        for other in [item for item in self._queue if item.slot is slot and item is not batch]:
+            if len(batch.works) == slot.max_run_count:
                 break
-            distinct_count = len(parameters | {other.works[0].parameters})
-            is_due = (
-                not other.started_part_count and self._get_virtual_start_time(other) <= max_time
-            )
-            if is_due and other.accepts_runs and distinct_count <= max(max_distinct_count, 1):
-                parameters.add(other.works[0].parameters)
+            if other.started_part_count or not other.accepts_runs:
+                continue
+            key = other.works[0].parameters
+            has_capacity = key in parameters or len(parameters) + 1 <= max_distinct_count
+            if has_capacity and self._get_virtual_start_time(other) <= max_time:
+                parameters.add(key)
                 batch.works += other.works
                 self._queue.remove(other)
-        open_batches = {job.batch for job in self._jobs if job.batch.slot is slot}
-        open_batches.update(item for item in others if item.started_part_count)
-        run_count = batch.distinct_run_count = len(parameters)
-        batch.noise_scale = slot.get_noise_scale(run_count, len(open_batches))
-        batch.scan_seconds = slot.get_scan_seconds(run_count)
-        spare_count = (idle_count + 1) // (len(self._queue) + 1)
-        batch.part_count, batch.job_seconds = _split_scan(
-            slot, run_count, part_seconds, spare_count
-        )
+        batch.distinct_run_count = len(parameters)
 
     def _start_attempt(self, job: Job, worker: WorkerId) -> None:
         task, slot, seconds = job.task, job.batch.slot, job.batch.job_seconds
@@ -390,17 +393,6 @@ class Scheduler:
             seconds += _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * min(seconds, _LONG_JOB_SECONDS)
         if len(job.attempts) < _MAX_ATTEMPT_COUNT:
             job.hedge_time = self._now + seconds + len(job.attempts) * self._hedge_seconds
-
-
-def _split_scan(
-    slot: Slot, run_count: int, part_seconds: float, spare_count: int = 1
-) -> tuple[int, float]:
-    """Return the part count of a batch, and the duration of each part, which repeats the margin."""
-    seconds, margin_seconds = slot.get_scan_seconds(run_count), slot.get_margin_seconds(run_count)
-    spare_count = min(spare_count, int(seconds / max(_MIN_PART_SECONDS, margin_seconds / 2)))
-    needed_count = math.ceil(seconds / max(part_seconds, 2 * margin_seconds))
-    part_count = min(max(spare_count, needed_count, 1), _MAX_PART_COUNT)
-    return part_count, seconds / part_count + margin_seconds
 
 
 def _build_task(batch: Batch) -> tasks.Task:

@@ -10,15 +10,17 @@ import random
 from dataclasses import dataclass, field
 
 # After k overruns, the noise scale per run is _SCALE_STEP * (_FIRST_LEVEL + k) * patient_seconds.
-_SCALE_STEP, _FIRST_LEVEL = 1.3, 4
+_SCALE_STEP, _FIRST_LEVEL = 1.5, 4
 # A duration includes a margin of this many noise scales.
 _MARGIN_SCALES = 7
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16
 # Runs of a batch share reads and average out their parameters, so n of them cost n to this power.
-_BATCH_EXPONENT = 0.7
+_BATCH_EXPONENT = 0.65
 # The share of an overrun by which a measured slot rises. An outlier is unlikely to repeat.
 _OVERRUN_WEIGHT = 0.5
+# A scan is split over idle workers down to this duration.
+_MIN_PART_SECONDS, _MAX_PART_COUNT = 0.005, 64
 
 
 def add_time_noise(cpu_seconds: float, noise_scale: float, generator: random.Random) -> float:
@@ -53,6 +55,14 @@ class Slot:
     def get_scan_seconds(self, run_count: int) -> float:
         """Return the time that the parts of a batch divide among them."""
         return self.seconds * math.pow(run_count, _BATCH_EXPONENT)
+
+    def split_scan(self, run_count: int, max_seconds: float, idle_count: int) -> tuple[int, float]:
+        """Return the part count of a batch, and the duration of each part with its margin."""
+        seconds, margin = self.get_scan_seconds(run_count), self.get_margin_seconds(run_count)
+        useful_count = min(idle_count, int(seconds / max(_MIN_PART_SECONDS, margin / 2)))
+        needed_count = math.ceil(seconds / max(max_seconds, 2 * margin))
+        part_count = min(max(useful_count, needed_count, 1), _MAX_PART_COUNT)
+        return part_count, seconds / part_count + margin
 
     def raise_seconds(self, scan_seconds: float, overrun_seconds: float, run_count: int) -> None:
         """Take the total overrun of a batch that started with scan_seconds."""
