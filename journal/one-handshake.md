@@ -28,7 +28,9 @@ continue exactly as before, so a new list arrives no later than it did. Nodes ke
 | A revoked node that gets the calls | The other replica's list ends the connection before a reply is used | The same |
 | A revoked node as second source | Answers the ping with no list, and stays the standby | Declines. The next check, after 5 s, goes to another replica. |
 | A revoked node that declines, and then gets the calls because the first is slow | | Its own alert does not count. The reply waits for the slow replica or a third. |
-| On the path to the second replica | Resets or stalls the connection, and the client continues after 0.1 s at most | The same. A forged alert or a changed number has the effect of a reset. |
+| A revoked node that declines, and gets the calls because the first fails before sending its list | Is accepted | A third replica is asked first |
+| A revoked node, while the second replica is dead | Is accepted for 5 s | A third replica is asked, 0.03 s after the answer was due |
+| On the path to the other replicas | Resets or stalls the connections, and the client continues without a list | The same. A forged alert or a changed number has the effect that a reset had. |
 | Anyone who can connect, or who observes | Sees a list being sent, from its size | Also learns list numbers, which count the lists that were issued. No serial number or date is sent unencrypted. |
 
 No adversary can make a client adopt an older list, or one that the authority has not signed. An idle client used to ping its
@@ -36,10 +38,22 @@ standby and must now dial, so connecting, the handshake and the ping each get th
 
 ## A dead address
 
-A machine that is gone loses the race of the sockets, and costs nothing. The kernel of a paused process still accepts. The client
-then dials the declining replica again after 0.06 s, which adds 0.12 s at a round trip of 30 ms. That margin grows when the alert
+A machine that is gone loses the race of the sockets. The kernel of a paused process still accepts, and the client
+then dials the declining replica again after 0.06 s. That margin grows when the alert
 itself was late, or an overloaded hub would get two handshakes from every client again. A failover in the middle of a run now
 includes two round trips for the dial.
+
+| One address of three, behind a relay with a round trip of 30 ms | Slowest first reply of 20 clients, ms |
+|---|--:|
+| Healthy | 109 |
+| Refuses connections | 148 |
+| Gone | 170 |
+| Paused | 234 |
+
+The accidental third handshake had kept all four at about 110 ms. It had also covered the two cases above that need a third
+replica, so the first version of this design was weaker in effect than the bug. The second restarted one shared check at a failover,
+which a revoked node could end by failing one call and then answering its ping. Each replica's replies now wait for a list from
+some other replica.
 
 ## Measured
 

@@ -144,7 +144,12 @@ def test_concurrent_first_calls_share_one_handshake_and_only_a_node_makes_a_seco
 ):
     server, user = identities
     monkeypatch.setattr(endpoint, "PING_TIMEOUT_SECONDS", 600)
-    for name in ("_HANDSHAKE_MARGIN_SECONDS", "STANDBY_TIMEOUT_SECONDS", "DEFAULT_HEDGE_SECONDS"):
+    for name in (
+        "_HANDSHAKE_MARGIN_SECONDS",
+        "_LIST_CHECK_MARGIN_SECONDS",
+        "STANDBY_TIMEOUT_SECONDS",
+        "DEFAULT_HEDGE_SECONDS",
+    ):
         monkeypatch.setattr(group, name, 600)
 
     async def count_handshakes():

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 from pathlib import Path
 from unittest import mock
 
@@ -50,13 +49,20 @@ class Servers:
         self.revocations = self.credentials[1].verifier.load_revocation_list(pem)
         self.credentials[1].adopt_revocations(self.revocations)
 
+    async def listen(self, index, listener, handle_call=None):
+        credentials = self.credentials[index]
+
+        def send_name(connection, call_id, _body):
+            connection.reply(call_id, encode(credentials.identity.name))
+
+        def accept_connection(connection):
+            connection.on_message = handle_call or send_name
+
+        await sockets.listen(listener, credentials, accept_connection)
+
     async def start(self):
-        for address, credentials in zip(self.addresses, self.credentials, strict=True):
-
-            def accept_connection(connection, name=credentials.identity.name):
-                connection.on_message = lambda link, call_id, _: link.reply(call_id, encode(name))
-
-            await sockets.listen(sockets.bind_socket(address), credentials, accept_connection)
+        for index, address in enumerate(self.addresses):
+            await self.listen(index, sockets.bind_socket(address))
 
 
 @pytest.fixture
@@ -109,36 +115,11 @@ def test_a_conditional_handshake_completes_only_for_a_newer_list(servers, has_li
     assert user.revocations == servers.revocations
 
 
-def test_a_revoked_node_that_declines_is_not_its_own_second_source(servers, monkeypatch):
-    monkeypatch.setattr(group.random, "shuffle", list.reverse)
-    has_revoked_node_replied = asyncio.Event()
-
-    def accept_connection(name, connection):
-        def send_name(link, call_id, _body):
-            link.reply(call_id, encode(name))
-            has_revoked_node_replied.set()
-
-        connection.on_message = send_name
-
-    async def call():
-        listeners = [sockets.bind_socket(address) for address in servers.addresses]
-        client = GroupClient(servers.addresses, Credentials(servers.user_files), "hub")
-        with contextlib.closing(client):
-            reply = asyncio.create_task(client.call(GetName(), 30))
-            for listener, credentials in zip(listeners, servers.credentials, strict=True):
-                on_open = functools.partial(accept_connection, credentials.identity.name)
-                await sockets.listen(listener, credentials, on_open)
-                await asyncio.wait_for(has_revoked_node_replied.wait(), 30)
-                await asyncio.sleep(0.1)
-            return await reply
-
-    assert asyncio.run(call()) == "hub-2"
-
-
 def test_a_node_that_keeps_declining_does_not_hide_a_third_nodes_list(servers, monkeypatch):
     monkeypatch.setattr(group.random, "shuffle", lambda _: None)
     for name in ("_STANDBY_REFRESH_SECONDS", "_IDLE_SECONDS", "REVOCATION_REFRESH_SECONDS"):
         monkeypatch.setattr(group, name, 0)
+    monkeypatch.setattr(group, "_LIST_CHECK_MARGIN_SECONDS", 600)
 
     async def check():
         await servers.start()
@@ -152,6 +133,74 @@ def test_a_node_that_keeps_declining_does_not_hide_a_third_nodes_list(servers, m
                 await client.call(GetName(), 3)
 
     asyncio.run(check())
+
+
+@pytest.mark.parametrize("is_listening", [False, True])
+def test_a_dead_second_replica_does_not_hide_a_third_ones_list(servers, monkeypatch, is_listening):
+    monkeypatch.setattr(group.random, "shuffle", lambda _: None)
+
+    async def call():
+        await servers.start()
+        (dead_address,) = choose_addresses(1)
+        user, others = Credentials(servers.user_files), [dead_address, servers.addresses[1]]
+        client = GroupClient(servers.addresses[:1], user, "hub", "", others)
+        with contextlib.closing(client), sockets.bind_socket(dead_address) as listener:
+            if not is_listening:
+                listener.close()
+            await client.call(GetName(), 3)
+
+    with pytest.raises(UnavailableError, match="hub-1 is revoked"):
+        asyncio.run(call())
+
+
+def test_a_failover_to_the_second_source_asks_a_third(servers, monkeypatch):
+    monkeypatch.setattr(group.random, "shuffle", lambda _: None)
+    monkeypatch.setattr(group, "_HANDSHAKE_MARGIN_SECONDS", 600)
+
+    async def call():
+        await servers.start()
+        (silent_address,) = choose_addresses(1)
+        await sockets.listen(
+            sockets.bind_socket(silent_address),
+            servers.credentials[1],
+            lambda connection: monkeypatch.setattr(connection, "data_received", lambda _: None),
+        )
+        user = Credentials(servers.user_files)
+        client = GroupClient([silent_address, *servers.addresses], user, "hub")
+        with contextlib.closing(client):
+            return await client.call(GetName(), 30)
+
+    assert asyncio.run(call()) == "hub-2"
+
+
+@pytest.mark.parametrize("declines_first", [False, True])
+@pytest.mark.parametrize("fails_first_call", [False, True])
+def test_a_revoked_node_is_not_its_own_second_source(
+    servers, monkeypatch, declines_first, fails_first_call
+):
+    monkeypatch.setattr(group.random, "shuffle", list.reverse if declines_first else lambda _: None)
+    call_ids = []
+
+    def handle_call(connection, call_id, _body):
+        if call_ids or not fails_first_call:
+            connection.reply(call_id, encode("hub-1"))
+        else:
+            connection.reply_error(call_id, UnavailableError("busy"))
+        call_ids.append(call_id)
+
+    async def call():
+        revoked, honest = map(sockets.bind_socket, servers.addresses)
+        await servers.listen(0, revoked, handle_call)
+        client = GroupClient(servers.addresses, Credentials(servers.user_files), "hub")
+        with contextlib.closing(client):
+            replies = asyncio.gather(*(client.call(GetName(), 30) for _ in range(2)))
+            async with asyncio.timeout(30):
+                while len(call_ids) < 2:
+                    await asyncio.sleep(0.05)
+            await servers.listen(1, honest)
+            return await replies
+
+    assert asyncio.run(call()) == ["hub-2", "hub-2"]
 
 
 def test_an_open_connection_ends_with_the_revocation_and_no_older_list_is_adopted(servers):

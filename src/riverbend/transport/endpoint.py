@@ -67,7 +67,7 @@ class Endpoint:
         self._is_dial_abandoned = False
         self._ping: asyncio.Future[bytes] | None = None
         self._ping_time = self._call_time = self._check_time = -math.inf
-        self._round_trip_seconds = 0.0
+        self.round_trip_seconds = 0.0
         self._ping_delay_seconds = DEFAULT_PING_DELAY_SECONDS
         # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
         self._drain_time = self._ping_drain_time = -math.inf
@@ -172,11 +172,13 @@ class Endpoint:
         if not self._silence or (self._silence.done() and not self.is_connected):
             self._silence = loop.create_future()
         # Concurrent calls get the shortest of their delays.
-        if self._connection and self._connection.get_call_count() > 1 + bool(self._ping):
+        if self._get_call_count() > 1 + bool(self._ping):
             ping_delay_seconds = min(ping_delay_seconds, self._ping_delay_seconds)
         delay_seconds = self._ping_delay_seconds = min(ping_delay_seconds, _MAX_PING_DELAY_SECONDS)
         if not self._silence_timer or self._check_time > loop.time() + 2 * delay_seconds:
             self._schedule_silence_check(delay_seconds)
+        elif self._check_time < loop.time() + delay_seconds / 2:
+            self._postpone_silence_check()
         return self._silence
 
     def close(self) -> None:
@@ -225,7 +227,7 @@ class Endpoint:
         self._connection = connection
         # A slow handshake does not count against the first call's hedge delay.
         connection.progress_notice_time = self._call_time = loop.time()
-        self._round_trip_seconds = (loop.time() - start_time) / 2
+        self.round_trip_seconds = (loop.time() - start_time) / 2
         self._clear_ping()
         self._send_ping(connection)
         if self._silence:
@@ -251,7 +253,7 @@ class Endpoint:
             return
         self._clear_ping()
         now = ping.get_loop().time()
-        self._round_trip_seconds = max(now - self._ping_time, self._round_trip_seconds / 2)
+        self.round_trip_seconds = max(now - self._ping_time, self.round_trip_seconds / 2)
         self._drain_time = min(self._drain_time, now + _MAX_PING_DELAY_SECONDS)
         credentials = self._credentials
         # The hub's own log is the source of the list.
@@ -264,10 +266,16 @@ class Endpoint:
             credentials.adopt_revocations(revocations)
             self.enforce_revocations()
         self.list_check_time = now
-        if self._silence_timer and connection.get_call_count():
-            # Saves the wake-up at this ping's deadline.
+        self._postpone_silence_check()
+
+    def _postpone_silence_check(self) -> None:
+        """Check now, which saves a wake-up if the replica has answered since the timer was set."""
+        if self._silence_timer and not self._ping and self._get_call_count():
             self._silence_timer.cancel()
             self._check_silence(is_extended=False)
+
+    def _get_call_count(self) -> int:
+        return self._connection.get_call_count() if self._connection else 0
 
     def _schedule_silence_check(self, delay_seconds: float, is_extended: bool = False) -> None:
         loop = asyncio.get_running_loop()
@@ -286,14 +294,14 @@ class Endpoint:
         now = asyncio.get_running_loop().time()
         silence_start_time = now - connection.get_silence_seconds()
         if not self._ping:
-            age_seconds = max(silence_start_time - self._call_time, self._round_trip_seconds)
+            age_seconds = max(silence_start_time - self._call_time, self.round_trip_seconds)
             delay_seconds = min(_DELAY_FACTOR * age_seconds, _MAX_PING_DELAY_SECONDS)
             ping_time = silence_start_time + max(delay_seconds, self._ping_delay_seconds)
             if now < ping_time:
                 self._schedule_silence_check(ping_time - now)
                 return
             self._send_ping(connection, checks_health=True)
-        timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._round_trip_seconds
+        timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self.round_trip_seconds
         deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
         if now < deadline:
             self._schedule_silence_check(deadline - now)

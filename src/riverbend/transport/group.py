@@ -34,6 +34,8 @@ DEFAULT_HEDGE_SECONDS = 1.0
 # The first replies of a new or idle client wait for a second replica's revocation list, until that
 # replica has been silent for this long since their calls were sent.
 STANDBY_TIMEOUT_SECONDS = 0.1
+# A third replica is asked too if the second one's answer is this late.
+_LIST_CHECK_MARGIN_SECONDS = 0.03
 _IDLE_SECONDS = 10.0
 _STANDBY_REFRESH_SECONDS = 5.0
 _KEEPALIVE_SECONDS = 4.0
@@ -78,7 +80,10 @@ class GroupClient:
         self._silence_times = dict.fromkeys(self._shuffled_endpoints, -math.inf)
         self._dial_times = dict.fromkeys(self._shuffled_endpoints, -math.inf)
         self._standby_refresh_time = -math.inf
-        self._standby_check: asyncio.Task[None] | None = None
+        # When this client was new or last ended an idle period, and what each endpoint's replies
+        # have had to wait for since then.
+        self._resume_time = -math.inf
+        self._list_checks: dict[Endpoint, asyncio.Task[None]] = {}
         self._keeps_standby = False
         self._connecting: asyncio.Task[None] | None = None
 
@@ -123,12 +128,14 @@ class GroupClient:
                 if endpoint not in attempts.values() and not (is_refused and attempts):
                     attempts[endpoint.send_call(body)] = endpoint
                     silence = endpoint.watch_silence(ping_delay_seconds)
+                    self._start_list_check(endpoint)
                 # Two slow replicas mean overload, which a quick third attempt would multiply.
                 silence = silence if len(attempts) == 1 else None
                 wait_seconds = hedge_seconds * max(len(attempts) - 1, 1)
                 done = await _wait_for_attempts(attempts, silence, wait_seconds, expires_at)
-                if done and self._standby_check and not self._standby_check.done():
-                    await asyncio.wait([self._standby_check])
+                for attempt in done:
+                    while not (list_check := self._start_list_check(attempts[attempt])).done():
+                        await asyncio.wait([list_check])
                 is_refused = False
                 for attempt in done:
                     source = attempts.pop(attempt)
@@ -174,7 +181,7 @@ class GroupClient:
 
     def close(self) -> None:
         """Close every connection."""
-        for task in filter(None, (self._standby_check, self._connecting)):
+        for task in filter(None, (*self._list_checks.values(), self._connecting)):
             task.cancel()
         self._connecting = None
         self._standby_refresh_time = -math.inf
@@ -276,6 +283,8 @@ class GroupClient:
         if age_seconds < _STANDBY_REFRESH_SECONDS or len(self._shuffled_endpoints) == 1:
             return
         self._standby_refresh_time = now
+        if age_seconds > _IDLE_SECONDS:
+            self._resume_time, self._list_checks = now, {}
         others = [item for item in self._shuffled_endpoints if item is not self._current]
         if _has_checked_list(others, now):
             return
@@ -289,26 +298,41 @@ class GroupClient:
         recent_time = now - _STANDBY_REFRESH_SECONDS
         if not any(item.is_dialing and self._dial_times[item] > recent_time for item in others):
             self._dial_in_background(standby, lambda _: not self._keeps_standby)
-        if age_seconds > _IDLE_SECONDS:
-            self._standby_check = asyncio.create_task(_wait_for_list_check(others, now))
+
+    def _start_list_check(self, source: Endpoint) -> "asyncio.Task[None]":
+        """Return the task after which source's replies are used. Start it if there is none."""
+        if source not in self._list_checks:
+            others = [item for item in self._shuffled_endpoints if item is not source]
+            others.sort(key=self._dial_times.__getitem__)
+            self._list_checks[source] = asyncio.create_task(self._wait_for_list(others))
+        return self._list_checks[source]
+
+    async def _wait_for_list(self, others: list[Endpoint]) -> None:
+        """Wait until the list of one of others is known, or all have failed or become silent."""
+        loop = asyncio.get_running_loop()
+        call_time = loop.time()
+        unasked = [item for item in others if not (item.is_dialing or item.is_connected)]
+        while not _has_checked_list(others, self._resume_time):
+            checks = {check: item for item in others if (check := item.get_pending_list_check())}
+            dial_time = max((self._dial_times[item] for item in checks.values()), default=-math.inf)
+            # Connecting, the handshake and the ping each get the timeout.
+            times = [max(e.socket_time, e.get_progress_notice_time()) for e in checks.values()]
+            last_time = call_time + 2 * STANDBY_TIMEOUT_SECONDS
+            wake_time = min(max(call_time, dial_time, *times), last_time) + STANDBY_TIMEOUT_SECONDS
+            if unasked and len(checks) < 2:
+                due_time = max(dial_time + 2 * self._current.round_trip_seconds, call_time)
+                wake_time = min(wake_time, due_time + _LIST_CHECK_MARGIN_SECONDS)
+                if not checks or loop.time() >= wake_time:
+                    self._dial_in_background(unasked.pop(0), lambda _: not self._keeps_standby)
+                    continue
+            timeout_seconds = wake_time - loop.time()
+            if not checks or timeout_seconds <= 0:
+                return
+            await asyncio.wait(checks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
 
 
 def _has_checked_list(endpoints: list[Endpoint], call_time: float) -> bool:
     return any(item.list_check_time > call_time - REVOCATION_REFRESH_SECONDS for item in endpoints)
-
-
-async def _wait_for_list_check(endpoints: list[Endpoint], call_time: float) -> None:
-    """Wait until the list of one of endpoints is known, or all have failed or become silent."""
-    loop = asyncio.get_running_loop()
-    while not _has_checked_list(endpoints, call_time):
-        checks = {check: item for item in endpoints if (check := item.get_pending_list_check())}
-        times = [max(item.socket_time, item.get_progress_notice_time()) for item in checks.values()]
-        # Connecting, the handshake and the ping each get the timeout.
-        progress_time = min(max([call_time, *times]), call_time + 2 * STANDBY_TIMEOUT_SECONDS)
-        timeout_seconds = progress_time + STANDBY_TIMEOUT_SECONDS - loop.time()
-        if not checks or timeout_seconds <= 0:
-            return
-        await asyncio.wait(checks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def _wait_for_attempts(
