@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import multiprocessing
 import random
 import time
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -16,6 +18,7 @@ from benchmarks.workload import COSTLY, LARGE_RESULT, ApprovedStatistic, Planned
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.model.request_file import MAX_RUNS
 from riverbend.protocol.documents import get_owner
+from riverbend.system.cores import count_cores
 
 _COMMON_FIELDS = {"purpose": "Benchmark", "epsilon": Decimal("0.1"), "max_rows_per_patient": 1}
 LARGE_RESULT_REQUEST = _COMMON_FIELDS | {
@@ -41,6 +44,7 @@ _EXTRA_RUN_COUNTS = {COSTLY: 12, LARGE_RESULT: 30}
 _LARGE_TEAM_INTERVAL = 10
 _DATASETS_PER_OTHER_REQUEST = 12
 _CONCURRENT_REQUEST_COUNT = 32
+_CORES_PER_CLIENT = 6
 
 
 class MixedTraffic:
@@ -67,10 +71,15 @@ class MixedTraffic:
             self._build_request(fields, cluster.datasets, cluster.researchers[:2])
             for fields in (_COSTLY_REQUEST, LARGE_RESULT_REQUEST)
         ]
-        extra_ids = asyncio.run(self._integrate_requests(extra_requests))
+        extra_ids = asyncio.run(_integrate_requests(cluster, extra_requests))
         self._extra_ids = dict(zip(_EXTRA_RUN_COUNTS, extra_ids, strict=True))
         other_count = request_count - self._scale_count(_ACTIVE_REQUEST_COUNT)
-        asyncio.run(self._integrate_requests(self._build_other_requests(other_count)))
+        others = self._build_other_requests(other_count)
+        # A client compiles each request that it submits or approves.
+        count = max(1, count_cores() // _CORES_PER_CLIENT)
+        shares = [(cluster.directory, others[index::count]) for index in range(count)]
+        with multiprocessing.get_context("spawn").Pool(count) as pool:
+            pool.starmap(_integrate_in_process, shares)
         print(f"integrated {other_count} idle requests in {time.monotonic() - started_at:.0f} s")
 
     def extend_runs(self, runs: Sequence[PlannedRun]) -> list[PlannedRun]:
@@ -90,7 +99,7 @@ class MixedTraffic:
         ]
         request_ids = {name: [item.request_id] for name, item in self._statistics.items()}
         mixed_runs = []
-        new_ids = asyncio.run(self._integrate_requests(requests))
+        new_ids = asyncio.run(_integrate_requests(cluster, requests))
         for run, request_id in itertools.zip_longest(runs, new_ids):
             request_id = request_id or generator.choice(request_ids[run.statistic])
             request_ids[run.statistic].append(request_id)
@@ -116,7 +125,7 @@ class MixedTraffic:
         for fields in requests:
             fields["sql"] += f"\n-- {fields['revision']}"
         time.sleep(max(0, start_time - time.time()))
-        asyncio.run(self._integrate_requests(requests))
+        asyncio.run(_integrate_requests(self._cluster, requests))
         print(f"approved {len(requests)} requests within {time.time() - start_time:.1f} s")
 
     def _scale_count(self, count: int) -> int:
@@ -140,20 +149,27 @@ class MixedTraffic:
             for fields in self._generator.choices(self._examples, k=count)
         ]
 
-    async def _integrate_requests(self, requests: Sequence[dict[str, Any]]) -> list[str]:
-        cluster, semaphore = self._cluster, asyncio.Semaphore(_CONCURRENT_REQUEST_COUNT)
 
-        async def integrate_request(fields: dict[str, Any]) -> str:
-            async with semaphore:
-                request_id = (await author.submit_request(fields)).id
-                clients = [owners[get_owner(dataset)] for dataset in fields["datasets"]]
-                await asyncio.gather(*(client.approve_request(request_id) for client in clients))
-            return request_id
+def _integrate_in_process(directory: Path, requests: Sequence[dict[str, Any]]) -> None:
+    asyncio.run(_integrate_requests(LocalCluster(directory), requests))
 
-        async with contextlib.AsyncExitStack() as stack:
-            author = await stack.enter_async_context(connect_user(cluster, cluster.researchers[0]))
-            owners = {
-                hospital: await stack.enter_async_context(connect_data_owner(cluster, hospital))
-                for hospital in cluster.hospitals
-            }
-            return await asyncio.gather(*map(integrate_request, requests))
+
+async def _integrate_requests(
+    cluster: LocalCluster, requests: Sequence[dict[str, Any]]
+) -> list[str]:
+    semaphore = asyncio.Semaphore(_CONCURRENT_REQUEST_COUNT)
+
+    async def integrate_request(fields: dict[str, Any]) -> str:
+        async with semaphore:
+            request_id = (await author.submit_request(fields)).id
+            clients = [owners[get_owner(dataset)] for dataset in fields["datasets"]]
+            await asyncio.gather(*(client.approve_request(request_id) for client in clients))
+        return request_id
+
+    async with contextlib.AsyncExitStack() as stack:
+        author = await stack.enter_async_context(connect_user(cluster, cluster.researchers[0]))
+        owners = {
+            hospital: await stack.enter_async_context(connect_data_owner(cluster, hospital))
+            for hospital in cluster.hospitals
+        }
+        return await asyncio.gather(*map(integrate_request, requests))

@@ -29,7 +29,7 @@ from riverbend.transport.endpoint import discard_outcome
 # The name under which work that no run has asked for shares the workers.
 BACKGROUND_RESEARCHER = ""
 # Such work starts only when no run has arrived or ended for this long.
-_IDLE_SECONDS = 0.5
+_IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
