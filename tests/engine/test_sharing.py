@@ -7,6 +7,7 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
+from riverbend.engine.operators import sharing
 from riverbend.engine.reference import executor as reference
 from tests.engine.cases import write_synthetic_rows
 from tests.query.harness import compile_sql
@@ -77,3 +78,23 @@ def test_a_window_is_computed_once_for_each_value_of_its_parameter(snapshot):
     batch = [{"high": 60 + index, "low": (20, 40)[index % 2]} for index in range(6)]
     expected = 2 * count_calls("sort_runs", plan, snapshot, batch[:1])
     assert count_calls("sort_runs", plan, snapshot, batch) == expected > 0
+
+
+@pytest.mark.parametrize("operator", ["<", "<=", ">", ">="])
+@pytest.mark.parametrize("template", ["{0} {1} {2}", "{2} {1} {0}"])
+def test_a_double_is_computed_once_for_all_its_limits(template, operator, snapshot):
+    # The value is NULL, negative, zero and equal to a limit on some rows each.
+    key = template.format("(systolic_bp - 130) / (age // 20 - 2)", operator, "$age - 50")
+    sql = f"SELECT {key} AS k, count(*) FROM visits GROUP BY 1"
+    plan = compile_sql(sql, 2, parameters={"age": AGE})
+    batch = [{"age": age} for age in (45, 50, 53, 60)]
+    expected = count_calls("compute_doubles", plan, snapshot, batch[:2])
+    assert count_calls("compute_doubles", plan, snapshot, batch) == expected > 0
+
+
+def test_vectors_above_the_size_limit_are_not_kept(snapshot, monkeypatch):
+    sql = "SELECT count(*) FROM visits WHERE sex <> 'M' AND age >= $age"
+    plan, batch = compile_sql(sql, parameters={"age": AGE}), [{"age": 9}, {"age": 50}]
+    shared_count = count_calls("match_planes", plan, snapshot, batch)
+    monkeypatch.setattr(sharing, "MAX_KEPT_BYTES", 0)
+    assert count_calls("match_planes", plan, snapshot, batch) == 2 * shared_count > 0

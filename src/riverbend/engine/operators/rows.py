@@ -167,6 +167,10 @@ class Rows:
         """Return whether operand is read directly from the snapshot."""
         return False
 
+    def is_shared(self, operand: Operand) -> bool:
+        """Return whether other runs of the batch may read the same vector of operand."""
+        return self.sharing is not None and self.sharing.is_shared(operand.serial_number)
+
     def is_unique(self, operand: Operand) -> bool:
         """Return whether it is known that no two rows of a patient are equal in operand."""
         return bool(operand.determined_tokens) and self.is_stored(operand)

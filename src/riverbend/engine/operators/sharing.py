@@ -18,6 +18,9 @@ from riverbend.engine.operators.rows import (
 from riverbend.engine.scalars.operands import Predicate
 from riverbend.engine.vectors import AND
 
+# Shared rows keep vectors for several values of a parameter, which a plan's memory bound does not
+# count. Above this size, the next run computes them again.
+MAX_KEPT_BYTES = 128 << 20
 # The runs of a batch that have read each key, in any of its blocks.
 Readers = dict[object, set[int]]
 
@@ -116,10 +119,12 @@ class SharedRows:
 
     def end_run(self) -> None:
         """Free the vectors that only the current run could use."""
-        self._block.forget_operands(self._min_serial_number)
-        for entry in self._entries.values():
-            for rows in entry.members:
-                rows.forget_operands(self._min_serial_number)
+        members = {rows for entry in self._entries.values() for rows in entry.members}
+        for rows in (self._block, *members):
+            rows.forget_operands(self._min_serial_number)
+            bit_count = sum([item.length * item.bit_width for item in rows.vectors.values()])
+            if bit_count > 8 * MAX_KEPT_BYTES:
+                rows.forget_operands(0)
         self._previous_entries, self._entries = self._entries, {}
 
     def close(self) -> None:

@@ -18,11 +18,13 @@ from riverbend.engine.scalars.formulas import Formula
 from riverbend.engine.scalars.operands import (
     Operand,
     Predicate,
+    RowSource,
     create_predicate,
     get_validity,
     list_conjuncts,
+    match_codes,
 )
-from riverbend.engine.scalars.tables import Term, create_boolean, to_condition, to_table
+from riverbend.engine.scalars.tables import Table, Term, create_boolean, to_condition, to_table
 from riverbend.engine.vectors import (
     DOUBLE_FUNCTIONS,
     from_numpy,
@@ -91,7 +93,7 @@ def bind_doubles(operation: Operation, arguments: Sequence[Term]) -> Operand | N
         return _create_double(result)
     formulas = [to_formula(item) for item in arguments]
     if operator in _COMPARISONS:
-        return create_boolean(partial(_compare_formulas, operator, formulas), True)
+        return create_boolean(partial(_compare_terms, operator, arguments), True)
     if operator in DOUBLE_FUNCTIONS:
         return _create_double(Formula(DOUBLE_FUNCTIONS[operator], *formulas))
     if operator != "cast":
@@ -148,14 +150,36 @@ def _get_integer_source(formula: Formula) -> Operand | None:
     return source if is_same and not encoding.is_private else None
 
 
-def _compare_formulas(operator: str, formulas: list[Formula], expected: bool) -> Predicate:
+def _compare_terms(operator: str, terms: Sequence[Term], expected: bool) -> Predicate:
     opcode, order = _COMPARISONS[operator][expected]
-    mask = Formula(opcode, *formulas[::order])
-    predicate = create_predicate(
-        mask.tokens, lambda rows: mask.compute_vector(rows.length, rows.get_vector, 1)
-    )
+    mask = Formula(opcode, *map(to_formula, terms[::order]))
+    code_test = _compare_codes(opcode, *terms[::order])
+
+    def compute(rows: RowSource) -> Vector:
+        # Runs that compare one value with different constants compute its codes once.
+        if code_test and code_test.source and rows.is_shared(code_test.source):
+            return code_test.narrow(rows, 0)
+        return mask.compute_vector(rows.length, rows.get_vector, 1)
+
+    predicate = create_predicate(mask.tokens, compute)
     predicate.formula = mask
     return predicate
+
+
+def _compare_codes(opcode: str, a: Term, b: Term) -> Predicate | None:
+    """Return an inequality of a computed double and a constant as a range of the former's codes."""
+    operand, constant = (a, b) if isinstance(a, Operand) else (b, a)
+    if (
+        opcode not in ("less", "less_equal")
+        or not (isinstance(operand, Operand) and operand.encoding is ANY_DOUBLE)
+        or not (isinstance(constant, Table) and constant.source is None)
+        or constant.nullable
+    ):
+        return None
+    code, gap = int(ANY_DOUBLE.encode_array(constant.array)[0]), opcode == "less"
+    if operand is a:
+        return match_codes(operand, 0, code - gap)
+    return match_codes(operand, code + gap, ANY_DOUBLE.count - 1)
 
 
 def _to_mask(predicate: Predicate) -> Formula:

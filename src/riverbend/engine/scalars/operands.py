@@ -36,6 +36,9 @@ class RowSource(Protocol):
     def get_vector(self, operand: "Operand") -> Vector:
         """Return the codes of operand."""
 
+    def is_shared(self, operand: "Operand") -> bool:
+        """Return whether other runs of the batch may read the same vector of operand."""
+
     def match_stored(
         self, column: "Operand", low: int, high: int, mask: Vector | int
     ) -> Vector | None:

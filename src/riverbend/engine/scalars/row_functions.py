@@ -129,6 +129,9 @@ class _Selection:
     def get_vector(self, operand: Operand) -> Vector:
         return kernels.compress_vector(self._parent.get_vector(operand), self._mask)
 
+    def is_shared(self, operand: Operand) -> bool:
+        return False
+
     def match_stored(self, column: Operand, low: int, high: int, mask: Vector | int) -> None:
         return None
 
