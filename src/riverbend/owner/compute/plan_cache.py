@@ -1,5 +1,6 @@
 """The statistics that a worker has ready to execute, by code and snapshot."""
 
+import functools
 import os
 from pathlib import Path
 from typing import NamedTuple
@@ -29,6 +30,7 @@ class PlannedStatistic(NamedTuple):
     limits: tasks.PlanLimits
 
 
+@functools.lru_cache(_MAX_PLAN_COUNT)
 def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[tasks.Code, Plan]:
     """Check the SQL here, and require the release that the data owners were shown."""
     code = decode(encoded_code, tasks.Code)

@@ -18,8 +18,9 @@ from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
 from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import RiverbendError
 from riverbend.system.timers import Timer
 
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
@@ -121,7 +122,7 @@ class DebitQueue:
                     queued = queued._replace(hold=replace(queued.hold, allows_strict=True))
                 if allows_strict or mode != "wait":
                     proposed_costs[terms.dataset] += cost
-                    byte_count += len(queued.hold.candidate.partial)
+                    byte_count += len(encode(queued.hold))
                     taken.append(queued)
                     continue
             full_datasets.add(terms.dataset)
@@ -148,7 +149,7 @@ class DebitQueue:
         try:
             batch = DebitBatch(settle, [queued.hold for queued in holds])
             results = await commit_command(self._replica, batch)
-        except UnavailableError:
+        except RiverbendError:
             # The runs try again, and the next report asks for the verdicts again.
             results = [release.NOT_READY] * len(holds)
             self.add_verdicts([], 0, is_urgent=False)

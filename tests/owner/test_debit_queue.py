@@ -1,0 +1,58 @@
+"""The log entries that a leader forms from holds and verdicts."""
+
+import asyncio
+import contextlib
+import math
+from types import SimpleNamespace
+
+from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.state.commands import Candidate, DebitBatch, Hold, RunTerms
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import Outcome
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+
+
+@contextlib.asynccontextmanager
+async def submit_holds(hold_count, epsilon, parameters):
+    """Yield the state, the queue, the futures of the holds, and the list of committed batches."""
+    owner, batches = OwnerHarness(), []
+    owner.integrate()
+
+    async def propose(command):
+        batches.append(decode(command, DebitBatch))
+        return owner.state.apply(len(batches), command)
+
+    queue = DebitQueue(owner.state, SimpleNamespace(propose=propose), Sender(witness=None))
+    queue.can_report = lambda: True
+    task, results = asyncio.create_task(queue.commit_batches()), []
+    for index in range(hold_count):
+        terms = RunTerms(str(index), owner.request_id, DATASET, "rika", epsilon)
+        hold = Hold(0, terms, parameters, "a", Candidate("1", b"value", b"hash", b"partial"))
+        results.append(queue.submit_hold(hold, math.inf))
+    yield owner.state, queue, results, batches
+    task.cancel()
+
+
+def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
+    async def check():
+        async with submit_holds(8, UNIT // 4, {}) as (state, queue, results, batches):
+            await asyncio.gather(*results[:4])
+            verdicts = [(position, Outcome.ACCEPTED, True) for position in state.debits.outbox]
+            queue.add_verdicts(verdicts, 0, is_urgent=False)
+            queue.resume_work()
+            assert await asyncio.gather(*results) == ["held"] * 8
+            sizes = [(len(batch.settle.outcomes), len(batch.holds)) for batch in batches]
+            assert sizes == [(0, 4), (4, 4)]
+            assert all(debit.entry.is_escrow for debit in state.debits.outbox.values())
+
+    asyncio.run(check())
+
+
+def test_large_parameters_count_toward_the_size_of_an_entry():
+    async def check():
+        async with submit_holds(50, 1, {"codes": ["x" * 100_000]}) as (_, _, results, batches):
+            assert await asyncio.gather(*results) == ["held"] * 50
+            assert max(len(encode(batch)) for batch in batches) < 1.2 * 2**20
+
+    asyncio.run(check())
