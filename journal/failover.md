@@ -47,3 +47,6 @@ slow replicas of three mean overload. Fetching the list over plain TCP would sav
 it would be the only unauthenticated service.
 
 At first each new call postponed the deadline of the outstanding ping, which would hide a paused replica from a busy owner.
+
+A replica took its own pause for load, and extended its timeouts by 4 s. A leader that was paused 3 s later was then not replaced
+within 2 s. An isolated long stall now extends nothing, and a second one within 5 s counts as load.

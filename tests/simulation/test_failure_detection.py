@@ -3,6 +3,7 @@
 import pytest
 
 from riverbend.consensus import messages
+from riverbend.consensus.timing import Clock
 from tests.simulation.scenario import Scenario
 
 
@@ -28,6 +29,29 @@ def test_silent_leader_is_replaced_within_a_third_of_a_second(member_count, is_l
         scenario.run_for(1 / 3)
         assert scenario.is_acknowledged(key)
         scenario.finish()
+
+
+@pytest.mark.parametrize("paused_index", [0, 1])
+def test_an_earlier_pause_of_a_replica_does_not_delay_the_next_failover(paused_index):
+    scenario = Scenario(3, is_subscribed=False)
+    scenario.replicas[paused_index].pause()
+    scenario.run_for(2)
+    scenario.replicas[paused_index].resume()
+    scenario.run_for(1)
+    leader = scenario.group.find_leader()
+    leader.pause()
+    key = scenario.send_write(next(item for item in scenario.replicas if item is not leader))
+    scenario.run_for(1 / 3)
+    assert scenario.is_acknowledged(key)
+
+
+def test_a_second_long_stall_extends_the_timeouts():
+    clock, extensions = Clock(0), []
+    for monotonic_time in (2, 4):
+        clock.advance(monotonic_time)
+        clock.observe_delay(1)
+        extensions.append(clock.extension_seconds)
+    assert extensions == [0, 3]
 
 
 def test_leader_with_a_busy_event_loop_is_kept_until_the_election_timeout():

@@ -1,5 +1,7 @@
 """Timeouts, and a clock that adapts them to an overloaded machine."""
 
+import math
+
 HEARTBEAT_SECONDS = 0.25
 # A leader sends each voter a message at least this often, which costs far less than being probed.
 KEEPALIVE_SECONDS = 0.085
@@ -31,6 +33,9 @@ _MAX_STEP_SECONDS = MAX_TICK_SECONDS + 0.01
 _DELAY_FACTOR = 3.0
 _MAX_EXTENSION_SECONDS = 4.0
 _EXTENSION_HALF_LIFE_SECONDS = 5.0
+# An isolated step above CONTACT_TIMEOUT_SECONDS plus this many extensions is a suspension of the
+# process or machine, not load. The delays that are observed just after it extend no timeout.
+_SUSPENSION_FACTOR, _RESUMPTION_SECONDS = 4, 0.1
 
 
 class Clock:
@@ -45,6 +50,7 @@ class Clock:
         self.monotonic_time = monotonic_time
         # Added to every failure detection timeout.
         self.extension_seconds = 0.0
+        self._resume_time = -math.inf
 
     def advance(self, monotonic_time: float) -> None:
         """Move to the driver's current time."""
@@ -52,10 +58,15 @@ class Clock:
         if step > 0:
             self.monotonic_time = monotonic_time
             self.now += min(step, _MAX_STEP_SECONDS)
+            is_long = step > CONTACT_TIMEOUT_SECONDS + _SUSPENSION_FACTOR * self.extension_seconds
+            if is_long and self.now > self._resume_time + _EXTENSION_HALF_LIFE_SECONDS:
+                self._resume_time = self.now
             self.extension_seconds *= 0.5 ** (step / _EXTENSION_HALF_LIFE_SECONDS)
 
     def observe_delay(self, delay_seconds: float) -> None:
         """Extend the timeouts because a timer, heartbeat or probe was late by delay_seconds."""
+        if self.now < self._resume_time + _RESUMPTION_SECONDS:
+            return
         extension_seconds = min(_DELAY_FACTOR * delay_seconds, _MAX_EXTENSION_SECONDS)
         self.extension_seconds = max(self.extension_seconds, extension_seconds)
 
