@@ -21,17 +21,15 @@ from tests.query.harness import compile_sql, make_statistic
 
 PAIRS = "visits a JOIN visits b USING (patient_id)"
 ANY_DATE = "(admit_date + total_cost::INT)"
-# The pairs that the join limit admits, relative to those of 1,500 rows.
-PAIR_RATIO = (4096 / 1500) ** 2
 # The CPU time that a patient with at most 1,500 rows was measured to add.
 MEASURED_SECONDS = {
     "(SELECT median(age * n % 977) AS m FROM visits, range(2000) t(n) GROUP BY patient_id) "
     "WHERE m > 1": 0.18,
     "visits, range(2000) t(n) WHERE sqrt(total_cost * n) > age": 0.125,
     "visits WHERE EXISTS (FROM range(2000) t(n) WHERE sqrt(total_cost * n) = age)": 0.04,
-    f"{PAIRS} WHERE week(a.admit_date + b.total_cost::INT) = 1": 0.24 * PAIR_RATIO,
+    f"{PAIRS} WHERE week(a.admit_date + b.total_cost::INT) = 1": 0.24,
     f"{PAIRS} WHERE pow(a.total_cost, b.age / 100) + ln(a.age + b.total_cost) "
-    "+ exp(a.age / (b.total_cost + 1)) > 9": 0.19 * PAIR_RATIO,
+    "+ exp(a.age / (b.total_cost + 1)) > 9": 0.19,
     "visits WHERE 1 < " + "+".join(f"pow(total_cost + {i}, age / 100)" for i in range(100)): 0.002,
     "visits WHERE 1 < " + "+".join(f"week({ANY_DATE} + {i})" for i in range(50)): 0.17,
 }
@@ -56,7 +54,12 @@ def test_a_costly_plan_gets_a_longer_slot(source, snapshot, tmp_path):
 
 @pytest.mark.parametrize(
     ("function", "version", "row_count", "measured_seconds"),
-    [("avg", 2, 4096, 0.134), ("median", 2, 1500, 0.27), ("median", UNSET, 4096, 2.057)],
+    [
+        ("avg", 2, 1500, 0.06),
+        ("avg", UNSET, 4096, 0.27),
+        ("median", 2, 1500, 0.27),
+        ("median", UNSET, 4096, 2.057),
+    ],
 )
 def test_the_slot_covers_the_largest_patient_whom_the_join_limit_admits(
     function, version, row_count, measured_seconds, snapshot

@@ -20,7 +20,7 @@ COST_CLASSES = {
         "sorted_pairs"
     ),
     f"(FROM visits QUALIFY sum(age) {WINDOW} > 9)": "linear",
-    f"(FROM visits QUALIFY count(DISTINCT age) {WINDOW} > 1)": "enumerated_pairs",
+    f"(FROM visits QUALIFY count(DISTINCT age) {WINDOW} > 1)": "linear",
 }
 
 

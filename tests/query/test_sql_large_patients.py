@@ -45,13 +45,16 @@ def execute_everywhere(plan, snapshot, part_count=1):
         (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES})", MAX_PATIENT_ROW_COUNT),
         (f"{COUNT} WHERE (SELECT avg(b.age) {MATCHES}) > 1", MAX_PATIENT_ROW_COUNT),
         (f"{COUNT} WHERE (SELECT median(b.age) {MATCHES}) > 1", 1500),
-        (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES} AND a.age * b.age = 77)", 4096),
-        (f"{COUNT} WHERE (SELECT sum(a.age * b.age % 7) {MATCHES}) > 1", 4096),
-        (f"SELECT COUNT(*) FROM (SELECT {SLIDING_COUNT} AS n FROM visits) WHERE n > 1", 4096),
+        (f"{COUNT} WHERE EXISTS (SELECT 1 {MATCHES} AND a.age * b.age = 77)", 1500),
+        (f"{COUNT} WHERE (SELECT sum(a.age * b.age % 7) {MATCHES}) > 1", 1500),
+        (
+            f"SELECT COUNT(*) FROM (SELECT {SLIDING_COUNT} AS n FROM visits) WHERE n > 1",
+            MAX_PATIENT_ROW_COUNT,
+        ),
         (f"{COUNT} WHERE a.age = 1 OR EXISTS (SELECT 1 {MATCHES})", 4096),
-        (SELF_JOIN, 4096),
+        (SELF_JOIN, 1500),
         (f"{COUNT}, range(2000)", 8388),
-        (f"{SELF_JOIN}, range(400)", 167),
+        (f"{SELF_JOIN}, range(400)", 75),
     ],
 )
 def test_the_limit_follows_from_the_rows_that_an_operator_holds_or_pairs(sql, expected_row_count):

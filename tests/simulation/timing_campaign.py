@@ -46,11 +46,13 @@ _PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
 # A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
 COVERED_CASES = {
     "linear, 4,096 rows": Case(_LINEAR, 0.00025),
-    "mean over pairs, 4,096 rows": Case(_PAIRS.format("avg"), 0.134),
+    "mean over pairs, 1,500 rows": Case(_PAIRS.format("avg"), 0.06),
     "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
-    "the same from 0.1, 4,096 rows": Case(_PAIRS.format("median"), 2.057, is_version_1=True),
+    "0.1's mean, 4,096 rows": Case(_PAIRS.format("avg"), 0.27, is_version_1=True),
+    "0.1's median, 4,096 rows": Case(_PAIRS.format("median"), 2.057, is_version_1=True),
 }
 CASES = COVERED_CASES | {
+    "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
     "linear, 4 times the cost": Case(_LINEAR, 0.001),
     "linear, 24 times the cost": Case(_LINEAR, 0.006),
 }

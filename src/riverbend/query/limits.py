@@ -26,8 +26,8 @@ MAX_WORK_FACTORS = (1_000_000, 10_000, 400)
 MAX_WORK_DEGREE = 4
 # The most rows that one operator may hold for one patient. See Aggregation.row_limits.
 MAX_PATIENT_RELATION_ROWS = 2**24
-# That limit in a plan that sorts pairs of rows, whose slot has to hide the time that they take.
-MAX_SORTED_PAIRS = 1500**2
+# That limit in a plan that enumerates pairs, whose slot has to hide the time that they take.
+MAX_ENUMERATED_PAIRS = 1500**2
 # The kernels split a block with more pairs of rows, or else test its pairs in slices of this many.
 MAX_LISTED_PAIRS = 2**20
 # The most memory that an executor may need for the patients of one block or statement, and DuckDB

@@ -18,7 +18,6 @@ from riverbend.model.relations import (
     get_inputs,
     walk_relation,
 )
-from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
@@ -26,11 +25,6 @@ from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.plan import COST_CLASSES, Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
-# The most pairs of one patient in one operator, for each class that enumerates pairs.
-MAX_PAIR_COUNTS = {
-    "enumerated_pairs": limits.MAX_PATIENT_RELATION_ROWS,
-    "sorted_pairs": limits.MAX_SORTED_PAIRS,
-}
 _SORTING_AGGREGATES = ("count_distinct", "quantile_disc", "quantile_cont")
 
 
@@ -76,8 +70,6 @@ class CostAnalysis:
             and not is_searched(relation)
         ):
             yield "sorted_pairs" if sorts_rows(relation) else "enumerated_pairs"
-        elif isinstance(relation, Window) and self._count_rows(relation) >= ROW_COUNT:
-            yield "enumerated_pairs" if enumerates_frames(relation) else "linear"
         else:
             yield "linear"
 
@@ -98,8 +90,3 @@ def sorts_rows(relation: Relation) -> bool:
     if isinstance(relation, Group | Join):
         return any(item.function in _SORTING_AGGREGATES for item in relation.aggregates)
     return isinstance(relation, Window)
-
-
-def enumerates_frames(window: Window) -> bool:
-    """Return whether `window` pairs each row with every row of its frame."""
-    return any(item.function == "count_distinct" and item.frame.start for item in window.functions)

@@ -32,7 +32,7 @@ from riverbend.model.relations import (
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
-from riverbend.query.analysis.costs import MAX_PAIR_COUNTS, enumerates_frames, sorts_rows
+from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
@@ -46,13 +46,12 @@ _CLASS_SECONDS: dict[CostClass, float] = {
     "single_pass": 0.0000625,
     "linear": 0.00025,
     "duckdb": 0.0016,
-    "enumerated_pairs": 0.134,
+    "enumerated_pairs": 0.45,
     "sorted_pairs": 2.057,
 }
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
-# Per row and row of its frame.
-_FRAME_TIME = 13
+_SLIDING_DISTINCT_TIME = 300
 _FUNCTION_TIMES = {
     **dict.fromkeys(("integer_divide", "modulo"), 2),
     **dict.fromkeys(("ln", "exp", "power", "log2", "log10"), 15),
@@ -89,8 +88,8 @@ def estimate_patient_seconds(
     is_version_1: bool,
 ) -> float:
     """Return the time of the plan's cost class, or of its operators if they take longer."""
-    pair_counts = {} if is_version_1 else MAX_PAIR_COUNTS
-    row_count = math.isqrt(pair_counts.get(cost_class, _ROW_COUNT**2))
+    limits_pairs = cost_class.endswith("_pairs") and not is_version_1
+    row_count = math.isqrt(limits.MAX_ENUMERATED_PAIRS) if limits_pairs else _ROW_COUNT
     arguments = row_count, uses_duckdb, cardinalities, inference
     seconds = sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
     return max(seconds, _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2)
@@ -185,8 +184,9 @@ class _PatientTime:
             return time
         functions = relation.functions if isinstance(relation, Window) else relation.aggregates
         row_time = _OPERATOR_TIME * max(len(functions), 1) + _SORT_TIME * sorts_rows(relation)
-        if isinstance(relation, Window) and enumerates_frames(relation):
-            time += min(row_count, self._row_count) ** 2 * _FRAME_TIME
+        if isinstance(relation, Window):
+            names = [item.function for item in relation.functions if item.frame.start]
+            time += names.count("count_distinct") * row_count * _SLIDING_DISTINCT_TIME
         return time + _weigh_rows(row_count) * row_time
 
     def _reads_several_columns(self, join: Join) -> bool:

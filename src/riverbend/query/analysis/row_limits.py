@@ -12,7 +12,6 @@ from riverbend.model.relations import (
     Relation,
     Scan,
     Values,
-    Window,
     get_inputs,
     walk_relation,
 )
@@ -24,7 +23,6 @@ from riverbend.query.analysis.cardinality import (
     holds_pairs,
     list_coefficients,
 )
-from riverbend.query.analysis.costs import MAX_PAIR_COUNTS, enumerates_frames
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.memory import MemoryAnalysis, RowCounts
 from riverbend.query.analysis.text_lengths import TextLengthCheck
@@ -66,9 +64,6 @@ class _LimitedRowCounts:
                 return len(node.rows)
             case Join():
                 return self._propagate_join(node)
-            case Window() if enumerates_frames(node):
-                if self.count_rows(node.input) ** 2 > self._max_row_product:
-                    self.factors.append((node.input, node.input))
         return sum(map(self.count_rows, get_inputs(node)))
 
     def _propagate_join(self, join: Join) -> int:
@@ -110,7 +105,7 @@ def add_row_limits(
     root, patient_bytes = aggregation.input, estimate_bytes(cardinalities)
     aggregation = replace(aggregation, byte_coefficients=list_coefficients(patient_bytes))
     max_row_product = cardinalities.compute_max_stored_rows(root, patient_bytes)
-    limits_pairs = cost_class in MAX_PAIR_COUNTS and not is_version_1
+    limits_pairs = cost_class.endswith("_pairs") and not is_version_1
     if max_row_product >= limits.MAX_PATIENT_ROW_COUNT and not limits_pairs:
         return aggregation
     nodes = list(walk_relation(root))
@@ -120,7 +115,7 @@ def add_row_limits(
             functools.partial(_LimitedRowCounts, root, cardinalities, uses_duckdb),
             estimate_bytes,
             min(max_row_product, limits.MAX_PATIENT_ROW_COUNT),
-            MAX_PAIR_COUNTS.get(cost_class, limits.MAX_PATIENT_RELATION_ROWS),
+            limits.MAX_ENUMERATED_PAIRS if limits_pairs else limits.MAX_PATIENT_RELATION_ROWS,
         )
         max_row_product, factors = join_limits or (max_row_product, factors)
     bounds = [math.prod(map(cardinalities.count_rows, inputs)) for inputs in factors]
