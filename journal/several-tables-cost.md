@@ -63,3 +63,33 @@ The examples' difference is within the noise, but the holdout was slower in ever
 to 12 ms. Its profile shows the work that [cut-off counts](cut-off-counts.md) added: each sample is bounded separately (5.3 ms
 against 2.0), and the patients who lost a row are counted (1.4 ms). Four statistics of the holdout were profiled too, and
 nothing was tuned on them. `injury_seasonality` also bounds more often. The 25 to 33% that `pressure_spikes` lost is unexplained.
+
+## Ten more statistics, and a second attempt
+
+The aim was to halve the engine's cost. It fell by a fifth on the examples and by a quarter on `benchmarks/holdout_omop`, so
+the limit of twice the one-table cost is still missed; docs/performance.md has the ratios.
+
+The holdout was written first. Round 1 looked only at the five examples. It gained 13% on them and **3% on the holdout**, which
+is the only figure here from unseen statistics. Round 2 profiled the holdout, which has been tuning data since. Times are
+CPU ms on 30 million rows, with the two versions alternating on one core of a shared machine, and equal results.
+
+| Round | Change | Where it shows |
+|---|---|---|
+| 1 | `$day >= column` tests the column in place, where it negated all of it. A constant's binding makes no NumPy calls | `condition_prevalence` 2.8 to 1.9; about 0.15 ms of most bindings |
+| 1 | A list of ids finds its partitions by lookup, also in an index with declared values | `stay_by_condition` 5.2 to 4.3 |
+| 2 | The indexes copy the visit, unit and days of supply (4% more disk), and a scan tests other columns only for its candidates | `creatinine_rise` 8.0 to 2.8, `medication_possession` 3.4 to 2.8 |
+| 2 | Those copies, and join limits computed only over the large patients | `mortality_after_admission` 10.1 to 4.9 |
+| 2 | A join with a list of concept ids is a lookup, bound once | `first_line_treatment` 4.8 to 2.6 |
+
+The figures of round 2 include round 1 and faster bitmap kernels, which together gave the other statistics 5 to 20%.
+
+| Tried without a gain | Examples, holdout (ratio of CPU time) |
+|---|---|
+| Blocks three times as large | 1.04, 1.04 |
+| Patients of index entries by expanding a bitmap, without `#patient_numbers` | 0.97, 1.01 |
+| Copying patients' ranges only from 400 rows per range | 0.98, 1.00 |
+| Merging integer partitions up to 12% of a table instead of 30% | 0.99, 1.01 |
+
+What remains is flat. With cold caches, binding takes about 1 ms of 4.5, the kernels 2, and the interpreter between about 500
+kernel calls the rest. A one-table statistic on 100,000 rows takes 1.5 ms too. An OMOP statistic spreads that fixed cost over a
+third as many rows, so the ratio falls as the dataset grows. In batches of four a run costs half as much.

@@ -61,7 +61,7 @@ def test_holdout_equals_duckdb(path, snapshot):
 def test_index_answers_only_its_declared_values(condition, is_indexed, snapshot):
     plan = compile_omop(f"SELECT count(*) FROM visit_occurrence WHERE {condition}", snapshot)
     assert assert_same_values(plan, snapshot, {})[0] > 0
-    scan = bind_relation(Binder({}, {}), get_storage(snapshot), plan.aggregations[0].input)
+    scan = bind_relation(Binder({}, {}, {}), get_storage(snapshot), plan.aggregations[0].input)
     assert (scan.cost < 0.1) == is_indexed
 
 
