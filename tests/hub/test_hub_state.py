@@ -174,3 +174,22 @@ def test_an_archived_run_keeps_its_id_and_its_verdicts_and_releases_its_blob(hub
     assert outcomes == [Outcome.ACCEPTED, Outcome.REFUSED]
     assert hub.admit_run() is None
     assert hub.state.requests.load_quota(hub.request_id).run_count == 1
+
+
+def test_a_blob_grows_only_at_its_end_and_a_lost_tail_spares_the_earlier_runs(hub):
+    def apply_chunk(run, start_offset):
+        reports = [hub.build_report(owner, answers=[Answer(run.id)]) for owner in "ab"]
+        for offset, report in enumerate(reports, start_offset):
+            report.partials[0] = Extent(7, offset, 1)
+        blob = commands.StoredBlob(7, start_offset + 100, [], {STORE.name: 1}, 1, start_offset)
+        group = encode(commands.ReportGroup(blob, reports))
+        return hub.apply_batch(report_groups=[group]).report_groups[0]
+
+    first, second = hub.admit_run("first"), hub.admit_run("second")
+    apply_chunk(first, 0)
+    assert isinstance(apply_chunk(second, 200), UnavailableError)
+    assert apply_chunk(second, 100) == 2 * [[Outcome.ACCEPTED]]
+    assert hub.state.blobs.list_blobs("hub-2") == [(7, 200, False)]
+    assert [hub.apply(commands.DropBlob(7, 100)) for _ in range(2)] == [True, False]
+    assert [hub.state.verdicts.is_lost(run.id) for run in (first, second)] == [False, True]
+    assert hub.state.blobs.list_blobs("hub-2") == [(7, 100, False)]

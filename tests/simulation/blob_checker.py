@@ -25,9 +25,9 @@ def list_report_results(command, result):
 def check_blob_copies(group, state):
     """A quorum has every referenced blob, or has yet to repair a lost disk."""
     quorum_count = sum(not member.is_learner for member in group.checker.members) // 2 + 1
-    for blob_id, _, _ in state.blobs.list_blobs(""):
+    for blob_id, byte_count, _ in state.blobs.list_blobs(""):
         copy_count = sum(
-            replica.has_lost_blobs or blob_id in replica.disk.blobs
+            replica.has_lost_blobs or len(replica.disk.blobs.get(blob_id, b"")) >= byte_count
             for replica in group.replicas.values()
         )
         assert copy_count >= quorum_count, "a referenced blob is not on a quorum of disks"

@@ -14,7 +14,7 @@ get_process = asyncio.get_running_loop
 
 
 class FakeBlobFiles:
-    """The blobs of the process's Disk. A write is atomic, as a rename makes it in production."""
+    """The blobs of the process's Disk. A write is atomic."""
 
     def __init__(self, directory):
         self._blobs = get_process().replica.disk.blobs
@@ -22,19 +22,34 @@ class FakeBlobFiles:
     def prepare_directory(self):
         pass
 
-    def list_blob_ids(self):
-        return set(self._blobs)
+    def list_sizes(self):
+        return {blob_id: len(content) for blob_id, content in self._blobs.items()}
 
-    def write_blob(self, blob_id, content, *, replaces=False):
-        if replaces and blob_id not in self._blobs:
-            get_process().simulation.path_counts["blob repaired"] += 1
-        if replaces or blob_id not in self._blobs:
-            self._blobs[blob_id] = content
+    def repair_blob(self, blob_id, content):
+        get_process().simulation.path_counts["blob repaired"] += 1
+        self._blobs[blob_id] = content + self._blobs.get(blob_id, b"")[len(content) :]
+
+    def truncate_blob(self, blob_id, byte_count):
+        is_longer = len(self._blobs[blob_id]) > byte_count
+        get_process().simulation.path_counts["chunk collected"] += is_longer
+        self._blobs[blob_id] = self._blobs[blob_id][:byte_count]
+
+    def write_chunk(self, blob_id, offset, content):
+        if offset:
+            is_next = len(self._blobs.get(blob_id, b"")) == offset
+            if is_next:
+                self._blobs[blob_id] += content
+            get_process().simulation.path_counts[
+                "chunk appended" if is_next else "chunk refused"
+            ] += 1
+            return is_next
+        self._blobs.setdefault(blob_id, content)
         deployment = get_process().deployment
         copies = [blob_id in item.disk.blobs for item in deployment.groups["hub"].replicas.values()]
         # Only an archive holds the answers of a run.
         if sum(copies) == 1 and encode(DELIVERED) in content:
             deployment.on_archive_step("first copy")
+        return True
 
     def read_blob(self, blob_id):
         return self._blobs.get(blob_id)

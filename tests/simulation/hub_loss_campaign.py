@@ -336,7 +336,10 @@ class HubLossInjector(NetworkFaultInjector):
             name = self._random.choice(sorted(backup.disks.keys() - backup.lost_disk_names)[:2])
             disk = backup.disks[name].copy()
             if disk.blobs and self._simulation.draw_chance(0.3):
-                del disk.blobs[self._random.choice(list(disk.blobs))]
+                blob_id = self._random.choice(list(disk.blobs))
+                content = disk.blobs.pop(blob_id)
+                if self._simulation.draw_chance(0.5):
+                    disk.blobs[blob_id] = content[: self._random.randrange(len(content) + 1)]
             backup = backups[-1] = backup._replace(
                 disks={other: disk if other == name else Disk() for other in backup.disks},
                 lost_disk_names=backup.disks.keys() - {name},

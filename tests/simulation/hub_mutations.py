@@ -19,7 +19,7 @@ _REVERSAL = "outcome .* became"
 HUB_BUGS = {
     "referencing a blob after one copy": (
         _NO_QUORUM,
-        (BlobStore, "write_blob", "self._map.voter_count // 2 + 1", "1"),
+        (BlobStore, "_write_chunk", "self._map.voter_count // 2 + 1", "1"),
     ),
     "counting the copy of an earlier incarnation": (
         _NO_QUORUM,
@@ -45,6 +45,14 @@ HUB_BUGS = {
     "keeping an unreferenced blob": (
         "erasure of refused envelopes",
         (StoreMaintenance, "_collect_garbage", "count >= ORPHAN_PASS_COUNT", "False"),
+    ),
+    "keeping an unreferenced chunk": (
+        "erasure of refused envelopes",
+        (StoreMaintenance, "_collect_garbage", "sorted(orphan_ids - garbage_ids)", "()"),
+    ),
+    "referencing a chunk after an unreferenced one": (
+        "erasure of refused envelopes|" + _NO_QUORUM,
+        (HubState, "_apply_report_group", "self.blobs.check_offset(group.blob)", "pass"),
     ),
     "applying a report that overtakes another": (
         "receipts have a gap",

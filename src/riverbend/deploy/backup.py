@@ -69,7 +69,7 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
         with tempfile.TemporaryDirectory(prefix=".backup-", dir=backup_path.parent) as staging:
             copy = Path(staging, "consensus")
             copy.mkdir(mode=0o700)
-            # The log may reference blobs that are archived and deleted, or written, meanwhile.
+            # The log may reference blobs that are archived and deleted, or extended, meanwhile.
             _copy_blobs(config.blob_directory, copy)
             # A checkpoint or a compaction during the copy makes it fail here, and it is repeated.
             last_index = _verify_copy(copy) if _copy_files(source, copy) else None
@@ -128,9 +128,10 @@ def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
 
 def _copy_blobs(source: Path, destination: Path) -> None:
     for path in source.glob(_BLOB_PATTERN):
-        if not (destination / path.name).exists():
-            with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(path, destination / path.name)
+        copy = destination / path.name
+        with contextlib.suppress(FileNotFoundError):
+            if not copy.exists() or copy.stat().st_size < path.stat().st_size:
+                shutil.copyfile(path, copy)
 
 
 def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | None) -> None:
@@ -141,7 +142,13 @@ def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | Non
     if paths := list(source.glob(_BLOB_PATTERN)):
         blob_directory.mkdir(mode=0o700, exist_ok=True)
         for path in paths:
-            path.replace(blob_directory / path.name)
+            target = blob_directory / path.name
+            if target.exists() and target.stat().st_size > path.stat().st_size:
+                # The chunks that were appended after the backup stay, as later blobs do.
+                with path.open("ab") as file:
+                    file.write(target.read_bytes()[file.tell() :])
+                sync_path(path)
+            path.replace(target)
         sync_path(blob_directory)
 
 

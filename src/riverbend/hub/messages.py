@@ -51,6 +51,8 @@ class StoreMap(_NodeMessage):
     voter_count: int
     # That of this machine's store, or 0 while it is not open.
     incarnation: int
+    # Changes whenever the state may have released a blob, which can then not be extended.
+    generation: int
 
 
 class SetOutage(_NodeMessage):
@@ -229,9 +231,10 @@ class ReportStoreHealth(Call[None], frozen=True):
 
 
 class ReportLostBlob(Call[None], frozen=True):
-    """Commit that no machine has a blob."""
+    """Commit that no machine has more of a blob than its first offset bytes."""
 
     blob_id: int
+    offset: int
 
 
 class ArchivePlan(msgspec.Struct, array_like=True):

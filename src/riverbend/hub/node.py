@@ -161,7 +161,10 @@ class HubNode(Node):
         addresses = {member.name: str(member.address) for member in members}
         voter_count = sum(not member.is_learner for member in members)
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
-        self._feed.publish_setting(messages.StoreMap(addresses, voter_count, incarnation))
+        store_map = messages.StoreMap(
+            addresses, voter_count, incarnation, self.state.blobs.generation
+        )
+        self._feed.publish_setting(store_map)
         is_opening = self._opening and not self._opening.done()
         if not incarnation and not is_opening and self.replica.is_active:
             self._opening = self.start_task(self._open_store())

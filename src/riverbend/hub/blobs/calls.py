@@ -6,9 +6,13 @@ from riverbend.protocol.encoding import Count
 
 
 class WriteBlob(Call[Count], frozen=True):
-    """Store a blob durably. The reply is the store's incarnation from before the write."""
+    """Store a chunk durably. The reply is the store's incarnation from before the blob's first.
+
+    It is 0 if the chunk cannot be appended, so that the caller must start another blob.
+    """
 
     blob_id: Count
+    offset: Count
     content: bytes
 
 
@@ -25,6 +29,6 @@ class ReadItems(Call[list[bytes | None]], frozen=True):
 
 
 class ListMissingBlobs(Call[list[Count]], frozen=True):
-    """Return those of blob_ids that the store lacks."""
+    """Return the ids of the blobs of which the store has less than their size."""
 
-    blob_ids: list[Count]
+    sizes: list[tuple[Count, Count]]

@@ -1,10 +1,12 @@
 """One machine's blob directory, which all of the node's processes share."""
 
 import contextlib
+import fcntl
 import os
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from riverbend.hub.blobs.format import ITEM_HEADER, Extent, unpack_item
 from riverbend.system.files import sync_path
@@ -13,7 +15,7 @@ _SUFFIX, _TEMPORARY_SUFFIX = ".blob", ".tmp"
 
 
 class BlobFiles:
-    """Every method blocks. A file has its final name only once all of it is durable."""
+    """Every method blocks. A file has its final name only once its first chunk is durable."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -29,13 +31,54 @@ class BlobFiles:
         sync_path(self._directory)
         sync_path(self._directory.parent)
 
-    def list_blob_ids(self) -> set[int]:
-        """Return the ids of the stored blobs."""
-        names = os.listdir(self._directory)
-        return {int(name.removesuffix(_SUFFIX), 16) for name in names if name.endswith(_SUFFIX)}
+    def list_sizes(self) -> dict[int, int]:
+        """Return the byte count of each stored blob, by id."""
+        sizes = {}
+        with os.scandir(self._directory) as entries:
+            for entry in entries:
+                if entry.name.endswith(_SUFFIX):
+                    with contextlib.suppress(FileNotFoundError):
+                        sizes[int(entry.name.removesuffix(_SUFFIX), 16)] = entry.stat().st_size
+        return sizes
 
-    def write_blob(self, blob_id: int, content: bytes, *, replaces: bool = False) -> None:
-        """Store a blob durably. Without replaces, an existing copy and its erasures stay."""
+    @contextlib.contextmanager
+    def _change_blob(self, blob_id: int) -> Iterator[BinaryIO]:
+        """Yield a locked file, positioned at its end, and sync it afterwards."""
+        with open(self._get_path(blob_id), "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.seek(0, os.SEEK_END)
+            yield file
+            file.flush()
+            fcntl.flock(file, fcntl.LOCK_UN)
+            os.fsync(file.fileno())
+
+    def write_chunk(self, blob_id: int, offset: int, content: bytes) -> bool:
+        """Store a chunk durably. Return False if offset is neither 0 nor the size of the blob."""
+        if not offset:
+            self._create_blob(blob_id, content)
+            return True
+        with contextlib.suppress(FileNotFoundError), self._change_blob(blob_id) as file:
+            if file.tell() == offset:
+                file.write(content)
+                return True
+        return False
+
+    def repair_blob(self, blob_id: int, content: bytes) -> None:
+        """Durably make content the start of a blob. Chunks that were appended meanwhile stay."""
+        if not os.path.exists(self._get_path(blob_id)) and self._create_blob(blob_id, content):
+            return
+        with self._change_blob(blob_id) as file:
+            file.seek(0)
+            file.write(content)
+
+    def truncate_blob(self, blob_id: int, byte_count: int) -> None:
+        """Durably remove what a blob has after byte_count."""
+        with self._change_blob(blob_id) as file:
+            file.truncate(min(file.tell(), byte_count))
+
+    def _create_blob(self, blob_id: int, content: bytes) -> bool:
+        """Return False if a copy exists, which then stays with its erasures."""
+        is_created = False
         descriptor, temporary_path = tempfile.mkstemp(_TEMPORARY_SUFFIX, dir=self._directory)
         try:
             with open(descriptor, "wb") as file:
@@ -43,10 +86,12 @@ class BlobFiles:
                 file.flush()
                 os.fsync(descriptor)
             with contextlib.suppress(FileExistsError):
-                (os.replace if replaces else os.link)(temporary_path, self._get_path(blob_id))
+                os.link(temporary_path, self._get_path(blob_id))
+                is_created = True
         finally:
             Path(temporary_path).unlink(missing_ok=True)
         sync_path(self._directory)
+        return is_created
 
     def read_blob(self, blob_id: int) -> bytes | None:
         """Return a whole blob without verifying it, or None if it is not stored here."""
@@ -69,12 +114,10 @@ class BlobFiles:
 
     def erase_items(self, blob_id: int, extents: Iterable[Extent]) -> None:
         """Durably overwrite the content of some of a blob's items with zeros."""
-        with open(self._get_path(blob_id), "r+b") as file:
+        with self._change_blob(blob_id) as file:
             for extent in extents:
                 file.seek(extent.offset + ITEM_HEADER.size)
                 file.write(bytes(extent.length))
-            file.flush()
-            os.fsync(file.fileno())
 
     def delete_blobs(self, blob_ids: Iterable[int]) -> None:
         """Delete blobs. One that returns after a power loss is collected again."""

@@ -1,4 +1,4 @@
-"""A blob is an immutable file of items, each with its own checksum so that it can be erased."""
+"""A blob is an append-only file of items, each with its own checksum so that it can be erased."""
 
 import struct
 import zlib
@@ -20,6 +20,11 @@ class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     offset: Count
     length: Count
 
+    @property
+    def end_offset(self) -> int:
+        """The offset after the item."""
+        return self.offset + ITEM_HEADER.size + self.length
+
 
 # Content that is in the log and the state, or the location of content that is not.
 Item = bytes | Extent
@@ -30,18 +35,24 @@ def get_item_length(item: Item | None) -> int:
     return item.length if isinstance(item, Extent) else len(item or b"")
 
 
+def is_in_tail(item: Item | None, blob_id: int, offset: int) -> bool:
+    """Return whether item is in the given blob, at or after offset."""
+    return isinstance(item, Extent) and item.blob_id == blob_id and item.offset >= offset
+
+
 def _pack_item_header(blob_id: int, offset: int, content: bytes) -> bytes:
     return ITEM_HEADER.pack(len(content), zlib.crc32(content, (blob_id + offset) & 0xFFFFFFFF))
 
 
 class BlobBuilder:
-    """Collects the items of one blob."""
+    """Collects the items of one chunk, which starts a blob or extends it from start_offset."""
 
-    def __init__(self, blob_id: int) -> None:
+    def __init__(self, blob_id: int, start_offset: int = 0) -> None:
         self.blob_id = blob_id
+        self.start_offset = start_offset
         self.item_count = 0
-        self._parts = [HEADER]
-        self._offset = len(HEADER)
+        self._parts = [] if start_offset else [HEADER]
+        self._offset = start_offset or len(HEADER)
 
     def add_item(self, content: bytes) -> Extent:
         """Append content, and return its location."""
@@ -52,7 +63,7 @@ class BlobBuilder:
         return extent
 
     def build_content(self) -> bytes:
-        """Return the bytes of the file."""
+        """Return the bytes of the chunk."""
         return b"".join(self._parts)
 
 
@@ -63,13 +74,16 @@ def unpack_item(extent: Extent, data: bytes) -> bytes | None:
     return content if is_valid and len(content) == extent.length else None
 
 
-def is_blob_intact(blob_id: int, content: bytes, erased_offsets: Container[int]) -> bool:
-    """Return whether every item matches its checksum, except those at erased_offsets."""
+def measure_intact_prefix(blob_id: int, content: bytes, erased_offsets: Container[int]) -> int:
+    """Return where the items end that match their checksums, or are at erased_offsets."""
+    if not content.startswith(HEADER):
+        return 0
     offset = len(HEADER)
     while offset + ITEM_HEADER.size <= len(content):
         extent = Extent(blob_id, offset, ITEM_HEADER.unpack_from(content, offset)[0])
-        end = offset + ITEM_HEADER.size + extent.length
-        if offset not in erased_offsets and unpack_item(extent, content[offset:end]) is None:
-            return False
+        end = extent.end_offset
+        is_erased = offset in erased_offsets and end <= len(content)
+        if not is_erased and unpack_item(extent, content[offset:end]) is None:
+            break
         offset = end
-    return content.startswith(HEADER) and offset == len(content)
+    return offset

@@ -1,8 +1,8 @@
 """Keeps one machine's blob directory equal to what the state references.
 
-Each pass fetches missing blobs, erases refused items, deletes unreferenced blobs and verifies a few
-files. A voter keeps every blob, so that any voter's backup is complete. A learner keeps the blobs
-that were written to it.
+Each pass fetches missing blobs, erases refused items, deletes unreferenced chunks and verifies a
+few files. A voter keeps every blob, so that any voter's backup is complete. A learner keeps the
+blobs that were written to it.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import logging
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.archives import write_archive
-from riverbend.hub.blobs.format import Extent, is_blob_intact
+from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -37,12 +37,13 @@ class StoreMaintenance:
         self._listing = messages.BlobListing([], set(), [], False)
         self._sizes: dict[int, int] = {}
         self._erasures: dict[int, list[Extent]] = {}
-        self._erased_ids: set[int] = set()
+        self._erased_extents: set[Extent] = set()
         # The blobs that the state has referenced. It never references one again.
         self._registered_ids: set[int] = set()
-        # The number of consecutive passes in which a blob was unreferenced, or on no machine.
-        self._orphan_pass_counts: dict[int, int] = {}
-        self._absence_counts: collections.Counter[int] = collections.Counter()
+        # By blob id and referenced size: the consecutive passes in which the file was longer.
+        self._orphan_pass_counts: dict[tuple[int, int], int] = {}
+        # The size of the longest copy of each blob that no machine had whole at the last attempt.
+        self._surviving_sizes: dict[int, int] = {}
         self._damaged_ids: set[int] = set()
         self._unverified_ids: list[int] = []
         self._verification_time = 0.0
@@ -61,16 +62,19 @@ class StoreMaintenance:
             await asyncio.sleep(PASS_INTERVAL_SECONDS)
 
     async def _run_pass(self) -> None:
-        stored_ids = await asyncio.to_thread(self._files.list_blob_ids)
-        previous_listing = self._listing
+        stored_sizes = await asyncio.to_thread(self._files.list_sizes)
+        previous_sizes = self._sizes
         await self._load_listing()
-        missing_ids = self._listing.expected_ids - stored_ids
-        if self._is_repaired:
-            # A new blob's write is probably still on its way here.
-            missing_ids &= previous_listing.expected_ids
-        await self._collect_garbage(stored_ids)
-        await self._erase_items(stored_ids)
-        await self._verify_blobs(stored_ids)
+        # A new chunk's write is probably still on its way here.
+        due_sizes = previous_sizes if self._is_repaired else self._sizes
+        missing_ids = {
+            blob_id
+            for blob_id in self._listing.expected_ids
+            if stored_sizes.get(blob_id, 0) < min(due_sizes.get(blob_id, 0), self._sizes[blob_id])
+        }
+        await self._collect_garbage(stored_sizes)
+        await self._erase_items(stored_sizes)
+        await self._verify_blobs(stored_sizes)
         missing_ids = (missing_ids | self._damaged_ids) & self._sizes.keys()
         missing_count = await self._repair_blobs(sorted(missing_ids))
         self._is_repaired |= not missing_count
@@ -85,46 +89,55 @@ class StoreMaintenance:
         self._sizes, self._erasures = dict(self._listing.sizes), {}
         for extent in self._listing.erasures:
             self._erasures.setdefault(extent.blob_id, []).append(extent)
-        self._erased_ids &= self._erasures.keys()
+        self._erased_extents.intersection_update(self._listing.erasures)
 
-    async def _erase_items(self, stored_ids: set[int]) -> None:
-        for blob_id in sorted(self._erasures.keys() & stored_ids - self._erased_ids):
-            await asyncio.to_thread(self._files.erase_items, blob_id, self._erasures[blob_id])
-            self._erased_ids.add(blob_id)
+    async def _erase_items(self, stored_sizes: dict[int, int]) -> None:
+        for blob_id in sorted(self._erasures.keys() & stored_sizes.keys()):
+            if extents := [
+                extent
+                for extent in self._erasures[blob_id]
+                if extent not in self._erased_extents and extent.end_offset <= stored_sizes[blob_id]
+            ]:
+                await asyncio.to_thread(self._files.erase_items, blob_id, extents)
+                self._erased_extents.update(extents)
 
-    async def _collect_garbage(self, stored_ids: set[int]) -> None:
-        unreferenced_ids = stored_ids - self._sizes.keys()
-        garbage_ids = unreferenced_ids & self._registered_ids
+    async def _collect_garbage(self, stored_sizes: dict[int, int]) -> None:
+        garbage_ids = (stored_sizes.keys() - self._sizes.keys()) & self._registered_ids
         self._registered_ids = set(self._sizes)
         self._orphan_pass_counts = counts = {
-            blob_id: self._orphan_pass_counts.get(blob_id, 0) + 1
-            for blob_id in unreferenced_ids - garbage_ids
+            (blob_id, size): self._orphan_pass_counts.get((blob_id, size), 0) + 1
+            for blob_id, stored_size in stored_sizes.items()
+            if blob_id not in garbage_ids
+            and (stored_size > (size := self._sizes.get(blob_id, 0)) or not size)
         }
-        if orphan_ids := {key for key, count in counts.items() if count >= ORPHAN_PASS_COUNT}:
+        if orphan_ids := {key[0] for key, count in counts.items() if count >= ORPHAN_PASS_COUNT}:
             await self._link.call(messages.FenceStore())
             await self._load_listing()
             garbage_ids |= orphan_ids - self._sizes.keys()
+            for blob_id in sorted(orphan_ids - garbage_ids):
+                await asyncio.to_thread(self._files.truncate_blob, blob_id, self._sizes[blob_id])
         if garbage_ids:
             await asyncio.to_thread(self._files.delete_blobs, garbage_ids)
 
-    def _is_intact(self, blob_id: int, content: bytes) -> bool:
+    def _measure_intact_prefix(self, blob_id: int, content: bytes) -> int:
         erased_offsets = {extent.offset for extent in self._erasures.get(blob_id, ())}
-        has_size = len(content) == self._sizes[blob_id]
-        return has_size and is_blob_intact(blob_id, content, erased_offsets)
+        return measure_intact_prefix(blob_id, content, erased_offsets)
 
-    async def _verify_blobs(self, stored_ids: set[int]) -> None:
+    async def _verify_blobs(self, stored_sizes: dict[int, int]) -> None:
         now = asyncio.get_running_loop().time()
         if not self._unverified_ids and now >= self._verification_time:
             self._verification_time = now + _VERIFICATION_INTERVAL_SECONDS
-            self._unverified_ids = sorted(stored_ids)
+            # The small blobs come first, since a power loss can have torn their last chunk.
+            self._unverified_ids = sorted(stored_sizes, key=lambda key: (-stored_sizes[key], key))
         byte_count = 0
         while self._unverified_ids and byte_count < _VERIFIED_BYTES_PER_PASS:
             blob_id = self._unverified_ids.pop()
-            if blob_id in self._sizes:
-                byte_count += self._sizes[blob_id]
+            # A shorter copy is rewritten anyway.
+            if 0 < (size := self._sizes.get(blob_id, 0)) <= stored_sizes.get(blob_id, 0):
+                byte_count += size
                 self._damaged_ids.add(blob_id)
                 content = await asyncio.to_thread(self._files.read_blob, blob_id)
-                if content and self._is_intact(blob_id, content):
+                if self._measure_intact_prefix(blob_id, content or b"") >= size:
                     self._damaged_ids.remove(blob_id)
                 else:
                     _logger.error("a blob is damaged", extra={"blob": f"{blob_id:016x}"})
@@ -142,38 +155,48 @@ class StoreMaintenance:
 
     async def _fetch_blob(self, blob_id: int) -> bool:
         """Copy a blob from a peer, and return whether that succeeded."""
-        is_absent = blob_id not in self._damaged_ids and bool(self._store.peers)
+        size, last_surviving_size = self._sizes[blob_id], self._surviving_sizes.pop(blob_id, None)
+        is_lost = blob_id not in self._damaged_ids and bool(self._store.peers)
+        surviving_size = 0
         for peer in [self._store.peers[name] for name in self._store.list_peer_names(blob_id)]:
             try:
-                content = await peer.call(calls.ReadBlob(blob_id))
+                content = (await peer.call(calls.ReadBlob(blob_id)) or b"")[:size]
             except UnavailableError:
-                content = b""
-            is_absent &= content is None
-            if content and self._is_intact(blob_id, content):
-                await asyncio.to_thread(self._files.write_blob, blob_id, content, replaces=True)
-                self._erased_ids.discard(blob_id)
+                is_lost = False
+                continue
+            surviving_size = max(surviving_size, self._measure_intact_prefix(blob_id, content))
+            if surviving_size == size:
+                await self._store_copy(blob_id, content)
                 self._damaged_ids.discard(blob_id)
-                self._absence_counts.pop(blob_id, None)
-                await self._erase_items({blob_id})
                 return True
-        # A copy can move between two peers during one round, so the loss takes two.
-        self._absence_counts[blob_id] = self._absence_counts[blob_id] + 1 if is_absent else 0
-        if self._absence_counts[blob_id] > 1:
-            await self._link.call(messages.ReportLostBlob(blob_id))
-            del self._absence_counts[blob_id]
+            is_lost &= len(content) < size
+        own_copy = await asyncio.to_thread(self._files.read_blob, blob_id) or b""
+        if is_lost and len(own_copy) < size:
+            surviving_size = max(surviving_size, self._measure_intact_prefix(blob_id, own_copy))
+            self._surviving_sizes[blob_id] = surviving_size
+            # A copy can move between two peers during one round, so the loss takes two.
+            if surviving_size == last_surviving_size:
+                await self._link.call(messages.ReportLostBlob(blob_id, surviving_size))
         return False
+
+    async def _store_copy(self, blob_id: int, content: bytes) -> None:
+        self._erased_extents.difference_update(self._erasures.get(blob_id, ()))
+        await asyncio.to_thread(self._files.repair_blob, blob_id, content)
+        await self._erase_items({blob_id: len(content)})
 
 
 async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.CheckRemoval) -> None:
     """Raise UnavailableError unless every blob has call.copy_count copies on call.store_names."""
-    blob_ids = [blob_id for blob_id, _ in (await link.call(messages.ListBlobs())).sizes]
+    sizes = (await link.call(messages.ListBlobs())).sizes
+    blob_ids = {blob_id for blob_id, _ in sizes}
     copy_counts = collections.Counter(dict.fromkeys(blob_ids, 0))
 
     async def count_copies(name: str) -> None:
         if peer := store.peers.get(name):
-            copy_counts.update(set(blob_ids) - {*await peer.call(calls.ListMissingBlobs(blob_ids))})
+            missing_ids = await peer.call(calls.ListMissingBlobs(sizes))
         else:
-            copy_counts.update(set(blob_ids) & await asyncio.to_thread(store.files.list_blob_ids))
+            missing_ids = await store.list_missing_blobs(sizes)
+        copy_counts.update(blob_ids.difference(missing_ids))
 
     checks = (asyncio.wait_for(count_copies(name), 2.0) for name in call.store_names)
     await asyncio.gather(*checks, return_exceptions=True)

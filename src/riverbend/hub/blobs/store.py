@@ -3,6 +3,10 @@
 A blob is sent to as many machines as the hub has voters: this one and its successors by name. It
 may be referenced once a majority of that number have synced it, so it survives the loss of as many
 disks as the log does.
+
+A new file costs several times as much as an append, so a writer extends its blob by further chunks.
+A store acknowledges them all with the incarnation in which it got the first, so one fence voids
+every chunk that is not referenced yet. After any failure, the writer starts another blob.
 """
 
 import asyncio
@@ -11,6 +15,8 @@ import functools
 import os
 import zlib
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs import calls
@@ -32,10 +38,29 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_HEDGE_SECONDS = 0.1
 # The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
 _ORIGIN_MASK = 0xFF
+# A larger blob gets no further chunk. A repair copies a whole blob, and one open run keeps it.
+MAX_EXTENDED_BYTES = 2**18
+_MAX_OPEN_COPY_COUNT = 256
 
 
 def _hash_name(name: str) -> int:
     return zlib.crc32(name.encode()) & _ORIGIN_MASK
+
+
+class _OpenBlob(NamedTuple):
+    """The blob that this process may extend, and the stores that were sent its chunks."""
+
+    id: int
+    byte_count: int
+    target_names: list[str]
+
+
+@dataclass(slots=True)
+class _OpenCopy:
+    """A blob whose first chunk this process has stored. lock keeps its chunks in order."""
+
+    incarnation: int
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class PeerStore:
@@ -95,13 +120,15 @@ class BlobStore:
         self._on_disk_failure = on_disk_failure
         self._config = config
         self._credentials = credentials
-        self._map = StoreMap({}, 1, 0)
+        self._map = StoreMap({}, 1, 0, 0)
+        self._open_blob: _OpenBlob | None = None
+        self._open_copies: dict[int, _OpenCopy] = {}
         self._readers: dict[int, Batcher[list[Extent], list[bytes]]] = {}
         self._writes: set[asyncio.Task[int]] = set()
 
     def set_map(self, store_map: StoreMap) -> None:
         """Adopt the hub's current machines, and this store's incarnation."""
-        self._map = store_map
+        self._map, self._open_blob = store_map, None
         for name, peer in list(self.peers.items()):
             if store_map.addresses.get(name) != peer.endpoint.address:
                 self.peers.pop(name).endpoint.close()
@@ -124,13 +151,17 @@ class BlobStore:
         async def read_items(_caller: Identity, call: calls.ReadItems) -> list[bytes | None]:
             return list(map(self.files.read_item, call.extents))
 
-        async def list_missing_blobs(_caller: Identity, call: calls.ListMissingBlobs) -> list[int]:
-            return sorted(set(call.blob_ids) - await asyncio.to_thread(self.files.list_blob_ids))
-
         service.register(calls.WriteBlob, ["hub"], write_blob)
         service.register(calls.ReadBlob, ["hub"], read_blob)
         service.register(calls.ReadItems, ["hub"], read_items)
-        service.register(calls.ListMissingBlobs, ["hub"], list_missing_blobs)
+        service.register(
+            calls.ListMissingBlobs, ["hub"], lambda _, call: self.list_missing_blobs(call.sizes)
+        )
+
+    async def list_missing_blobs(self, sizes: list[tuple[int, int]]) -> list[int]:
+        """Return the id of each (id, byte count) of which this machine has fewer bytes."""
+        stored_sizes = await asyncio.to_thread(self.files.list_sizes)
+        return [blob_id for blob_id, size in sizes if stored_sizes.get(blob_id, 0) < size]
 
     def list_peer_names(self, blob_id: int) -> list[str]:
         """Return the peers, starting with the responsive ones that most likely have blob_id."""
@@ -145,54 +176,86 @@ class BlobStore:
         durations = [peer.last_call_seconds for peer in self.peers.values()]
         return _MIN_HEDGE_SECONDS + 3 * min(filter(None, durations), default=0.0)
 
-    def create_builder(self) -> BlobBuilder:
-        """Return the builder of a blob with a new id."""
+    def _list_candidates(self) -> list[str]:
+        """Return every store, in the order in which this machine's blobs are sent to them."""
+        return [self._config.name, *self.list_peer_names(_hash_name(self._config.name))]
+
+    def _list_targets(self, candidates: list[str]) -> list[str]:
+        return [
+            name
+            for name in candidates[: self._map.voter_count]
+            if name not in self.peers or not self.peers[name].check_suspicion()
+        ]
+
+    def create_builder(self, *, may_extend: bool = False) -> BlobBuilder:
+        """Return the builder of a new blob or, if allowed and possible, of the last one's chunk."""
+        blob = self._open_blob
+        if may_extend and blob and blob.target_names == self._list_targets(self._list_candidates()):
+            return BlobBuilder(blob.id, blob.byte_count)
         random_bits = int.from_bytes(os.urandom(8)) >> 2
         return BlobBuilder(random_bits & ~_ORIGIN_MASK | _hash_name(self._config.name))
 
-    async def write_blob(self, builder: BlobBuilder) -> StoredBlob:
-        """Return once a quorum has synced the blob. The other writes continue."""
-        call = calls.WriteBlob(builder.blob_id, builder.build_content())
+    def close_blob(self, blob_id: int) -> None:
+        """Extend a blob no further."""
+        if self._open_blob and self._open_blob.id == blob_id:
+            self._open_blob = None
+
+    def start_write(self, builder: BlobBuilder) -> "asyncio.Task[StoredBlob]":
+        """Write the chunk of the latest builder. The task ends once a quorum has synced it."""
+        call = calls.WriteBlob(builder.blob_id, builder.start_offset, builder.build_content())
+        candidates = self._list_candidates()
+        blob = _OpenBlob(
+            call.blob_id, call.offset + len(call.content), self._list_targets(candidates)
+        )
+        self._open_blob = blob if blob.byte_count < MAX_EXTENDED_BYTES else None
+        return asyncio.create_task(self._write_chunk(call, blob, candidates))
+
+    async def _write_chunk(
+        self, call: calls.WriteBlob, blob: _OpenBlob, candidates: list[str]
+    ) -> StoredBlob:
         quorum_count = self._map.voter_count // 2 + 1
-        candidates = [self._config.name, *self.list_peer_names(call.blob_id)]
         store_names = candidates[: self._map.voter_count]
         writes: dict[asyncio.Task[int], str] = {}
 
-        def start_write(name: str) -> None:
+        def start_copy(name: str) -> None:
             candidates.remove(name)
             write = asyncio.create_task(self._write_copy(name, call))
-            write.add_done_callback(self._finish_write)
+            write.add_done_callback(functools.partial(self._finish_copy, blob.id))
             self._writes.add(write)
             writes[write] = name
 
-        for name in store_names:
-            if name not in self.peers or not self.peers[name].check_suspicion():
-                start_write(name)
+        for name in blob.target_names:
+            start_copy(name)
         incarnations: dict[str, int] = {}
         cause: object = "too few stores are known"
         while len(incarnations) < quorum_count:
             while len(incarnations) + len(writes) < quorum_count:
                 if not candidates:
                     raise UnavailableError(f"no {quorum_count} blob stores accept a write: {cause}")
-                start_write(candidates[0])
+                start_copy(candidates[0])
             timeout_seconds = 2 * self._compute_hedge_seconds() if candidates else None
             done, _ = await asyncio.wait(
                 writes, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
-                start_write(candidates[0])
+                start_copy(candidates[0])
             for write in done:
                 name = writes.pop(write)
                 if write.exception():
                     cause = write.exception()
+                elif incarnation := write.result():
+                    incarnations[name] = incarnation
                 else:
-                    incarnations[name] = write.result()
+                    raise UnavailableError(f"{name} cannot extend blob {blob.id:016x}")
         store_names = sorted({*store_names, *incarnations})
-        return StoredBlob(call.blob_id, len(call.content), store_names, incarnations, quorum_count)
+        return StoredBlob(
+            blob.id, blob.byte_count, store_names, incarnations, quorum_count, call.offset
+        )
 
-    def _finish_write(self, write: "asyncio.Task[int]") -> None:
+    def _finish_copy(self, blob_id: int, write: "asyncio.Task[int]") -> None:
         self._writes.discard(write)
-        discard_outcome(write)
+        if write.cancelled() or write.exception() or not write.result():
+            self.close_blob(blob_id)
 
     async def _write_copy(self, name: str, call: calls.WriteBlob) -> int:
         if name != self._config.name:
@@ -203,12 +266,22 @@ class BlobStore:
         incarnation = self._map.incarnation
         if not incarnation:
             raise UnavailableError(f"the blob store of {name} is not open yet")
+        copies = self._open_copies
+        if not call.offset:
+            copies.setdefault(call.blob_id, _OpenCopy(incarnation))
+        copy = copies.get(call.blob_id)
+        if len(copies) > _MAX_OPEN_COPY_COUNT:
+            del copies[next(iter(copies))]
+        if copy is None or copy.incarnation != incarnation:
+            return 0
         try:
-            await asyncio.to_thread(self.files.write_blob, call.blob_id, call.content)
+            async with copy.lock:
+                arguments = (call.blob_id, call.offset, call.content)
+                is_written = await asyncio.to_thread(self.files.write_chunk, *arguments)
         except OSError as error:
             self._on_disk_failure(error)
             raise UnavailableError(f"{name} cannot write a blob: {error}") from None
-        return incarnation
+        return incarnation if is_written else 0
 
     async def read_items(self, items: Sequence[Item | None]) -> list[bytes | None]:
         """Return the content of each item that is not None, or raise UnavailableError."""

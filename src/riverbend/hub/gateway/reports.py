@@ -15,7 +15,7 @@ from riverbend.privacy.accountant import compute_share
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import Outcome, Report
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity
 
 _MAX_CONCURRENT_BLOB_COUNT = 2
@@ -58,12 +58,12 @@ class ReportApi:
         self._reports: Batcher[tuple[str, Report], list[Outcome]] = Batcher(
             self._commit_reports, 0, _MAX_CONCURRENT_BLOB_COUNT
         )
-        # Blobs are written concurrently, but their reports reach the replica in order.
+        # Chunks are written concurrently, but their reports reach the replica in order.
         self._order_lock = asyncio.Lock()
         link.handlers[messages.Feed].append(self._handle_feed)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
-        # A blob costs three machines a file and two syncs each.
+        # A chunk costs three machines a sync each, and every gateway writes its own.
         self._reports.period_seconds = 1.5 * feed.batch_period_seconds
         self._store.read_period_seconds = feed.batch_period_seconds / 2
 
@@ -74,9 +74,21 @@ class ReportApi:
     async def _commit_reports(
         self, batch: list[tuple[str, Report]]
     ) -> list[list[Outcome] | RiverbendError]:
-        builder = self._store.create_builder()
+        builder = self._store.create_builder(may_extend=True)
+        try:
+            return await self._commit_chunk(builder, batch)
+        except UnavailableError:
+            self._store.close_blob(builder.blob_id)
+            if not (builder.start_offset and builder.item_count):
+                raise
+        # An earlier chunk has failed, or the blob has been archived.
+        return await self._commit_chunk(self._store.create_builder(), batch)
+
+    async def _commit_chunk(
+        self, builder: BlobBuilder, batch: list[tuple[str, Report]]
+    ) -> list[list[Outcome] | RiverbendError]:
         reports = [_split_report(builder, owner, report) for owner, report in batch]
-        write = asyncio.create_task(self._store.write_blob(builder)) if builder.item_count else None
+        write = self._store.start_write(builder) if builder.item_count else None
         async with self._order_lock:
             blob = await write if write else None
             is_urgent = any(_is_urgent(report) for _, report in batch)

@@ -88,13 +88,24 @@ class BlobTable:
         if current_count < blob.quorum_count:
             raise UnavailableError("a blob store has restarted or collected since it was written")
 
+    def _get_size(self, blob_id: int) -> int:
+        return self._store.fetch_value("SELECT byte_count FROM blobs WHERE id = ?", blob_id) or 0
+
+    def check_offset(self, blob: StoredBlob) -> None:
+        """Raise UnavailableError unless the chunk follows the referenced part of its blob."""
+        if blob.start_offset and blob.start_offset != self._get_size(blob.id):
+            raise UnavailableError(f"blob {blob.id:016x} does not end at {blob.start_offset}")
+
     def add_blob(
         self, blob: StoredBlob, reference_count: int, erasures: Iterable[Extent] = ()
     ) -> None:
-        """Register a blob, unless nothing references it. The stores then delete all of it."""
-        if reference_count:
-            row = (blob.id, blob.byte_count, f"/{'/'.join(blob.store_names)}/", reference_count)
-            self._store.execute("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?)", row)
+        """Register a chunk, except a first one that nothing references. The stores delete that."""
+        if reference_count or blob.start_offset:
+            self._store.execute(
+                "INSERT INTO blobs VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE"
+                " SET byte_count = ?2, reference_count = reference_count + ?4",
+                (blob.id, blob.byte_count, f"/{'/'.join(blob.store_names)}/", reference_count),
+            )
             for extent in erasures:
                 query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
                 self._store.execute(query, msgspec.structs.astuple(extent))
@@ -108,7 +119,7 @@ class BlobTable:
                 (count, blob_id),
             ).fetchall()
             if rows and rows[0][0] <= 0:
-                self.remove_blob(blob_id)
+                self.truncate_blob(blob_id, 0)
 
     def release_items(self, items: Iterable[Item | None]) -> None:
         """Subtract the reference of each extent among items."""
@@ -116,10 +127,17 @@ class BlobTable:
             if isinstance(item, Extent):
                 self.release_references({item.blob_id: 1})
 
-    def remove_blob(self, blob_id: int) -> bool:
-        """Unregister a blob, and return whether it was registered."""
-        self._store.execute("DELETE FROM erasures WHERE blob_id = ?", (blob_id,))
-        return self._store.execute("DELETE FROM blobs WHERE id = ?", (blob_id,)).rowcount > 0
+    def truncate_blob(self, blob_id: int, offset: int) -> bool:
+        """Unregister a blob from offset on, and return whether it was longer."""
+        if self._get_size(blob_id) <= offset:
+            return False
+        execute = self._store.execute
+        execute("DELETE FROM erasures WHERE blob_id = ? AND offset >= ?", (blob_id, offset))
+        if offset:
+            execute("UPDATE blobs SET byte_count = ? WHERE id = ?", (offset, blob_id))
+        else:
+            execute("DELETE FROM blobs WHERE id = ?", (blob_id,))
+        return True
 
     def list_blobs(self, store_name: str) -> list[tuple[int, int, bool]]:
         """Return each blob's id and byte count, and whether it was written to store_name."""

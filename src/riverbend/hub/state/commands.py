@@ -21,14 +21,16 @@ class StoreSession(_Record, frozen=True):
 
 
 class StoredBlob(_Record, frozen=True):
-    """A synced blob. It may be referenced if quorum_count of the incarnations are still current."""
+    """A synced chunk. It may be referenced if quorum_count of the incarnations are current."""
 
     id: Count
+    # The size of the blob with this chunk.
     byte_count: Count
     # The machines that are to keep it, besides the voters.
     store_names: list[Name]
     incarnations: dict[Name, Count]
     quorum_count: Count
+    start_offset: Count = 0
 
 
 class Admission(_Record, frozen=True):
@@ -126,9 +128,10 @@ class CommitArchive(Command, frozen=True):
 
 
 class DropBlob(Command, frozen=True):
-    """Forget a blob that no machine has, after more disks were lost than the fault model allows."""
+    """Forget a blob from offset on, after more disks were lost than the fault model allows."""
 
     blob_id: Count
+    offset: Count = 0
 
 
 class AddRequest(Command, frozen=True):

@@ -123,7 +123,7 @@ class HubState:
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DropBlob():
-                return self._drop_blob(command.blob_id)
+                return self._drop_blob(command.blob_id, command.offset)
             case commands.SetOwnerMembership():
                 self.owners.set_removed(command.owner, command.is_removed)
                 self._exclude_removed_owner(command.owner, command.awaits_deliveries)
@@ -222,6 +222,7 @@ class HubState:
         group = decode(encoded_group, commands.ReportGroup)
         if group.blob:
             self.blobs.check_quorum(group.blob)
+            self.blobs.check_offset(group.blob)
         adopted_items: list[Item | None] = []
         results = [
             _catch_refusal(self._apply_report, report, adopted_items) for report in group.reports
@@ -319,12 +320,12 @@ class HubState:
         self.receipts.archive_receipts(command.last_receipt_sequence, command.receipt_pages)
         self.blobs.release_references(dict(command.released_counts))
 
-    def _drop_blob(self, blob_id: int) -> bool:
-        """Return whether the blob was still referenced."""
-        if not self.blobs.remove_blob(blob_id):
+    def _drop_blob(self, blob_id: int, offset: int) -> bool:
+        """Return whether the blob was still referenced past offset."""
+        if not self.blobs.truncate_blob(blob_id, offset):
             return False
         self.blobs.advance_generation()
-        self.verdicts.lose_blob(blob_id)
-        for owner in self.receipts.truncate_receipts(blob_id):
+        self.verdicts.lose_blob(blob_id, offset)
+        for owner in self.receipts.truncate_receipts(blob_id, offset):
             self._end_session(owner)
         return True

@@ -1,6 +1,6 @@
 """The owners' receipts: one row for each recent one, and one for each archived page."""
 
-from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.blobs.format import Extent, Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode_union, encode
@@ -71,14 +71,14 @@ class ReceiptTable:
             [(owner, sequence, encode(page)) for owner, sequence, page in pages],
         )
 
-    def truncate_receipts(self, blob_id: int) -> list[str]:
-        """Delete each owner's receipts from its first in a lost blob, and return those owners."""
+    def truncate_receipts(self, blob_id: int, offset: int) -> list[str]:
+        """Delete each owner's receipts from its first in a lost tail, and return those owners."""
         owners: set[str] = set()
         for table in _TABLE_NAMES:
             query = f"SELECT owner, sequence, item FROM {table} ORDER BY sequence"
             for owner, sequence, encoded in self._store.execute(query).fetchall():
                 item = decode_union(encoded, Item)
-                if owner in owners or (isinstance(item, Extent) and item.blob_id == blob_id):
+                if owner in owners or is_in_tail(item, blob_id, offset):
                     owners.add(owner)
                     self._blobs.release_items([item])
                     query = f"DELETE FROM {table} WHERE owner = ? AND sequence = ?"

@@ -221,7 +221,9 @@ class RunTable:
             self._store.execute("DELETE FROM answer_batches")
             self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
 
-    def list_archived_run_ids(self, blob_id: int) -> list[str]:
-        """Return the ids of the runs in one archive. It scans all runs."""
-        query = "SELECT id FROM final_runs JOIN runs USING (sequence) WHERE blob_id = ?"
-        return [run_id for (run_id,) in self._store.execute(query, (blob_id,))]
+    def list_archived_run_ids(self, blob_id: int, offset: int) -> list[str]:
+        """Return the ids of the runs in one archive from offset on. It scans all runs."""
+        query = (
+            "SELECT id FROM final_runs JOIN runs USING (sequence) WHERE blob_id = ? AND offset >= ?"
+        )
+        return [run_id for (run_id,) in self._store.execute(query, (blob_id, offset))]
