@@ -81,9 +81,9 @@ class ReplicaAdapter:
         return self._replica.node.core.epoch
 
     def get_status(self):
-        return SimpleNamespace(
-            leader=self._replica.node.core.leader, members=self.members, detail=""
-        )
+        # A due timer still runs while a crashed process unwinds.
+        leader = self._replica.node and self._replica.node.core.leader
+        return SimpleNamespace(leader=leader, members=self.members, detail="")
 
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)
