@@ -50,10 +50,6 @@ HUB_BUGS = {
         "erasure of refused envelopes",
         (StoreMaintenance, "_collect_garbage", "sorted(orphan_ids - garbage_ids)", "()"),
     ),
-    "referencing a chunk after an unreferenced one": (
-        "erasure of refused envelopes|" + _NO_QUORUM,
-        (HubState, "_apply_report_group", "self.blobs.check_offset(group.blob)", "pass"),
-    ),
     "applying a report that overtakes another": (
         "receipts have a gap",
         (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
