@@ -1,5 +1,8 @@
 # One scheduler, with padded slots
 
+The slots described here were later replaced by [noised overruns](noised-overruns.md). They are in commit bdc28d6, to which
+the two patches below apply. [The deletions](deletions.md) have since been measured alone.
+
 ## Problem
 
 In 0.1 (867ad61), one run at epsilon 1e-9 showed whether a patient with 1,500 rows was in a dataset: a median over her

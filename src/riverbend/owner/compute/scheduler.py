@@ -48,7 +48,7 @@ _MAX_ATTEMPT_COUNT = 3
 _LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 1.0
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
 # programs may never yield the cores, so it also adds one per this much of its oldest run's wait.
-_BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 1.2, 1.0
+_BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 0.6, 1.0
 # There every commit takes a core from a scan, so releases are collected for this long or count.
 _MAX_COLLECTION_SECONDS, _MAX_COLLECTED_COUNT = 0.2, 16
 
@@ -198,9 +198,9 @@ class Scheduler:
             if not batch.overrun_seconds:
                 slot.overrun_count += 1
                 self._effects.append(StoreOverrun(slot))
-            batch.overrun_seconds += seconds * (
-                1 if is_within_limit or not batch.works else batch.part_count
-            )
+            # Past the CPU limit the batch ends here, so this part stands for all of them.
+            is_last_part = batch.works and not is_within_limit
+            batch.overrun_seconds += seconds * (batch.part_count if is_last_part else 1)
             slot.raise_seconds(batch.scan_seconds, batch.overrun_seconds, batch.distinct_run_count)
             self._charge_researchers(job, seconds * len(job.attempts))
         if batch.single_job_seconds <= _LONG_JOB_SECONDS:
@@ -306,7 +306,9 @@ class Scheduler:
         scan_count = sum(
             0 < job.batch.single_job_seconds <= _LONG_JOB_SECONDS for job in self._jobs
         )
-        queued = [batch.slot.seconds for batch in self._queue if batch.slot]
+        slots = [batch.slot for batch in self._queue if batch.slot]
+        durations = {slot: slot.seconds + slot.get_margin_seconds(1) for slot in set(slots)}
+        queued = map(durations.__getitem__, slots)
         backlog_seconds = sum(seconds for seconds in queued if seconds <= _LONG_JOB_SECONDS)
         age_count = self.get_queue_age_seconds(self._now) / _AGE_SECONDS_PER_JOB
         return scan_count > backlog_seconds / _BACKLOG_SECONDS_PER_JOB + age_count
