@@ -28,6 +28,9 @@ def reset_peak_bytes() -> int:
 def add_peak_bytes(byte_count: int, /) -> None:
     """Add memory that no vector holds to the next result of reset_peak_bytes."""
 
+def get_call_count() -> int:
+    """Return about how many kernels the process has called."""
+
 def get_l2_cache_bytes() -> int:
     """Return the size of one core's level 2 cache, or 0 if it is unknown."""
 

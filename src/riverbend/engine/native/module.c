@@ -8,6 +8,7 @@
 #define SAMPLE_LINE_COUNT 64
 
 static const Kernels *kernels = &portable_kernels;
+static size_t call_count;
 
 /* A vector or, if that is NULL, an integer modulo 2**64. */
 typedef struct {
@@ -62,6 +63,7 @@ static Py_ssize_t parse_arguments(PyObject *const *objects, Py_ssize_t count, co
     static PyObject *name(PyObject *module, PyObject *const *objects, Py_ssize_t count)
 #define PARSE(format)                                                                              \
     Argument arguments[MAX_ARGUMENT_COUNT];                                                        \
+    call_count++;                                                                                  \
     size_t length = parse_arguments(objects, count, format, arguments);                            \
     if (length == (size_t)-1) return NULL
 #define REQUIRE(condition)                                                                         \
@@ -209,6 +211,7 @@ static PyMethodDef methods[] = {
     METHOD(select_instruction_set),
     METHOD(reset_peak_bytes),
     METHOD(add_peak_bytes),
+    METHOD(get_call_count),
     METHOD(get_l2_cache_bytes),
     METHOD(map_vector),
     METHOD(copy_vector),

@@ -19,6 +19,8 @@ FUNCTION(add_peak_bytes) {
     Py_RETURN_NONE;
 }
 
+FUNCTION(get_call_count) { return PyLong_FromSize_t(call_count); }
+
 FUNCTION(get_l2_cache_bytes) {
 #ifdef _SC_LEVEL2_CACHE_SIZE
     return PyLong_FromLong(MAX(sysconf(_SC_LEVEL2_CACHE_SIZE), 0));

@@ -444,9 +444,11 @@ class MergedPartitions(Subset):
     def groups(self) -> Vector:
         block, prefix = self._block, self._prefix
         if self._conjuncts:
-            is_dense = self._entries.length * _MIN_ROWS_PER_RANKED_ENTRY > block.length
-            uses_mask = is_dense or "mask" in self.__dict__
-            return block.find_groups(self.mask) if uses_mask else self._entries.groups
+            entries = self._entries
+            is_dense = entries.length * _MIN_ROWS_PER_RANKED_ENTRY > block.length
+            if "groups" not in entries.__dict__ and (is_dense or "mask" in self.__dict__):
+                entries.groups = block.find_groups(self.mask)
+            return entries.groups
         names = {item: f"{prefix}patients#{item}" for item in self._partitions}
         others = [item for item, name in names.items() if name not in block.segment.vectors]
         bitmaps = [
