@@ -274,6 +274,19 @@ class Subset(Rows):
             return kernels.compress_vector(self.vectors[column], mask)
         return self.parent.load_selected(column, self.lift_mask(mask))
 
+    def match_stored(
+        self, column: Operand, low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        if self.is_independent or not self.parent.is_stored(column):
+            return None
+        if column in self.vectors or is_sparse(self.mask):
+            return None
+        bits = self.parent.match_stored(column, low, high, 0)
+        if bits is None:
+            return None
+        bits = kernels.compress_vector(bits, self.mask)
+        return bits if isinstance(mask, int) else kernels.combine_bits(AND, bits, mask)
+
     def find_groups(self, mask: Vector) -> Vector:
         if self.uses_direct_group_search():
             return self.parent.find_groups(self.lift_mask(mask))
@@ -376,6 +389,11 @@ class Regrouped(Wrapper):
 
     def count_runs(self) -> int:
         return kernels.count_bits(self.starts) if self._has_own_runs else self.inner.count_runs()
+
+    def match_stored(
+        self, column: Operand, low: int, high: int, mask: Vector | int
+    ) -> Vector | None:
+        return self.inner.match_stored(column, low, high, mask)
 
 
 class Extended(Wrapper):

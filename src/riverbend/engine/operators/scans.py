@@ -40,8 +40,6 @@ from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
-# The same for concept ids, whose scan reads 32 bits per row for each listed value.
-MAX_MERGED_INTEGER_SHARE = 0.3
 # The assumed selectivity of a predicate that no projection answers.
 _UNKNOWN_SELECTIVITY = 0.9
 
@@ -229,7 +227,7 @@ def _find_integer_access(
         partitions = to_numpy(matches).tolist()
     empty = len(index.partitions)
     share = sum(map(index.shares.__getitem__, partitions))
-    if empty in partitions or (not is_single and share > MAX_MERGED_INTEGER_SHARE):
+    if empty in partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
     return Access(share, index.prefix, partitions or [empty], predicate, True, is_single)
 
