@@ -35,6 +35,7 @@ def upgrade_replica(image, remaining_log):
     state.open(database)
     for index, command in remaining_log:
         state.apply(index, command)
+    state.flush()
     state.open(database)
     tables = dump_tables(database)
     # How an unfinished run is divided between these two depends on the checkpoint.

@@ -43,7 +43,7 @@ def build_endorsement(request_id, dataset, kind):
 class HubHarness:
     def __init__(self):
         self.database = sqlite3.connect(":memory:", isolation_level=None)
-        self.reopen()
+        self._open_state()
         self.indexes = itertools.count(1)
         self.sessions = {}
         self.apply(commands.OpenStore(STORE, 0, 1))
@@ -51,16 +51,24 @@ class HubHarness:
             self.reconnect(owner, schemas={f"{owner}/visits": load_default_schema()})
         self.request = wrap_document(build_request(DATASETS, max_runs=2))
         self.request_id = compute_request_id(self.request.payload)
-        self.empty_backup = self.database.serialize()
+        self.empty_backup = self.create_backup()
         self.apply(commands.AddRequest(self.request, 0))
 
+    def create_backup(self):
+        self.state.flush()
+        return self.database.serialize()
+
     def reopen(self):
+        self.state.flush()
+        self._open_state()
+
+    def _open_state(self):
         self.state = HubState()
         self.state.open(self.database)
 
     def restore(self, backup):
         self.database.deserialize(backup)
-        self.reopen()
+        self._open_state()
         self.state.begin_epoch()
         self.apply(commands.OpenStore(STORE, 0, 1))
 

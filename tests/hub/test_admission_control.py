@@ -27,7 +27,7 @@ class Hub:
         )
         self._state = SimpleNamespace(runs=runs, answer_counts=collections.Counter())
         config = SimpleNamespace(max_open_runs_per_owner=2000, max_open_runs_per_researcher=1000)
-        self._control = AdmissionControl(config, self._state, lambda: self.now, lambda: 1)
+        self.control = AdmissionControl(config, self._state, lambda: self.now, lambda: 1)
 
     def add_runs(self, count):
         for sequence in itertools.islice(self._sequences, count):
@@ -50,10 +50,10 @@ class Hub:
             owners=owners,
             deadline_milliseconds=1000 * deadline_seconds,
         )
-        obstacle = self._control.reserve_capacity(run)
+        obstacle = self.control.reserve_capacity(run)
         if obstacle is None:
-            self._control.release_capacity([run])
-        return self._control.build_refusal(obstacle) if isinstance(obstacle, Overload) else obstacle
+            self.control.release_capacity([run])
+        return self.control.build_refusal(obstacle) if isinstance(obstacle, Overload) else obstacle
 
 
 @pytest.fixture
@@ -89,6 +89,15 @@ def test_a_flood_is_refused_after_half_a_second_of_measurement(hub):
     hub.answer_runs(30, 0.5)
     hub.delay_runs()
     assert hub.assess_run().retry_after_seconds == pytest.approx(71 / 60, abs=0.05)
+
+
+def test_a_backlog_of_the_hub_is_not_taken_for_a_slow_owner(hub):
+    hub.answer_runs(40, 2)
+    hub.delay_runs()
+    hub.control.record_commit(1.5)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(40, 2)
+    assert isinstance(hub.assess_run(), OverloadedError)
 
 
 def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):

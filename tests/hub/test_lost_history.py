@@ -36,7 +36,7 @@ def test_a_request_waits_for_the_hospital_that_has_its_outcome(
     is_request_lost, outcome, first_kinds, last_kinds
 ):
     hub = HubHarness()
-    hub.restore(hub.empty_backup if is_request_lost else hub.database.serialize())
+    hub.restore(hub.empty_backup if is_request_lost else hub.create_backup())
     hub.reconnect("b", endorsements=hub.endorse("b", *first_kinds))
     assert (hub.get_request_state(), hub.list_notices("b")) == (None, [])
     outcomes = [OutcomeEntry(hub.request_id, outcome)]
@@ -48,7 +48,7 @@ def test_a_request_waits_for_the_hospital_that_has_its_outcome(
 def test_a_request_without_an_outcome_is_decided_once_its_hospitals_are_synced():
     hub = HubHarness()
     hub.decide("a", "approve")
-    hub.restore(hub.database.serialize())
+    hub.restore(hub.create_backup())
     hub.reconnect("b", endorsements=hub.endorse("b", "approve"))
     assert isinstance(hub.apply(commands.StartWithdrawal(hub.request_id)), UnavailableError)
     hub.reconnect("a")
@@ -59,9 +59,9 @@ def test_a_request_without_an_outcome_is_decided_once_its_hospitals_are_synced()
 @pytest.mark.parametrize("is_run_in_backup", [False, True])
 def test_a_run_that_had_a_result_is_lost_and_never_ends_differently(is_run_in_backup):
     hub = HubHarness().integrate()
-    backup = hub.database.serialize()
+    backup = hub.create_backup()
     run = hub.admit_run()
-    hub.restore(hub.database.serialize() if is_run_in_backup else backup)
+    hub.restore(hub.create_backup() if is_run_in_backup else backup)
     hub.close_run(run)
     repetition = hub.admit_run()
     assert (
@@ -79,10 +79,10 @@ def test_a_run_that_had_a_result_is_lost_and_never_ends_differently(is_run_in_ba
 @pytest.mark.parametrize("is_run_in_backup", [False, True])
 def test_a_witness_keeps_a_lost_refusal_from_becoming_a_charge(is_run_in_backup, datasets):
     hub = HubHarness().integrate()
-    backup = hub.database.serialize()
+    backup = hub.create_backup()
     run = hub.admit_run(datasets=datasets)
     hub.answer("a", run, partial=b"value")
-    backup = hub.database.serialize() if is_run_in_backup else backup
+    backup = hub.create_backup() if is_run_in_backup else backup
     hub.apply_batch(expired_run_ids=[run.id])
     assert hub.get_run(run).state == "running"
     outcomes = hub.record_outcomes("a")
@@ -101,7 +101,7 @@ def test_only_an_envelope_that_may_have_been_released_outlives_the_deadline(
 ):
     hub = HubHarness().integrate()
     run = hub.admit_run()
-    hub.restore(hub.database.serialize())
+    hub.restore(hub.create_backup())
     hub.close_run(run)
     hub.reconnect("b", answers=build_query(run, may_have_left))
     hub.reconnect("a")
@@ -111,7 +111,7 @@ def test_only_an_envelope_that_may_have_been_released_outlives_the_deadline(
 
 def test_a_claim_on_an_unknown_run_is_refused_if_its_envelope_never_left():
     hub = HubHarness().integrate()
-    backup = hub.database.serialize()
+    backup = hub.create_backup()
     run = hub.admit_run()
     hub.restore(backup)
     assert hub.reconnect("b", answers=build_query(run, may_have_left=False)) == [Outcome.REFUSED]
@@ -120,7 +120,7 @@ def test_a_claim_on_an_unknown_run_is_refused_if_its_envelope_never_left():
 def test_a_debit_whose_value_was_discarded_after_a_power_loss_is_refused():
     hub = HubHarness().integrate()
     run = hub.admit_run()
-    hub.restore(hub.database.serialize())
+    hub.restore(hub.create_backup())
     hub.close_run(run)
     decline = Answer(run.id, decline_reason="restored", may_have_left=True)
     assert hub.reconnect("b", answers=[decline]) == [Outcome.REFUSED]
@@ -130,7 +130,7 @@ def test_a_doubtful_claim_waits_for_a_witness_outside_the_run():
     hub = HubHarness().integrate()
     hub.reconnect("c")
     run = hub.admit_run()
-    hub.restore(hub.database.serialize())
+    hub.restore(hub.create_backup())
     hub.close_run(run)
     hub.reconnect("a", answers=build_query(run, may_have_left=False))
     hub.reconnect("b", answers=build_query(run))
@@ -143,7 +143,7 @@ def test_a_doubtful_claim_that_its_owner_has_lost_too_does_not_keep_the_run_open
     hub = HubHarness().integrate()
     run = hub.admit_run()
     for answers in (build_query(run), []):
-        hub.restore(hub.database.serialize())
+        hub.restore(hub.create_backup())
         hub.reconnect("b", answers=answers)
     hub.reconnect("a")
     hub.close_run(run)
@@ -153,7 +153,7 @@ def test_a_doubtful_claim_that_its_owner_has_lost_too_does_not_keep_the_run_open
 def test_an_owner_that_is_restored_while_its_claim_is_doubtful_can_decline_it():
     hub = HubHarness().integrate()
     run = hub.admit_run()
-    hub.restore(hub.database.serialize())
+    hub.restore(hub.create_backup())
     hub.close_run(run)
     hub.reconnect("b", answers=build_query(run))
     assert hub.open_session("b").undelivered_run_ids == [run.id]

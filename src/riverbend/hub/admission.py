@@ -30,6 +30,8 @@ _PERIOD_SECONDS = 2.0
 _SAMPLE_INTERVAL_SECONDS = 0.05
 # An owner without an answer for this long is down. Runs then exclude it, which beats a refusal.
 _SILENCE_SECONDS = 3.0
+# A commit this slow shows that answers are queued at the hub, so that owners only seem slow.
+_BACKLOG_SECONDS = 1.0
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
@@ -81,6 +83,7 @@ class AdmissionControl:
         self._count_machines = count_machines
         self._measurements: dict[str, _Measurement] = {}
         self._sample_time = 0.0
+        self._backlog_time = -math.inf
         # Proposed but not yet applied admissions.
         self._reserved_count = 0
         self._researcher_counts: collections.Counter[str] = collections.Counter()
@@ -104,6 +107,11 @@ class AdmissionControl:
             decrement_count(self._researcher_counts, run.researcher)
             for owner in run.owners:
                 self._owner_counts[owner] -= 1
+
+    def record_commit(self, duration_seconds: float) -> None:
+        """Note how long this replica has just waited for a proposal to apply."""
+        if duration_seconds >= _BACKLOG_SECONDS:
+            self._backlog_time = self._get_time()
 
     def build_refusal(self, overload: Overload) -> OverloadedError:
         """Return the error for one refused run, whose retry follows those of earlier ones."""
@@ -153,6 +161,8 @@ class AdmissionControl:
         excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
         if excess_count <= 0:
             return None
+        if measurement.start[0] < self._backlog_time:
+            return Undecided()
         min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
         now, delayed_ids = self._get_time(), measurement.delayed_run_ids
         measurement.first_delay_time = min(measurement.first_delay_time, now)

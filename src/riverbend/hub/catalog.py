@@ -145,6 +145,7 @@ class Catalog:
 
     def list_datasets(self, names: list[str] | None) -> list[msgspec.Raw]:
         """Return the encoded DatasetStatus of the named datasets, or of all."""
+        self._state.flush()
         condition = "1" if names is None else "name IN (SELECT value FROM json_each(:names))"
         rows = self._state.store.execute(
             "SELECT schema, budget FROM datasets JOIN budgets ON dataset = name "

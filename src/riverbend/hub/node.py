@@ -111,7 +111,9 @@ class HubNode(Node):
 
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
+        started_at = self._loop.time()
         result = await super().commit_command(command)
+        self._admission.record_commit(self._loop.time() - started_at)
         self._feed.announce_progress()
         return result
 

@@ -33,7 +33,7 @@ from riverbend.system.errors import (
 
 _MODULES = (blobs, owners, receipts, notices, requests, runs, verdicts)
 _ANY_COMMAND = commands.HubCommand | upgrade.OldCommand
-_CACHE_KIBIBYTES = 16 * 1024
+_CACHE_KIBIBYTES = 64 * 1024
 Result = TypeVar("Result")
 
 
@@ -106,6 +106,9 @@ class HubState:
     def _save_changes(self) -> None:
         self.runs.save_changes()
         self.receipts.save_changes()
+
+    def flush(self) -> None:
+        """Write what nearly every report changes, before a checkpoint."""
         self.owners.save_changes()
 
     def _apply_command(self, index: int, encoded_command: bytes) -> object:
@@ -143,14 +146,20 @@ class HubState:
         for run_id in batch.closed_run_ids:
             self.verdicts.close_run(run_id)
         quotas: dict[str, requests.RunQuota] = {}
-        admissions = [_catch_refusal(self._admit_run, item, quotas) for item in batch.admissions]
+        is_synced = bool(batch.admissions) and self.owners.are_all_synced()
+        admissions = [
+            _catch_refusal(self._admit_run, item, quotas, is_synced) for item in batch.admissions
+        ]
         for quota in quotas.values():
             self.requests.save_quota(quota)
         groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
         return BatchResult(admissions, groups)
 
     def _admit_run(
-        self, admission: commands.Admission, quotas: dict[str, requests.RunQuota]
+        self,
+        admission: commands.Admission,
+        quotas: dict[str, requests.RunQuota],
+        are_all_synced: bool,
     ) -> RunEntry:
         if self.verdicts.is_lost(admission.run_id):
             raise build_loss_error(admission.run_id)
@@ -166,7 +175,8 @@ class HubState:
         quota = quotas[admission.request_id]
         if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
             raise doubt
-        self._check_owners_synced(admission)
+        if not are_all_synced:
+            self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()

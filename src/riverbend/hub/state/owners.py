@@ -35,7 +35,7 @@ class OwnerRecord(msgspec.Struct, array_like=True):
 
 
 class OwnerTable:
-    """records has every owner that has opened a session. save_changes must end each command."""
+    """records has every owner that has opened a session. Only save_changes stores changes."""
 
     def __init__(self, store: Store) -> None:
         self._store = store

@@ -1,5 +1,6 @@
 """A run, as the state, the feed and the archives hold it."""
 
+import bisect
 import enum
 from typing import Final, Literal
 
@@ -51,9 +52,14 @@ class Run(msgspec.Struct, array_like=True, gc=False):
         """Whether no answer can change the run."""
         return self.state not in ("running", "delivering")
 
+    def get_owner_index(self, owner: str) -> int:
+        """Return the index of one of the run's owners, which clients usually sort."""
+        index = bisect.bisect_right(self.owners, owner) - 1
+        return index if index >= 0 and self.owners[index] == owner else self.owners.index(owner)
+
     def get_answer(self, owner: str) -> str:
         """Return the answer of one of the run's owners."""
-        return self.answers[self.owners.index(owner)]
+        return self.answers[self.get_owner_index(owner)]
 
     def is_charged(self, owner: str) -> bool:
         """Return whether the claim of one of the run's owners was accepted."""

@@ -140,7 +140,7 @@ class RunTable:
 
     def record_answer(self, run: Run, owner: str, answer: str, partial: Item | None = None) -> None:
         """Set the answer of owner in an unfinished run, and close the run if it was the last."""
-        index = run.owners.index(owner)
+        index = run.get_owner_index(owner)
         self.inboxes[owner].pop(run.id, None)
         run.answers[index], run.partials[index] = answer, partial
         self._unsaved_answers.append((run.sequence, index, answer, partial))
