@@ -40,6 +40,7 @@ them: a partial takes 21.8 ms alone, 15.5 ms in a batch of two and 10.0 ms in on
 | Option | Result |
 |---|---|
 | Copying out any shared selection of under a quarter of a block | `joint_risk_targets` 14.5 to 9.1 ms, which the mean of 10.0 ms includes, and no other gain. A parameter could tune that threshold to one patient. |
+| Testing the plain column instead of its wavelet tree, if several runs do | −1% for 8-bit columns, and nothing with 16-bit ones too |
 | Blocks of 2, 4 and 16 times the size | −3%, +1%, +1% |
 | A first block of four times the size | −1% on the examples, +2% on the holdout |
 | Binding when a statistic is planned | A worker's first binding takes 1.8 ms instead of 0.45, about 5% of a burst. Planning is not padded, and binding reads private dictionaries. It would also only move work, and add some for the statistics that a worker never runs. |

@@ -200,8 +200,3 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:
     """Return plan, ready to execute on snapshot."""
     return PreparedStatistic(plan, snapshot)
-
-
-def release_scratch_memory() -> None:
-    """Free the buffers that executions reuse. The next one then takes a few milliseconds more."""
-    kernels.release_memory()

@@ -228,7 +228,6 @@ static PyMethodDef methods[] = {
     METHOD(multiply_values),
     METHOD(divide_values),
     METHOD(compute_doubles),
-    METHOD(release_memory),
     METHOD(clamp_values),
     METHOD(blend_values),
     METHOD(match_range),

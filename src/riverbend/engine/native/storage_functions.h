@@ -29,11 +29,6 @@ FUNCTION(get_l2_cache_bytes) {
 #endif
 }
 
-FUNCTION(release_memory) {
-    trim_allocator();
-    Py_RETURN_NONE;
-}
-
 FUNCTION(map_vector) {
     PyObject *source;
     REQUIRE(count == 4 && PyMemoryView_Check(objects[0]));

@@ -20,12 +20,6 @@ void configure_allocator(void) {
 #endif
 }
 
-void trim_allocator(void) {
-#ifdef __GLIBC__
-    malloc_trim(0);
-#endif
-}
-
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width) {
     Vector *vector = PyObject_New(Vector, &VectorType);
     if (!vector) return NULL;

@@ -30,7 +30,6 @@ static inline size_t get_byte_count(size_t length, int bit_width) {
 }
 
 void configure_allocator(void);
-void trim_allocator(void);
 /* Returns a vector with undefined content. */
 Vector *allocate_vector(size_t length, int bit_width);
 Vector *create_view(PyObject *owner, void *data, size_t length, int bit_width);

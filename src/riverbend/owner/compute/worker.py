@@ -17,7 +17,6 @@ from typing import NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.executor import release_scratch_memory
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.release import ReleaseSpec
@@ -35,14 +34,11 @@ from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
-from riverbend.system.timers import Timer
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
-# After this long without a task, a worker frees the engine's buffers.
-_IDLE_SECONDS = 10.0
 # setitimer takes 0 to mean no timer.
 _MIN_TIMER_SECONDS = 1e-6
 _ExactValues = list[NDArray[np.int64]]
@@ -112,7 +108,6 @@ class _Worker:
         self._credentials = credentials
         # By dataset, for the snapshot that was used last.
         self._plans: dict[str, PlanCache] = {}
-        self._idle_timer = Timer(release_scratch_memory)
         self._core_wait_seconds = 0.0
         node.on_message = self._handle_message
 
@@ -130,8 +125,6 @@ class _Worker:
             _logger.error("a task failed", extra={"error_type": type(error).__name__})
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
         self._core_wait_seconds = read_core_wait_seconds()
-        self._idle_timer.cancel()
-        self._idle_timer.schedule_after(_IDLE_SECONDS)
 
     def _run_task(self, task: tasks.Task, code: bytes) -> object:
         plan_directory = self._config.verification_directory
