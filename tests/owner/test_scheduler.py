@@ -172,6 +172,16 @@ def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs(
     assert contended_counts[0] < job_count / 2 and contended_counts[1] < release_count / 5
 
 
+def test_brief_waits_for_a_core_do_not_count_as_contention():
+    hospital, slot, works = HospitalModel(), create_slot(0.001, 0.004), []
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 2.2)
+    for index in range(400):
+        works.append(hospital.submit_run(slot, 0.001, f"researcher-{index}"))
+        hospital.run_for(0.003)
+    hospital.run_for(1)
+    assert max(map(hospital.get_wait, works)) < 0.01
+
+
 def test_run_that_crashes_every_worker_is_returned_to_its_caller():
     hospital = HospitalModel()
     hospital.crashing_workers = set(hospital.workers)

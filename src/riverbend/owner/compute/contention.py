@@ -1,9 +1,11 @@
 """Detects workers that wait for cores, as when many nodes share one machine."""
 
 import math
+import statistics
 
-# A replica is contended if its recent jobs have waited for this share of their padded time.
-_MIN_WAIT_SHARE = 0.25
+# A replica is contended if its recent jobs have waited for this share of their padded time, and
+# this long besides. A worker that shares a core only with its own node waits less.
+_MIN_WAIT_SHARE, _MIN_EXCESS_SECONDS = 0.25, 0.03
 # The time constant with which earlier jobs lose weight, and the age at which they are ignored.
 _DECAY_SECONDS, _MAX_AGE_SECONDS = 0.2, 1.0
 
@@ -26,7 +28,7 @@ class ContentionDetector:
         seconds *= math.exp((time - now) / _DECAY_SECONDS)
         self._samples[replica] = now, seconds + wait_seconds - _MIN_WAIT_SHARE * padded_seconds
         samples = self._samples.values()
-        votes = [seconds > 0 for time, seconds in samples if now < time + _MAX_AGE_SECONDS]
-        self.is_contended = 2 * sum(votes) > len(votes)
+        recent = [seconds for time, seconds in samples if now < time + _MAX_AGE_SECONDS]
+        self.is_contended = statistics.median_low(recent) > _MIN_EXCESS_SECONDS
         if self.is_contended:
             self.expiry_time = now + _MAX_AGE_SECONDS
