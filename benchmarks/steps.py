@@ -49,6 +49,7 @@ from benchmarks.workload import Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.configuration import parse_member
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.deploy.local.members import wait_for_datasets
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.protocol.documents import get_owner
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig
@@ -136,9 +137,9 @@ def publish_data(arguments: argparse.Namespace) -> int:
 
 
 def set_up_requests(arguments: argparse.Namespace) -> int:
-    """Wait until every node is healthy, and then submit and approve the requests."""
+    """Wait until the hub lists every dataset, and then submit and approve the requests."""
     cluster = LocalCluster(arguments.directory)
-    cluster.wait_until_ready(are_local=False)
+    asyncio.run(wait_for_datasets(cluster.directory, cluster.datasets, lambda *_: None))
     approval = approve_examples(cluster, arguments.statistics, arguments.request_directory)
     for statistic in asyncio.run(approval):
         print(statistic.name, statistic.request_id)

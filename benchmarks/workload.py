@@ -11,6 +11,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from riverbend.model.scalars import format_scalar
 from riverbend.model.statistic import EncodedParameters, ParameterDomain
@@ -28,6 +29,8 @@ _SMALL_HOSPITAL_COUNT = 3
 _SMALL_RUN_SHARE = 0.15
 _DESCRIBED_STATISTIC_COUNT = 4
 _EPSILON_STEP = Decimal("0.0001")
+# Up to this many datasets, a seed gives the traffic that it gave in release 0.1.
+_MAX_SCALAR_DRAW_COUNT = 200
 
 
 class ApprovedStatistic(msgspec.Struct, frozen=True):
@@ -190,6 +193,11 @@ def _draw_statistics(
 
 def _draw_datasets(row_counts: dict[str, int], count: int, generator: random.Random) -> list[str]:
     """Sample without replacement, with probability proportional to the row count."""
+    if len(row_counts) > _MAX_SCALAR_DRAW_COUNT:
+        weights = np.fromiter(row_counts.values(), float)
+        keys = np.random.default_rng(generator.getrandbits(64)).exponential(1 / weights)
+        names = list(row_counts)
+        return sorted(names[index] for index in np.argsort(keys)[:count])
     return sorted(sorted(row_counts, key=lambda n: generator.expovariate(row_counts[n]))[:count])
 
 

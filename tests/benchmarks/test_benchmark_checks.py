@@ -75,6 +75,14 @@ def test_burst_is_skewed():
         assert counts[-1] > 5 * counts[len(counts) // 2]
 
 
+def test_datasets_of_a_large_network_are_drawn_by_size():
+    row_counts = {f"hospital-{number}/visits": 1 + 9 * (number % 2) for number in range(1000)}
+    runs = plan_burst(Traffic(all_hospitals_share=0), STATISTICS, row_counts, 0)
+    assert {len(set(run.datasets)) for run in runs} == {3, 12}
+    counts = collections.Counter(row_counts[dataset] for run in runs for dataset in run.datasets)
+    assert 8 < counts[10] / counts[1] < 12
+
+
 def test_parameters_are_valid_fresh_and_reproducible():
     domains = {statistic.name: statistic.parameters for statistic in STATISTICS}
     for run in RUNS:
