@@ -4,7 +4,7 @@ The scripts make the calls of real owners and clients with messages of the real 
 seal and verify nothing, so that a few cores can saturate the hub.
 
 For a hub on several machines, provision it with benchmarks.steps and start only its nodes. Then run
-this on each load machine, with --directory, its own --shard and the same --start-time.
+this on each load machine, with --directory, its own --shard and the same --barrier.
 
 For refusals at ten times Burst's rate, use --preset burst --runs 5000 --owner-rate 100.
 """
@@ -54,9 +54,7 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--new-connections", action="store_true", help="one for each run")
     parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
     parser.add_argument("--directory", type=Path, help="of a hub that is running")
-    parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
-    parser.add_argument("--start-time", type=float, help="the Unix time of the first burst")
-    parser.add_argument("--interval", type=float, default=25, help="seconds, with --start-time")
+    options.add_shard_options(parser)
     return parser
 
 
@@ -127,7 +125,7 @@ def _print_refusals(
 
 
 def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    shard_index, shard_count = arguments.shard
+    barrier, (shard_index, shard_count) = options.build_barrier(arguments), arguments.shard
     hospitals = cluster.hospitals[shard_index::shard_count]
     statistics, value_counts = asyncio.run(
         integrate_examples(cluster, hospitals, arguments.statistics)
@@ -151,14 +149,8 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
         context.Manager() as manager,
     ):
         for burst_index, runs in enumerate(bursts):
-            start_time = (
-                time.time() + _START_DELAY_SECONDS + len(runs) / count / _PREPARED_RUNS_PER_SECOND
-            )
-            if arguments.start_time:
-                scheduled_time = arguments.start_time + burst_index * arguments.interval
-                if scheduled_time < start_time:
-                    sys.exit(f"burst {burst_index + 1} is late; raise --start-time or --interval")
-                start_time = scheduled_time
+            start_time = barrier.wait_for_shards() if barrier else time.time()
+            start_time += _START_DELAY_SECONDS + len(runs) / count / _PREPARED_RUNS_PER_SECOND
             is_finished = manager.Event()
             submit = functools.partial(pool.submit, hub_scripts.run_script)
             answers = [
@@ -187,9 +179,9 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
             before = sample_processes(cluster, names)
             concurrent.futures.wait(submissions)
             cpu_seconds = subtract_samples(sample_processes(cluster, names), before)
-            if arguments.start_time:
+            if barrier:
                 # Other shards may still await these owners.
-                time.sleep(max(0, start_time + arguments.interval * 0.7 - time.time()))
+                barrier.wait_for_shards()
             is_finished.set()
             results = [result for future in submissions for result in future.result()]
             latencies = [math.inf if refusals else seconds for seconds, refusals in results]

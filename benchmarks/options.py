@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from decimal import Decimal
 from pathlib import Path
 
-from benchmarks.workload import EXAMPLES_DIRECTORY, Traffic
+from benchmarks.barrier import ShardBarrier
+from benchmarks.workload import EXAMPLES_DIRECTORY, Shard, Traffic
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import split_row_counts
 
@@ -147,6 +148,29 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--load-processes", type=parse_count, default=max(2, len(os.sched_getaffinity(0)) // 2)
     )
+
+
+def add_shard_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options that build_barrier reads."""
+    parser.add_argument(
+        "--shard",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="this load machine's share of the runs",
+    )
+    parser.add_argument(
+        "--barrier", metavar="HOST:PORT", help="where shard 0 listens, to start all shards at once"
+    )
+
+
+def build_barrier(arguments: argparse.Namespace) -> ShardBarrier | None:
+    """Return the barrier between the load machines, or None if there is only one."""
+    shard = Shard(*arguments.shard)
+    if not 0 <= shard.index < shard.count or (shard.count > 1) != bool(arguments.barrier):
+        sys.exit("--shard requires 0 <= INDEX < COUNT, and --barrier exactly if COUNT is above 1")
+    return ShardBarrier(shard, arguments.barrier) if arguments.barrier else None
 
 
 def add_check_options(parser: argparse.ArgumentParser) -> None:

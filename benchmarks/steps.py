@@ -22,7 +22,6 @@ from pathlib import Path
 import msgspec
 
 from benchmarks import options
-from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import (
     approve_examples,
     connect_data_owner,
@@ -45,7 +44,6 @@ from benchmarks.machine import (
 from benchmarks.measurement import print_result, summarize_bursts
 from benchmarks.series import run_bursts
 from benchmarks.values import check_values
-from benchmarks.workload import Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.configuration import parse_member
 from riverbend.deploy.local.cluster import LocalCluster
@@ -148,10 +146,7 @@ def set_up_requests(arguments: argparse.Namespace) -> int:
 
 def submit_load(arguments: argparse.Namespace) -> int:
     """Measure bursts, and reconcile their results with the ledgers."""
-    shard = Shard(*arguments.shard)
-    if not 0 <= shard.index < shard.count or (shard.count > 1) != bool(arguments.barrier):
-        sys.exit("--shard requires 0 <= INDEX < COUNT, and --barrier exactly if COUNT is above 1")
-    barrier = ShardBarrier(shard, arguments.barrier) if arguments.barrier else None
+    barrier = options.build_barrier(arguments)
     records = run_bursts(LocalCluster(arguments.directory), arguments, barrier=barrier)
     problems = [problem for record in records for problem in record.list_problems()]
     return print_result(summarize_bursts(records), problems)
@@ -274,17 +269,7 @@ def _build_parser() -> argparse.ArgumentParser:
     options.add_request_directory_option(commands["setup"])
     options.add_preset_option(commands["load"])
     options.add_traffic_options(commands["load"])
-    commands["load"].add_argument(
-        "--shard",
-        type=int,
-        nargs=2,
-        default=(0, 1),
-        metavar=("INDEX", "COUNT"),
-        help="submit and reconcile only one share of the researchers' runs",
-    )
-    commands["load"].add_argument(
-        "--barrier", metavar="HOST:PORT", help="where shard 0 listens, to start all shards at once"
-    )
+    options.add_shard_options(commands["load"])
     add_fault_option = commands["faults"].add_argument
     add_fault_option("--faults", nargs="+", required=True, choices=("none", *FAULT_KINDS))
     add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
