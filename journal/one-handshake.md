@@ -67,6 +67,19 @@ some other replica.
 The extra 0.15 comes from timeouts on the saturated cores. Each client also sent ten health checks, because each repeated wait
 for a result started again at a delay of 0.1 s. A wait now starts at 0.2 s, or at half of the time waited so far.
 
+Commit bdc28d6 with and without these changes and [keepalives](keepalives.md), on 32 AMD EPYC cores, in three alternating starts of
+`python -m benchmarks.burst --rows 4e6 --bursts 2 --traffic-seed 0 11 --check none`. The host was busy during the first start "with".
+
+| Second burst | Without | With |
+|---|---|---|
+| p99, s | 1.61, 1.60, 1.60 | 1.99, 1.48, 1.30 |
+| Clients, CPU s | 8.6, 8.1, 8.1 | 7.1, 6.4, 6.0 |
+| Gateways, CPU s | 8.3, 7.4, 7.6 | 6.7, 6.0, 5.9 |
+| Owner replicas, CPU s | 16.1, 15.7, 15.1 | 16.4, 15.3, 14.1 |
+
+Overhead, whose connections are open, gained nothing: 1.43, 1.46 and 1.28 s became 1.78, 1.53 and 1.28. A client's remaining time
+is spread widely: OpenSSL's handshakes 16%, its context 8%, verifying and opening partials 13%, and combining them 15%.
+
 ## The handshake itself
 
 With warm caches, a client spends 0.48 ms on its context, 0.39 on the ClientHello and 0.55 on the server's flight. A server spends

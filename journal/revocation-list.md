@@ -18,7 +18,7 @@ A ping carries the caller's list number, and its reply any newer list. The first
 0.1 s for the second replica's answer, which overlaps the call. We considered skipping that replica for an hour after the last
 check. It would halve the handshakes, but leaves a stolen key an hour, and benchmarks with many clients per machine would
 gain more than real users. The second connection also pays for itself: it is the standby for failover, and dialing two
-addresses at once passes a dead one without a timeout.
+addresses at once passes a dead one without a timeout. Its handshake [later became conditional](one-handshake.md).
 
 Whoever can block every honest replica can still hide a new list from a client. Only expiring lists would prevent that.
 
