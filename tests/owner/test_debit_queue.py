@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.state.commands import Candidate, DebitBatch, Hold, RunTerms
-from riverbend.protocol.encoding import decode, encode
+from riverbend.owner.state.commands import Candidate, Hold, OwnerCommand, RaiseSlot, RunTerms
+from riverbend.protocol.encoding import decode_union, encode
 from riverbend.protocol.hub_calls import Outcome
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
@@ -19,9 +19,11 @@ async def submit_holds(hold_count, epsilon, parameters):
     owner, batches = OwnerHarness(), []
     owner.integrate()
 
-    async def propose(command):
-        batches.append(decode(command, DebitBatch))
-        return owner.state.apply(len(batches), command)
+    def propose(command):
+        batches.append(decode_union(command, OwnerCommand))
+        result = asyncio.Future()
+        result.set_result(owner.state.apply(len(batches), command))
+        return result
 
     queue = DebitQueue(owner.state, SimpleNamespace(propose=propose), Sender(witness=None))
     queue.can_report = lambda: True
@@ -45,6 +47,16 @@ def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
             sizes = [(len(batch.settle.outcomes), len(batch.holds)) for batch in batches]
             assert sizes == [(0, 4), (4, 4)]
             assert all(debit.entry.is_escrow for debit in state.debits.outbox.values())
+
+    asyncio.run(check())
+
+
+def test_deferred_command_precedes_the_next_hold():
+    async def check():
+        async with submit_holds(1, 1, {}) as (_, queue, results, batches):
+            queue.defer_command(RaiseSlot(0, DATASET, b"code", 1000))
+            await results[0]
+            assert [type(batch).__name__ for batch in batches] == ["RaiseSlot", "DebitBatch"]
 
     asyncio.run(check())
 

@@ -21,7 +21,7 @@ from riverbend.transport.identity import Credentials, Identity, Role
 
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
-_SETTLEMENT_WAIT_SECONDS = 0.3
+_SETTLEMENT_WAIT_SECONDS = 0.45
 _DatasetRead = owner_calls.GetBudget | owner_calls.GetSpending | owner_calls.ListDebits
 
 

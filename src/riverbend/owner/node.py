@@ -51,11 +51,12 @@ class OwnerNode(Node):
         self.peers = Peers(config, self.credentials, self.replica)
         self.workers = WorkerSupervisor(fork_server, config.worker_count or count_cores())
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
-        self.compute = ComputeDriver(
-            self.state, self.replica, code, self.workers, self.peers, self.snapshots
-        )
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
+        defer_command = self.debit_queue.defer_command
+        self.compute = ComputeDriver(
+            self.state, defer_command, code, self.workers, self.peers, self.snapshots
+        )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)

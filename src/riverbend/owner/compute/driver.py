@@ -6,9 +6,9 @@ import functools
 import math
 import random
 import time
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from riverbend.consensus.replica import Replica
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
@@ -24,7 +24,6 @@ from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.timers import Timer
-from riverbend.transport.endpoint import discard_outcome
 
 # The name under which work that no run has asked for shares the workers.
 BACKGROUND_RESEARCHER = ""
@@ -48,7 +47,7 @@ class ComputeDriver:
     def __init__(
         self,
         state: OwnerState,
-        replica: Replica,
+        defer_command: Callable[[RaiseSlot], None],
         code: ApprovedCode,
         workers: WorkerSupervisor,
         peers: Peers,
@@ -56,7 +55,7 @@ class ComputeDriver:
     ) -> None:
         self._scheduler = Scheduler(random.SystemRandom())
         self._state = state
-        self._replica = replica
+        self._defer_command = defer_command
         self._workers = workers
         self._code = code
         self._peers = peers
@@ -203,8 +202,7 @@ class ComputeDriver:
                     self._start_attempt(effect)
                 case StoreOverrun(slot) if key := self._slot_keys.get(slot):
                     fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
-                    command = encode(RaiseSlot(get_unix_milliseconds(), *fields))
-                    self._replica.propose(command).add_done_callback(discard_outcome)
+                    self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
                 case Release(work, outcome) if (
                     work in self._futures and not self._futures[work].done()
                 ):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
+from riverbend.node.store import Command
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
@@ -22,11 +23,13 @@ from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError
 from riverbend.system.timers import Timer
+from riverbend.transport.endpoint import discard_outcome
 
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
 _MAX_ESCROW_WAIT_SECONDS = 3.0
-# No researcher waits for the settlement of an escrow debit, so it can wait for the next hold.
-_MAX_VERDICT_DELAY_SECONDS = 0.12
+# No researcher waits for the settlement of an escrow debit, so it can wait for the next hold:
+# for the first duration, or for the second while runs are being computed.
+_IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
 
 
@@ -47,10 +50,13 @@ class DebitQueue:
         self.sender = sender
         # Set by the session. Holds are proposed only when a report can follow.
         self.can_report: Callable[[], bool] = lambda: False
+        # Set by the session while a run has no result.
+        self.expects_holds = False
         # Set when there may be something to report.
         self.has_news = asyncio.Event()
         # Those that are queued or being committed, by position.
         self.verdicts: dict[int, Verdict] = {}
+        self._deferred_commands: list[Command] = []
         self._holds: list[_QueuedHold] = []
         self._reported_position = self._last_refused_position = 0
         self._settlement_time = math.inf
@@ -76,9 +82,21 @@ class DebitQueue:
         """Queue the hub's reply to a report whose receipts end at position."""
         self.verdicts |= {verdict[0]: verdict for verdict in verdicts}
         self._reported_position = max(self._reported_position, position)
-        due_time = self._get_time() + (0 if is_urgent else _MAX_VERDICT_DELAY_SECONDS)
+        delay_seconds = _BUSY_DELAY_SECONDS if self.expects_holds else _IDLE_DELAY_SECONDS
+        due_time = self._get_time() + (0 if is_urgent else delay_seconds)
         self._settlement_time = min(self._settlement_time, due_time)
         self._timer.schedule_at(due_time)
+
+    def defer_command(self, command: Command) -> None:
+        """Let command share the commit of the next hold or decline, which it precedes."""
+        self._deferred_commands.append(command)
+        self.add_verdicts([], 0, is_urgent=False)
+
+    def propose_deferred_commands(self) -> None:
+        """Put the deferred commands ahead of whatever is proposed next."""
+        for command in self._deferred_commands:
+            self._replica.propose(encode(command)).add_done_callback(discard_outcome)
+        self._deferred_commands.clear()
 
     def check_refusals(self) -> None:
         """Answer for the envelopes of this process whose refusal another leader has committed."""
@@ -95,6 +113,7 @@ class DebitQueue:
             holds = self._take_holds() if self._holds and self.can_report() else []
             # The loop's timers can fire up to a millisecond early.
             if holds or self._get_time() + 0.001 >= self._settlement_time:
+                self.propose_deferred_commands()
                 await self._commit_batch(self._take_verdicts(), holds)
                 self.resume_work()
             self._timer.schedule_at(self._settlement_time)

@@ -70,7 +70,7 @@ class RunServer:
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == self._hospital]
         now = self._link.get_time()
         if len(datasets) == 1 and run_id not in self._pull_times and deadline > now:
-            self._pull_times[run_id] = now
+            self._pull_times[run_id], self._queue.expects_holds = now, True
             terms = RunTerms(
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
             )
@@ -112,6 +112,7 @@ class RunServer:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
         del self._pull_times[terms.run_id]
+        self._queue.expects_holds = bool(self._pull_times)
         self._on_result(terms.run_id, result)
 
     async def _try_run(

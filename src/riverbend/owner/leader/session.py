@@ -151,4 +151,5 @@ class HubSession:
             self._link.tasks.create_task(self._record_outcomes([DeclineEntry(run_id, result)]))
 
     async def _record_outcomes(self, entries: Sequence[OutcomeEntry | DeclineEntry]) -> None:
+        self._queue.propose_deferred_commands()
         await record_command(self._replica, commands.RecordOutcomes, self._fence, [*entries])
