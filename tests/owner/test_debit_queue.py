@@ -15,7 +15,10 @@ from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
 @contextlib.asynccontextmanager
 async def submit_holds(hold_count, epsilon, parameters):
-    """Yield the state, the queue, the futures of the holds, and the list of committed batches."""
+    """Yield the state, the queue, the futures of the holds, and the list of committed batches.
+
+    The futures are in the order of the runs' submission, and the holds arrive in reverse order.
+    """
     owner, batches = OwnerHarness(), []
     owner.integrate()
 
@@ -28,10 +31,10 @@ async def submit_holds(hold_count, epsilon, parameters):
     queue = DebitQueue(owner.state, SimpleNamespace(propose=propose), Sender(witness=None))
     queue.can_report = lambda: True
     task, results = asyncio.create_task(queue.commit_batches()), []
-    for index in range(hold_count):
+    for index in reversed(range(hold_count)):
         terms = RunTerms(str(index), owner.request_id, DATASET, "rika", epsilon)
         hold = Hold(0, terms, parameters, "a", Candidate("1", b"value", b"hash", b"partial"))
-        results.append(queue.submit_hold(hold, math.inf))
+        results.insert(0, queue.submit_hold(hold, submitted_at=index, deadline=math.inf))
     yield owner.state, queue, results, batches
     task.cancel()
 
@@ -39,7 +42,8 @@ async def submit_holds(hold_count, epsilon, parameters):
 def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
     async def check():
         async with submit_holds(8, UNIT // 4, {}) as (state, queue, results, batches):
-            await asyncio.gather(*results[:4])
+            await asyncio.wait(results, return_when=asyncio.FIRST_COMPLETED)
+            assert [result.done() for result in results] == [True] * 4 + [False] * 4
             verdicts = [(position, Outcome.ACCEPTED, True) for position in state.debits.outbox]
             queue.add_verdicts(verdicts, 0, is_urgent=False)
             queue.resume_work()

@@ -35,6 +35,7 @@ _MAX_BATCH_BYTES = 2**20
 
 class _QueuedHold(NamedTuple):
     hold: Hold
+    submitted_at: float
     deadline: float
     # From this time on, strict release is allowed.
     strict_time: float
@@ -64,11 +65,13 @@ class DebitQueue:
         self._is_due = asyncio.Event()
         self._timer = Timer(self._is_due.set)
 
-    def submit_hold(self, hold: Hold, deadline: float) -> "asyncio.Future[str]":
+    def submit_hold(
+        self, hold: Hold, submitted_at: float, deadline: float
+    ) -> "asyncio.Future[str]":
         """Return the future of hold_debit's result. Cancelling it withdraws an unproposed hold."""
         now = self._get_time()
         strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
-        self._holds.append(_QueuedHold(hold, deadline, strict_time, asyncio.Future()))
+        self._holds.append(_QueuedHold(hold, submitted_at, deadline, strict_time, asyncio.Future()))
         self._is_due.set()
         return self._holds[-1].result
 
@@ -128,6 +131,8 @@ class DebitQueue:
             if debit and debit.entry.is_escrow and outcome != Outcome.OPEN:
                 proposed_costs[debit.entry.dataset] -= debit.entry.cost
         holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
+        # A run that was slow to compute does not also wait behind later runs for the allowance.
+        holds.sort(key=lambda item: item.submitted_at)
         self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
         for queued in holds:
             terms, allows_strict = queued.hold.terms, now >= queued.strict_time

@@ -136,7 +136,8 @@ class RunServer:
             inputs_id = compute_inputs_id(secret, candidate.engine_version, dataset, publication_id)
             fields = (get_unix_milliseconds(), terms, run.parameters, publication_id, candidate)
             hold = Hold(*fields, sender=self._queue.sender.id, inputs_id=inputs_id)
-            result = await self._queue.submit_hold(hold, deadline)
+            submitted_at = deadline - run.deadline_milliseconds / 1000
+            result = await self._queue.submit_hold(hold, submitted_at, deadline)
         if result == release.NOT_READY:
             raise UnavailableError(f"run {terms.run_id} cannot be debited yet")
         return result
