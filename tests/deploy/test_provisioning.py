@@ -25,7 +25,7 @@ def test_workers_follow_the_rows():
     settings = ClusterSettings(hospital_count=40)
     row_counts = split_row_counts(1_200_000_000, 40, seed=0)
     counts = plan_worker_counts(settings, row_counts, core_count=32)
-    assert counts.pop("hub") == 4
+    assert counts.pop("hub") == 2
     by_size = [count for _, count in sorted(zip(row_counts, counts.values(), strict=True))]
     assert by_size == sorted(by_size)
     assert (by_size[0], by_size[-1]) == (1, 5)

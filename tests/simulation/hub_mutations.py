@@ -19,7 +19,7 @@ _REVERSAL = "outcome .* became"
 HUB_BUGS = {
     "referencing a blob after one copy": (
         _NO_QUORUM,
-        (BlobStore, "_write_chunk", "self._map.voter_count // 2 + 1", "1"),
+        (BlobStore, "write_chunk", "self._map.voter_count // 2 + 1", "1"),
     ),
     "counting the copy of an earlier incarnation": (
         _NO_QUORUM,

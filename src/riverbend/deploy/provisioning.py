@@ -37,7 +37,7 @@ DATA_OWNERS_PER_HOSPITAL = 2
 _WORKERS_PER_CORE = 4
 # A replica with fewer rows per worker gains less from a further worker than it costs in memory.
 _MIN_ROWS_PER_WORKER = 2_000_000
-_MAX_GATEWAY_COUNT = 4
+_MAX_GATEWAY_COUNT = 2
 _CORES_PER_GATEWAY = 6
 _HOSPITALS_PER_GATEWAY = 6
 

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 
-# The period is this, divided by the idle share of the CPU, but at most each of the next three.
-_IDLE_PERIOD_SECONDS = 0.003
+# The period is this times the ratio of busy to idle CPU time, but at most each of the next three.
+_BASE_PERIOD_SECONDS = 0.003
 _PERIOD_SECONDS_PER_RUN = 0.00015
 _MAX_AGE_SHARE = 0.1
 _MAX_PERIOD_SECONDS = 0.15
@@ -33,17 +33,17 @@ class BatchPacer:
         self._measure_utilization = measure_utilization
         self._get_time = get_time
         self._sample_time = get_time()
-        self._idle_share = 1.0
+        self._utilization = 0.5
 
     def compute_period(self) -> float:
         """Return the least number of seconds between the starts of two batches."""
         running = self._state.runs.running
         limit_seconds = min(len(running) * _PERIOD_SECONDS_PER_RUN, _MAX_PERIOD_SECONDS)
-        if limit_seconds <= _IDLE_PERIOD_SECONDS:
+        if limit_seconds <= _BASE_PERIOD_SECONDS / 2:
             return limit_seconds
         if self._get_time() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
             self._sample_time = self._get_time()
-            self._idle_share = 1 - self._measure_utilization()
+            self._utilization = self._measure_utilization()
         age_seconds = self._deadlines.get_age_seconds(next(iter(running.values())))
-        idle_share = max(self._idle_share, _IDLE_PERIOD_SECONDS / limit_seconds)
-        return min(_IDLE_PERIOD_SECONDS / idle_share, age_seconds * _MAX_AGE_SHARE)
+        period_seconds = _BASE_PERIOD_SECONDS * self._utilization / max(1 - self._utilization, 0.01)
+        return min(period_seconds, limit_seconds, age_seconds * _MAX_AGE_SHARE)

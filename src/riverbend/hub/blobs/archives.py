@@ -47,7 +47,7 @@ async def write_archive(link: ReplicaLink, store: BlobStore) -> bool:
     command = commands.CommitArchive(
         store=plan.store,
         generation=plan.generation,
-        blob=await store.start_write(builder),
+        blob=await store.write_chunk(builder),
         runs=runs,
         last_receipt_sequence=plan.receipts[-1][0] if plan.receipts else 0,
         receipt_pages=receipt_pages,

@@ -200,19 +200,14 @@ class BlobStore:
         if self._open_blob and self._open_blob.id == blob_id:
             self._open_blob = None
 
-    def start_write(self, builder: BlobBuilder) -> "asyncio.Task[StoredBlob]":
-        """Write the chunk of the latest builder. The task ends once a quorum has synced it."""
+    async def write_chunk(self, builder: BlobBuilder) -> StoredBlob:
+        """Return once a quorum has synced the latest builder's chunk. The other writes continue."""
         call = calls.WriteBlob(builder.blob_id, builder.start_offset, builder.build_content())
         candidates = self._list_candidates()
         blob = _OpenBlob(
             call.blob_id, call.offset + len(call.content), self._list_targets(candidates)
         )
         self._open_blob = blob if blob.byte_count < MAX_EXTENDED_BYTES else None
-        return asyncio.create_task(self._write_chunk(call, blob, candidates))
-
-    async def _write_chunk(
-        self, call: calls.WriteBlob, blob: _OpenBlob, candidates: list[str]
-    ) -> StoredBlob:
         quorum_count = self._map.voter_count // 2 + 1
         store_names = candidates[: self._map.voter_count]
         writes: dict[asyncio.Task[int], str] = {}

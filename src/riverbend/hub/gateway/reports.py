@@ -18,9 +18,10 @@ from riverbend.protocol.hub_calls import Outcome, Report
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity
 
-_MAX_CONCURRENT_BLOB_COUNT = 2
 _MAX_RECEIPTS_PER_PAGE = 1000
 _RECEIPT_PAGE_BYTES = 4 * 2**20
+# The commit of a batch, and the index of one report in it.
+_PendingCommit = tuple["asyncio.Task[list[list[Outcome] | RiverbendError]]", int]
 
 
 def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedReport:
@@ -55,11 +56,10 @@ class ReportApi:
     def __init__(self, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
         self._store = store
-        self._reports: Batcher[tuple[str, Report], list[Outcome]] = Batcher(
-            self._commit_reports, 0, _MAX_CONCURRENT_BLOB_COUNT
+        # One chunk is written at a time, and the commits of earlier ones overlap with it.
+        self._reports: Batcher[tuple[str, Report], _PendingCommit] = Batcher(
+            self._write_reports, 0, max_concurrent_count=1
         )
-        # Chunks are written concurrently, but their reports reach the replica in order.
-        self._order_lock = asyncio.Lock()
         link.handlers[messages.Feed].append(self._handle_feed)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
@@ -69,32 +69,37 @@ class ReportApi:
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""
-        return await self._reports.submit_input((caller.group, call), _is_urgent(call))
-
-    async def _commit_reports(
-        self, batch: list[tuple[str, Report]]
-    ) -> list[list[Outcome] | RiverbendError]:
-        builder = self._store.create_builder(may_extend=True)
         try:
-            return await self._commit_chunk(builder, batch)
+            result = await self._attempt_report(caller.group, call)
         except UnavailableError:
-            self._store.close_blob(builder.blob_id)
-            if not (builder.start_offset and builder.item_count):
-                raise
-        # An earlier chunk has failed, or the blob has been archived.
-        return await self._commit_chunk(self._store.create_builder(), batch)
+            # Usually a blob could not be extended, and the second attempt starts another.
+            result = await self._attempt_report(caller.group, call)
+        if isinstance(result, RiverbendError):
+            raise result
+        return result
 
-    async def _commit_chunk(
-        self, builder: BlobBuilder, batch: list[tuple[str, Report]]
-    ) -> list[list[Outcome] | RiverbendError]:
+    async def _attempt_report(self, owner: str, report: Report) -> list[Outcome] | RiverbendError:
+        commit, index = await self._reports.submit_input((owner, report), _is_urgent(report))
+        return (await commit)[index]
+
+    async def _write_reports(self, batch: list[tuple[str, Report]]) -> list[_PendingCommit]:
+        builder = self._store.create_builder(may_extend=True)
         reports = [_split_report(builder, owner, report) for owner, report in batch]
-        write = self._store.start_write(builder) if builder.item_count else None
-        async with self._order_lock:
-            blob = await write if write else None
-            is_urgent = any(_is_urgent(report) for _, report in batch)
-            call = messages.CommitReports(encode(ReportGroup(blob, reports)), is_urgent)
-            reply = self._link.send_call(call)
-        return decode_errors(call.decode_reply(await reply))
+        blob = await self._store.write_chunk(builder) if builder.item_count else None
+        is_urgent = any(_is_urgent(report) for _, report in batch)
+        commit = asyncio.create_task(self._commit_group(ReportGroup(blob, reports), is_urgent))
+        return [(commit, index) for index in range(len(batch))]
+
+    async def _commit_group(
+        self, group: ReportGroup, is_urgent: bool
+    ) -> list[list[Outcome] | RiverbendError]:
+        try:
+            results = await self._link.call(messages.CommitReports(encode(group), is_urgent))
+        except UnavailableError:
+            if group.blob:
+                self._store.close_blob(group.blob.id)
+            raise
+        return decode_errors(results)
 
     async def open_session(
         self, caller: Identity, call: hub_calls.OpenSession

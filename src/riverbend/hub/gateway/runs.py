@@ -29,6 +29,8 @@ _REASSESSMENT_SECONDS = 0.1
 # The time before admission counts toward a deadline, up to this share. Owners get the rest.
 _MAX_WAITED_SHARE = 0.1
 _MAX_FINAL_RUN_COUNT = 1024
+# Waits expire at multiples of this, so that the reads that follow them share a barrier.
+_WAIT_GRANULARITY_SECONDS = 0.25
 
 
 class RunApi:
@@ -113,7 +115,10 @@ class RunApi:
             if run.is_final or not call.wait:
                 return self._prepare_status(run)
         if run_id in self._watched_runs:
-            await self._waiters.wait_for_key(run_id, call.wait_seconds)
+            wait_seconds = call.wait_seconds
+            if wait_seconds > _WAIT_GRANULARITY_SECONDS:
+                wait_seconds -= (self._loop.time() + wait_seconds) % _WAIT_GRANULARITY_SECONDS
+            await self._waiters.wait_for_key(run_id, wait_seconds)
         return self._prepare_status(await self._read_run(caller, run_id))
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
