@@ -20,3 +20,7 @@ A revoked request read as approved until its hospital had reconnected.
 | Refuse the read | After a power loss, one absent hospital would hide every request that names it, with its outcome. |
 | Let other hospitals witness each decision | A revocation would wait for another hospital. |
 | **Show that hospital's decision as `unknown`** | Chosen. A read first waits 2 s, so an ordinary restart rarely shows it. |
+
+The checker's rule `reads_reflect_decisions` could then be applied to restores again, and found another fault. An approval that
+was replayed after a recovered rejection counted as too late, and read as pending. It now counts if the log had lost the outcome and
+its hospital has not reported that outcome. The hub cannot tell it from an approval that had lost the race, which then shows too.

@@ -3,6 +3,7 @@
 import pytest
 
 from riverbend import ConflictError, UnavailableError
+from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
 from riverbend.protocol.ledger import OutcomeEntry
@@ -43,6 +44,31 @@ def test_a_request_waits_for_the_hospital_that_has_its_outcome(
     hub.reconnect("a", endorsements=hub.endorse("a", *last_kinds), outcomes=outcomes)
     hub.apply(commands.AddRequest(hub.request, 0))
     assert hub.get_request_state() == outcome
+
+
+@pytest.mark.parametrize("outcome", ["rejected", "withdrawn"])
+@pytest.mark.parametrize("owners", ["ab", "ba"])
+def test_an_approval_before_a_lost_outcome_is_recovered(outcome, owners):
+    hub = HubHarness()
+    hub.restore(hub.create_backup())
+    reports = {
+        "a": {"outcomes": [OutcomeEntry(hub.request_id, outcome)]},
+        "b": {"endorsements": hub.endorse("b", "approve")},
+    }
+    for owner in owners:
+        hub.reconnect(owner, **reports[owner])
+    status = Catalog(hub.state).get_request_status(1)
+    assert (status.state, status.decisions["b/visits"].state) == (outcome, "approved")
+
+
+def test_an_approval_after_an_outcome_has_no_effect_although_power_was_lost():
+    hub = HubHarness()
+    hub.apply(commands.StartWithdrawal(hub.request_id))
+    hub.restore(hub.create_backup())
+    hub.reconnect("b", endorsements=hub.endorse("b", "approve"))
+    hub.reconnect("a", outcomes=[OutcomeEntry(hub.request_id, "withdrawn")])
+    status = Catalog(hub.state).get_request_status(1)
+    assert (status.state, status.decisions["b/visits"].state) == ("withdrawn", "pending")
 
 
 def test_a_request_without_an_outcome_is_decided_once_its_hospitals_are_synced():

@@ -29,6 +29,11 @@ class NoticeTable:
             self._store.execute("INSERT OR REPLACE INTO notices VALUES (NULL, ?, ?, ?)", row)
             self._on_notice(owner)
 
+    def has_notice(self, owner: str, subject_id: str) -> bool:
+        """Tell whether owner has yet to report the outcome of subject_id."""
+        query = "SELECT 1 FROM notices WHERE subject_id = ? AND owner = ?"
+        return bool(self._store.fetch_value(query, subject_id, owner))
+
     def delete_notice(self, owner: str, subject_id: str) -> None:
         """Note that owner has committed the outcome of subject_id."""
         query = "DELETE FROM notices WHERE subject_id = ? AND owner = ?"

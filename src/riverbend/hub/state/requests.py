@@ -30,6 +30,7 @@ from riverbend.system.errors import (
 )
 
 # deferred_reports has the endorsements and outcomes of requests that are unknown or in doubt.
+# recovered_outcomes tells whether the log had lost an outcome, or an epoch had only forgotten it.
 TABLES = """
 CREATE TABLE refused_attempts (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS requests (
@@ -53,6 +54,7 @@ CREATE TABLE IF NOT EXISTS endorsements (
     request INTEGER, owner TEXT, endorsement BLOB, UNIQUE (request, owner)
 );
 CREATE TABLE tentative_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT) WITHOUT ROWID;
+CREATE TABLE recovered_outcomes (request_id TEXT PRIMARY KEY, was_lost INTEGER) WITHOUT ROWID;
 CREATE TABLE deferred_reports (
     sequence INTEGER PRIMARY KEY, request_id TEXT, owner TEXT, endorsement BLOB, outcome TEXT
 );
@@ -208,7 +210,9 @@ class RequestTable:
             return
         sequence, request_state, previous_state = row
         if decision.kind == "approve":
-            if request_state not in ("pending", "integrated") or previous_state == "rejected":
+            is_open = request_state in ("pending", "integrated")
+            is_timely = is_open or self._may_precede_outcome(owner, decision.request_id)
+            if not is_timely or previous_state == "rejected":
                 return
             query = "INSERT OR IGNORE INTO endorsements VALUES (?, ?, ?)"
             if not self._execute(query, (sequence, owner, encode(signed))).rowcount:
@@ -227,6 +231,12 @@ class RequestTable:
             query = "UPDATE requests SET approval_count = approval_count + 1 WHERE sequence = ?"
             self._execute(query, (sequence,))
         self._on_change(decision.request_id)
+
+    def _may_precede_outcome(self, owner: str, request_id: str) -> bool:
+        """Tell whether a lost history may have acknowledged the decision that owner now reports."""
+        query = "SELECT was_lost FROM recovered_outcomes WHERE request_id = ?"
+        was_lost = self._store.fetch_value(query, request_id)
+        return bool(was_lost) and self._notices.has_notice(owner, request_id)
 
     def derive_outcome(self, request_id: str) -> OutcomeEntry | None:
         """Return the outcome that the decisions of a pending request imply, if any."""
@@ -284,6 +294,7 @@ class RequestTable:
 
     def _recover_outcome(self, request_id: str, outcome: RequestOutcome) -> None:
         """Adopt the outcome of a lost history, which its other hospitals may not have heard of."""
+        self._execute("INSERT OR IGNORE INTO recovered_outcomes VALUES (?, 1)", (request_id,))
         entry = OutcomeEntry(request_id, outcome)
         self._notices.add_notices(self._get_decisions(request_id), entry)
         self.set_outcome(request_id, outcome)
@@ -310,6 +321,7 @@ class RequestTable:
         rows = self._execute("SELECT request_id FROM tentative_outcomes ORDER BY 1").fetchall()
         self._execute("DELETE FROM tentative_outcomes")
         for (request_id,) in rows:
+            self._execute("INSERT OR IGNORE INTO recovered_outcomes VALUES (?, 0)", (request_id,))
             self._notices.delete_notices(request_id)
 
     def _defer_report(
