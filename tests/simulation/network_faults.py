@@ -106,7 +106,7 @@ class NetworkFaultInjector:
                 self._simulation.schedule(1.5, self._restore_if_running, owner)
 
     def _react_to_overtaken_report(self, owner):
-        if self._simulation.draw_chance(0.03):
+        if self._simulation.draw_chance(0.06):
             self._simulation.schedule(0, self._restore_if_running, owner)
 
     def react_to_archive_step(self, step):
@@ -130,6 +130,7 @@ class NetworkFaultInjector:
         if is_due and group.can_lose_disk(replica, len(voters)):
             self._checker.is_hub_healthy = False
             replica.replace_disk()
+            self._checker.emptied_disks[replica.name] = replica.disk
             replica.start()
 
     def _apply_random_fault(self, owner):

@@ -56,6 +56,8 @@ class PromiseChecker:
         # The owner's restore count at the start of each (owner, session).
         self._session_restore_counts = {}
         self._overtaken_owners = set()
+        # The hub disks that started empty while a reference was delayed, by name.
+        self.emptied_disks = {}
         self._deployment = deployment
         self._simulation = deployment.simulation
         self._path_counts = deployment.simulation.path_counts
@@ -146,9 +148,14 @@ class PromiseChecker:
 
     def _observe_refused_blob(self, blob):
         replicas = self._deployment.groups["hub"].replicas
+        copies = [
+            replicas[name].disk.blobs.get(blob.id, b"")
+            for name in blob.incarnations
+            if replicas[name].disk is self.emptied_disks.get(name)
+        ]
         if blob.id in self._deployment.collected_blob_ids:
             self._path_counts["reference to a collected blob"] += 1
-        elif any(blob.id not in replicas[name].disk.blobs for name in blob.incarnations):
+        if any(len(copy) < blob.byte_count for copy in copies):
             self._path_counts["reference to a blob that a replaced disk had"] += 1
 
     def _observe_applied_report(self, logged, outcomes, state):
