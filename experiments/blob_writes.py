@@ -1,4 +1,4 @@
-"""Times three ways to store a blob durably. The hub uses the first; see journal/hub-batching.md.
+"""Times three ways to store a batch of partials durably. See journal/appended-blobs.md.
 
 Usage: python experiments/blob_writes.py DIRECTORY
 """

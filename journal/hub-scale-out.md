@@ -19,7 +19,7 @@ Small prototypes, which are not in this repository, gave the busiest replica's C
 Choices within it:
 
 - **A file per blob**, not appended segments. Repair, backup and collection are then a copy and an unlink. It costs two syncs
-  per blob on three machines.
+  per blob on three machines. [Appended blobs](appended-blobs.md) later replaced it.
 - **Erasure in place**, with a checksum per item. Rewriting a blob needs a second commit, and an open run can pin one for a day.
 - **Receipts follow their envelopes.** In the log they would be about 1 GB from a leader to seven followers in Thousand. One
   without envelopes stays in the log, so a decision needs no blob.
