@@ -97,3 +97,14 @@ def test_clamped_patients_are_counted_on_each_access_path(
     assert expected[0][causes.index("clamping") - len(causes)] > 0
     actual = executor.prepare_statistic(plan, snapshot).execute_batch(batch)
     np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("operator", ["<", "<=", ">", ">=", "<>"])
+@pytest.mark.parametrize("constant", ["J4", "J44", "J44.", "J44.1"])
+def test_an_index_on_a_prefix_answers_a_comparison_of_texts(constant, operator, snapshot):
+    for comparison in (
+        f"diagnosis_code {operator} '{constant}'",
+        f"'{constant}' {operator} diagnosis_code",
+    ):
+        sql = f"SELECT count(*) FROM visits WHERE diagnosis_code LIKE 'J%' AND {comparison}"
+        assert assert_same_values(compile_sql(sql, 100), snapshot, {}, sql).any()

@@ -29,7 +29,7 @@ from riverbend.storage.snapshot import Snapshot
 TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 << 10), 1 << 20)
 # That size is for a run with this many kernel calls in a block. The interpreter's cost follows the
 # calls, so the size is proportional to them, within these limits (journal/engine-scan-cost.md).
-TARGET_CALL_COUNT, MIN_CALL_COUNT, MAX_CALL_COUNT = 50, 30, 125
+TARGET_CALL_COUNT, MIN_CALL_COUNT, MAX_CALL_COUNT = 50, 50, 125
 FIRST_BLOCK_ROW_COUNT = 1 << 18
 
 

@@ -123,7 +123,8 @@ KERNEL void compress_bits(u64 *output, const u64 *all_input, const u64 *all_mask
             __m512i one = _mm512_rolv_epi64(values, shifts);
             __m512i two = _mm512_add_epi64(one, SHIFT_LANES(one, ones, 1));
             __m512i four = _mm512_add_epi64(two, SHIFT_LANES(two, twos, 2));
-            running = _mm512_add_epi64(running, _mm512_add_epi64(four, SHIFT_LANES(four, fours, 4)));
+            __m512i eight = _mm512_add_epi64(four, SHIFT_LANES(four, fours, 4));
+            running = _mm512_add_epi64(running, eight);
             ones = one, twos = two, fours = four;
             /* The bits that were rotated past the word's end belong to the next word. */
             __m512i completed = _mm512_sub_epi64(running, _mm512_shldv_epi64(zero, values, shifts));

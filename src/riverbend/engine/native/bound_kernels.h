@@ -1,11 +1,12 @@
 /* Kernels that keep a cyclic window of each run's rows. bitmap_kernels.h includes this file. */
 
+#define MIN_VECTOR_RUN_COUNT 24
 #define MAX_EQUAL_RUN_COUNT 1024
 /* With up to 7 bits before it, a run fits a 32-bit lane, and a pair of runs or a field a word. */
 #define MAX_LANE_RUN_LENGTH 25
 #define MAX_FIELD_LENGTH 56
-/* Bounding all runs in pairs costs as much as bounding one in this many by itself. */
-#define MAX_RUNS_PER_PAIRED_RUN 6
+/* Bounding all runs together costs as much as bounding one in this many by itself. */
+#define MIN_RUNS_PER_LISTED_RUN 8
 
 /* run_count adjacent runs of `length` bits each, from the bit `begin` on. Stored patients are
  * sorted by their row count, so most form such groups, whose positions need no offsets. */
@@ -20,15 +21,15 @@ KERNEL u64 find_excess(u64 window, size_t count, size_t seed) {
     return ~(window << start | window >> (count - start));
 }
 
-/* Bounds the run of any length from `offset` up to `limit`, which is larger. mask may be
- * output. */
-KERNEL void bound_run(u64 *output, const u64 *mask, size_t offset, size_t limit, u64 seed,
-                      u32 window_length) {
+/* Bounds the run of any length from `offset` up to `limit`, which is larger, and returns whether it
+ * loses a bit. mask may be output. */
+KERNEL int bound_run(u64 *output, const u64 *mask, size_t offset, size_t limit, u64 seed,
+                     u32 window_length) {
     size_t first = offset / 64, last = (limit - 1) / 64;
     u64 head = ~0ull << offset % 64, tail = ~0ull >> (63 - (limit - 1) % 64);
     int64_t count = -POPCOUNT(mask[first] & ~head) - POPCOUNT(mask[last] & ~tail);
     for (size_t word = first; word <= last; word++) count += POPCOUNT(mask[word]);
-    if (count <= window_length) return;
+    if (count <= window_length) return 0;
     /* The window's ends, counted in set bits from the current word. */
     int64_t start = seed * count >> 16, end = start + window_length;
     for (size_t word = first; word <= last; word++, head = ~0ull) {
@@ -38,6 +39,7 @@ KERNEL void bound_run(u64 *output, const u64 *mask, size_t offset, size_t limit,
         start -= POPCOUNT(bits);
         end -= POPCOUNT(bits);
     }
+    return 1;
 }
 
 KERNEL void mark_last_rows(u64 *restrict output, const u64 *starts, size_t length, u32 count) {
@@ -79,23 +81,29 @@ KERNEL void bound_runs(u64 *output, const u64 *starts, u32 bit_count, const u32 
     }
 }
 
-/* Returns `length` bits, at most MAX_FIELD_LENGTH, from the bit `begin` on. */
-KERNEL u64 load_field(const u64 *mask, size_t begin, size_t length) {
-    u64 bits;
-    memcpy(&bits, (const u8 *)mask + begin / 8, 8);
-    return keep_low_bits(bits >> begin % 8, length);
-}
-
-/* Declares the `position` and the `bits` of each field of a run. */
-#define FOR_EACH_FIELD(runs, run)                                                                  \
-    for (size_t done = 0, position = runs.begin + (run) * runs.length, bits;                       \
-         done < runs.length &&                                                                     \
-         (bits = load_field(mask, position, MIN(runs.length - done, MAX_FIELD_LENGTH)), 1);        \
-         done += MAX_FIELD_LENGTH, position += MAX_FIELD_LENGTH)
+/* Executes the statement for each of field_count fields of field_length bits, which start `stride`
+ * bits apart from the bit `begin` of bitmap on. It has the field's `index`, the `word` that holds
+ * it, and its `bits` in that word.
+ *
+ * Every eighth field starts at the same bit of a byte. Going in such steps also keeps a load from
+ * overlapping the previous store, which would stall it. */
+#define FOR_EACH_FIELD(bitmap, begin, stride, field_count, field_length, ...)                      \
+    for (size_t phase = 0; phase < MIN(field_count, 8); phase++) {                                 \
+        const size_t position = (begin) + phase * (stride);                                        \
+        const u64 field = set_low_bits(field_length) << position % 8;                              \
+        UnalignedWord *word = (void *)((u8 *)(bitmap) + position / 8);                             \
+        _Pragma("GCC unroll 2") for (size_t index = phase; index < (field_count); index += 8) {    \
+            u64 bits = *word & field;                                                              \
+            __VA_ARGS__;                                                                           \
+            word = (void *)((uintptr_t)word + (stride));                                           \
+        }                                                                                          \
+    }
+#define FOR_EACH_OFFSET(offset)                                                                    \
+    for (size_t offset = 0, size; size = MIN(runs.length - offset, MAX_FIELD_LENGTH),              \
+                            offset < runs.length; offset += MAX_FIELD_LENGTH)
 
 /* Writes the number of set bits in each run, and up to 15 further elements. */
-KERNEL __attribute__((always_inline)) void count_run_bits(u32 *counts, const u64 *mask,
-                                                          EqualRuns runs) {
+KERNEL void count_run_bits(u32 *counts, const u64 *mask, EqualRuns runs) {
 #ifdef AVX2
     if (runs.length <= MAX_LANE_RUN_LENGTH) {
         /* Eight runs take runs.length bytes. With AVX2, each half of a register loads four. */
@@ -113,10 +121,10 @@ KERNEL __attribute__((always_inline)) void count_run_bits(u32 *counts, const u64
             STORE(counts + run, _mm512_popcnt_epi32(lanes & (__m512i)fields));
 #else
             const __m256i nibble = _mm256_set1_epi8(15), table = NIBBLE_BIT_COUNTS;
-            __m256i lanes = _mm256_loadu2_m128i((const void *)(bytes + middle), (const void *)bytes);
+            __m256i lanes = _mm256_loadu2_m128i((void *)(bytes + middle), (void *)bytes);
             lanes = _mm256_shuffle_epi8(lanes, (__m256i)indexes) & (__m256i)fields;
-            lanes = _mm256_add_epi8(_mm256_shuffle_epi8(table, lanes & nibble),
-                                    _mm256_shuffle_epi8(table, _mm256_srli_epi16(lanes, 4) & nibble));
+            __m256i high = _mm256_shuffle_epi8(table, _mm256_srli_epi16(lanes, 4) & nibble);
+            lanes = _mm256_add_epi8(_mm256_shuffle_epi8(table, lanes & nibble), high);
             lanes = _mm256_maddubs_epi16(lanes, _mm256_set1_epi8(1));
             STORE_256(counts + run, _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)));
 #endif
@@ -125,79 +133,106 @@ KERNEL __attribute__((always_inline)) void count_run_bits(u32 *counts, const u64
         return;
     }
 #endif
-    for (size_t run = 0; run < runs.run_count; run++) {
-        u32 count = 0;
-        FOR_EACH_FIELD(runs, run) count += POPCOUNT(bits);
-        counts[run] = count;
-    }
+    memset(counts, 0, runs.run_count * sizeof(u32));
+    FOR_EACH_OFFSET(offset)
+        FOR_EACH_FIELD(mask, runs.begin + offset, runs.length, runs.run_count, size,
+                       counts[index] += POPCOUNT(bits));
 }
 
-/* Computes find_excess in 32-bit lanes, and joins each two results so that they take one deposit.
- * runs.run_count is even. */
-KERNEL void bound_run_pairs(u64 *output, EqualRuns runs, const u32 *counts, u32 limit) {
+/* Computes find_excess in 32-bit lanes, and joins the results of two, four or more runs so that
+ * they take one deposit. runs.run_count is even. */
+KERNEL void bound_short_runs(u64 *output, EqualRuns runs, const u32 *counts, u32 limit) {
     typedef u16 Seeds __attribute__((vector_size(REGISTER_BYTES / 2), aligned(1)));
-    _Alignas(64) u64 excesses[MAX_EQUAL_RUN_COUNT / 2];
+    _Alignas(64) u64 excesses[MAX_EQUAL_RUN_COUNT / 2], totals[MAX_EQUAL_RUN_COUNT / 2];
     const u32 window = set_low_bits(limit);
     for (size_t run = 0; run < runs.run_count; run += REGISTER_BYTES / 4) {
-        Lanes_32 count = *(const Lanes_32 *)(counts + run) & 31;
+        Lanes_32 count = *(const Lanes_32 *)(counts + run);
         Lanes_32 seeds = __builtin_convertvector(*(const Seeds *)(runs.seeds + run), Lanes_32);
         Lanes_32 start = seeds * count >> 16;
         Words pairs = (Words)~(window << start | window >> (count - start) | ~0u << count);
-        *(Words *)(excesses + run / 2) = (pairs & ~0u) | pairs >> 32 << ((Words)count & 31);
+        *(Words *)(excesses + run / 2) = (pairs & ~0u) | pairs >> 32 << ((Words)count & ~0u);
+        *(Words *)(totals + run / 2) = ((Words)count & ~0u) + ((Words)count >> 32);
     }
-    /* Every eighth pair starts at the same bit of a byte. Going in such steps also keeps a load from
-     * overlapping the previous store, which would stall it. */
-    for (size_t length = 2 * runs.length, step = length < 8 ? 32 : 8, first = 0; first < step; first++) {
-        size_t position = runs.begin + first * length, byte = position / 8;
-        const u64 field = set_low_bits(length) << position % 8;
-#pragma GCC unroll 4
-        for (size_t pair = first; pair < runs.run_count / 2; pair += step) {
-            u64 bits;
-            memcpy(&bits, (u8 *)output + byte, 8);
-            bits ^= deposit_bits(excesses[pair], bits & field);
-            memcpy((u8 *)output + byte, &bits, 8);
-            byte += step / 8 * length;
+    size_t length = 2 * runs.length, field_count = runs.run_count / 2;
+    for (; 2 * length <= MAX_FIELD_LENGTH && field_count % 2 == 0; length *= 2) {
+        field_count /= 2;
+#pragma GCC ivdep
+        for (size_t index = 0; index < field_count; index++) {
+            excesses[index] = excesses[2 * index] | excesses[2 * index + 1] << totals[2 * index];
+            totals[index] = totals[2 * index] + totals[2 * index + 1];
         }
+    }
+    FOR_EACH_FIELD(output, runs.begin, length, field_count, length,
+                   *word ^= deposit_bits(excesses[index], bits));
+}
+
+/* Returns words whose lowest bits are clear, for any counts. */
+KERNEL Words clear_low_bits(SignedWords counts) {
+    return (Words)(counts < 64) << (Words)(counts & 63) | (Words)(counts < 0);
+}
+
+/* Bounds the first field of all runs, then the second, and so on. */
+KERNEL void bound_long_runs(u64 *output, EqualRuns runs, const u32 *counts, u32 limit) {
+    typedef u32 Counts __attribute__((vector_size(REGISTER_BYTES / 2), aligned(1)));
+    /* The window's start, counted in set bits from the current field. */
+    _Alignas(64) u64 starts[MAX_EQUAL_RUN_COUNT], excesses[MAX_EQUAL_RUN_COUNT];
+    for (size_t run = 0; run < (runs.run_count + 31) / 32 * 32; run++)
+        starts[run] = (u64)runs.seeds[run] * counts[run] >> 16;
+    FOR_EACH_OFFSET(offset) {
+        for (size_t run = 0; run < runs.run_count; run += REGISTER_BYTES / 8) {
+            SignedWords start = *(SignedWords *)(starts + run), end = start + limit;
+            SignedWords count = __builtin_convertvector(*(Counts *)(counts + run), SignedWords);
+            *(Words *)(excesses + run) =
+                ~(clear_low_bits(start) ^ clear_low_bits(end)) & clear_low_bits(end - count);
+        }
+        FOR_EACH_FIELD(output, runs.begin + offset, runs.length, runs.run_count, size,
+                       *word ^= deposit_bits(excesses[index], bits),
+                       starts[index] -= POPCOUNT(bits));
     }
 }
 
 /* Returns how many of runs have more than `limit` set bits. */
-KERNEL __attribute__((always_inline)) size_t bound_equal_runs(u64 *output, const u64 *mask,
-                                                              EqualRuns runs, u32 limit) {
-    _Alignas(64) u32 counts[MAX_EQUAL_RUN_COUNT + 64], long_runs[MAX_EQUAL_RUN_COUNT + 64];
-    u64 is_long[MAX_EQUAL_RUN_COUNT / 64 + PADDING / 8];
+KERNEL size_t bound_equal_runs(u64 *output, const u64 *mask, EqualRuns runs, u32 limit) {
+    _Alignas(64) u32 counts[MAX_EQUAL_RUN_COUNT + 64], listed[MAX_EQUAL_RUN_COUNT + 64];
+    u64 exceeds[MAX_EQUAL_RUN_COUNT / 64 + PADDING / 8];
+    size_t excess_count = 0, listed_count = 0;
+    if (runs.run_count < MIN_VECTOR_RUN_COUNT) {
+        for (size_t run = 0, end = runs.begin; end += runs.length, run < runs.run_count; run++)
+            excess_count += bound_run(output, mask, end - runs.length, end, runs.seeds[run], limit);
+        return excess_count;
+    }
     count_run_bits(counts, mask, runs);
     memset(counts + runs.run_count, 0, 64 * sizeof(u32));
-    match_32(is_long, counts, NULL, NULL, runs.run_count, limit + 1, UINT32_MAX);
-    size_t long_count = count_bits(is_long, runs.run_count), listed_count = long_count;
-    if (runs.length <= MAX_LANE_RUN_LENGTH && long_count * MAX_RUNS_PER_PAIRED_RUN > runs.run_count) {
+    match_32(exceeds, counts, NULL, NULL, runs.run_count, limit + 1, UINT32_MAX);
+    excess_count = count_bits(exceeds, runs.run_count);
+    if (excess_count * MIN_RUNS_PER_LISTED_RUN <= runs.run_count) {
+        if ((listed_count = excess_count)) find_bits(listed, exceeds, runs.run_count);
+    } else if (runs.length <= MAX_LANE_RUN_LENGTH) {
         EqualRuns pairs = {runs.begin, runs.length, runs.run_count / 2 * 2, runs.seeds};
-        bound_run_pairs(output, pairs, counts, limit);
-        long_runs[0] = pairs.run_count, listed_count = counts[pairs.run_count] > limit;
+        bound_short_runs(output, pairs, counts, limit);
+        listed[0] = pairs.run_count, listed_count = counts[pairs.run_count] > limit;
     } else {
-        find_bits(long_runs, is_long, runs.run_count);
+        bound_long_runs(output, runs, counts, limit);
     }
-    const u64 window = set_low_bits(limit);
+    const u64 window = set_low_bits(limit), field = set_low_bits(runs.length);
     for (size_t index = 0; index < listed_count; index++) {
-        size_t run = long_runs[index], begin = runs.begin + run * runs.length;
-        if (runs.length >= 64 && counts[run] >= 64) {
+        size_t run = listed[index], begin = runs.begin + run * runs.length;
+        if (runs.length > MAX_FIELD_LENGTH) {
             bound_run(output, mask, begin, begin + runs.length, runs.seeds[run], limit);
             continue;
         }
-        u64 excess = find_excess(window, counts[run], runs.seeds[run]);
-        FOR_EACH_FIELD(runs, run) {
-            u64 dropped = deposit_bits(excess, bits);
-            ((volatile u64 *)output)[position / 64] &= ~(dropped << position % 64);
-            output[position / 64 + 1] &= ~(dropped >> 1 >> (~position & 63));
-            excess >>= POPCOUNT(bits);
-        }
+        u64 bits = *(const UnalignedWord *)((const u8 *)mask + begin / 8) >> begin % 8 & field;
+        u64 dropped = deposit_bits(find_excess(window, counts[run], runs.seeds[run]), bits);
+        /* volatile prevents one store of both words, which the next load could overlap. */
+        ((volatile u64 *)output)[begin / 64] &= ~(dropped << begin % 64);
+        output[begin / 64 + 1] &= ~(dropped >> 1 >> (~begin & 63));
     }
-    return long_count;
+    return excess_count;
 }
 
 KERNEL size_t bound_patients(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
                              u32 origin, const u16 *seeds, size_t patient_count, u32 limit) {
-    size_t long_count = 0;
+    size_t excess_count = 0;
     for (size_t first = 0, count; first < patient_count; first += count) {
         size_t length = offsets[first + 1] - offsets[first];
         size_t begin = MIN(offsets[first] - origin, bit_count);
@@ -215,11 +250,7 @@ KERNEL size_t bound_patients(u64 *output, const u64 *mask, u32 bit_count, const 
         }
         if (length <= limit || begin + count * length > bit_count) continue;
         EqualRuns runs = {begin, length, count, seeds + first};
-        /* The compiler removes the loops over fields from the first call. */
-        if (length <= MAX_FIELD_LENGTH)
-            long_count += bound_equal_runs(output, mask, runs, limit);
-        else
-            long_count += bound_equal_runs(output, mask, runs, limit);
+        excess_count += bound_equal_runs(output, mask, runs, limit);
     }
-    return long_count;
+    return excess_count;
 }

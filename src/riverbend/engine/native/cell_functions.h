@@ -162,7 +162,8 @@ static void flush_replicas(Accumulator *state, int count_shift) {
         u64 *replicas = state->replicas[index];
         for (size_t cell = 0; cell < cell_count; cell++) {
             u64 sum = 0;
-            for (size_t replica = 0; replica < 8; replica++) sum += replicas[replica * stride + cell];
+            for (size_t replica = 0; replica < 8; replica++)
+                sum += replicas[replica * stride + cell];
             u64 count = count_shift && index == 1 ? sum >> count_shift : 0;
             state->totals[cell] += count;
             state->totals[index * cell_count + cell] += sum - (count << count_shift);

@@ -88,6 +88,9 @@ static void *read_input(Chunk *const *chunks, const Input *input, Selection rows
     int width = input->source.bit_width;
     const void *source = get_address(input->source.data, rows.first, width);
     const u64 *mask = rows.mask ? rows.mask + rows.first / 64 : NULL;
+    /* Without a mask no kernel prefetches, and the processor stops at the end of each chunk. */
+    for (size_t byte = 0; !mask && byte < rows.row_count * width / 8; byte += 64)
+        __builtin_prefetch((const void *)((uintptr_t)source + PLANE_LENGTH * width / 8 + byte));
     Codes codes = {source, width, rows.row_count, chunks};
     if (width == 1)
         kernels->merge_planes(advance_codes(&codes, 8), (const u64 *const *)&source, 1, mask,

@@ -1,8 +1,9 @@
 /* Kernels that spread bits under a mask, such as a node of a wavelet tree. bitmap_kernels.h
  * includes this file. */
 
-/* Deposits the bits of input from `position` on at the set bits of mask ^ flip, and returns the next
- * position. word_count is a multiple of 8, and at most STAGE_WORD_COUNT. */
+/* Deposits the bits of input from `position` on at the set bits of mask ^ flip, and returns the
+ * next position. word_count is a multiple of 8, and at most STAGE_WORD_COUNT. output has one word
+ * more than that. */
 KERNEL __attribute__((always_inline)) size_t deposit_words(volatile u64 *output, const u64 *input,
                                                            size_t position, const u64 *mask,
                                                            u64 flip, size_t word_count) {
@@ -43,7 +44,7 @@ KERNEL void expand_bits(u64 *output, const u64 *input, const u64 *mask, size_t w
     size_t position = options.position;
     for (size_t first = 0; first < word_count; first += STAGE_WORD_COUNT) {
         size_t size = (MIN(word_count - first, STAGE_WORD_COUNT) + 7) / 8 * 8;
-        _Alignas(64) u64 fields[STAGE_WORD_COUNT];
+        _Alignas(64) u64 fields[STAGE_WORD_COUNT + 1];
         position = options.mask_flip
                        ? deposit_words(fields, input, position, mask + first, ~0ull, size)
                        : deposit_words(fields, input, position, mask + first, 0, size);

@@ -34,8 +34,8 @@ typedef uint64_t u64;
 typedef u64 Plane[PLANE_WORD_COUNT];
 
 /* expand_bits reads its input from `position` on, and deposits it at the set bits of
- * mask ^ mask_flip. That ^ result_flip, under filter unless that is NULL, replaces the output or, if
- * is_added, is added to it modulo 2. */
+ * mask ^ mask_flip. That ^ result_flip, under filter unless that is NULL, replaces the output or,
+ * if is_added, is added to it modulo 2. */
 typedef struct {
     size_t position;
     u64 mask_flip, result_flip;

@@ -11,7 +11,8 @@
 #define EACH_BYTE 0x0101010101010101ull
 #define BATCH_WORD_COUNT 1024
 /* A kernel of several stages passes this many words from one to the next. One loop would have
- * longer chains of dependent instructions than the processor can overlap. It is a multiple of 56. */
+ * longer chains of dependent instructions than the processor can overlap. deposit_words needs a
+ * multiple of 56. */
 #define STAGE_WORD_COUNT 224
 #define FOR_EIGHT(index) _Pragma("GCC unroll 8") for (size_t index = 0; index < 8; index++)
 /* In cache lines. */
@@ -139,7 +140,7 @@ KERNEL __m256i load_lookup_table(const u8 *bytes) {
 }
 
 /* Looks up bytes in a table of 256 that changes at most twice within each 16 entries, such as from
- * months to years. Returns 0 for any other table, or if its first entry_count entries are cheaper. */
+ * months to years. Returns 0 for any other table, or if entry_count is too small to gain. */
 KERNEL int translate_steps(u8 *output, const u8 *table, size_t entry_count, const u8 *indexes,
                            size_t length) {
     if (entry_count <= 48) return 0;
@@ -151,7 +152,8 @@ KERNEL int translate_steps(u8 *output, const u8 *table, size_t entry_count, cons
         if (POPCOUNT(ends) > 2) return 0;
         steps[3][page] = _tzcnt_u32(ends | 0x8000);
         steps[4][page] = _tzcnt_u32(_blsr_u32(ends) | 0x8000);
-        steps[0][page] = table[0], steps[1][page] = table[steps[4][page]], steps[2][page] = table[15];
+        steps[0][page] = table[0], steps[2][page] = table[15];
+        steps[1][page] = table[steps[4][page]];
     }
     __m256i tables[5];
     for (int index = 0; index < 5; index++) tables[index] = load_lookup_table(steps[index]);

@@ -81,7 +81,8 @@ static enum tree_status match_subtree(const TreeSearch *search, Subtree subtree,
         int fill = classes[!side] >= 0 && classes[!side] != is_inverted;
         status = match_subtree(search, children[side], buffer, position / 64,
                                WORD_COUNT(position % 64 + count), is_inverted != fill, NULL);
-        Expansion options = {position % 64, -(u64)!side, -(u64)fill, filter, side && classes[0] < 0};
+        Expansion options = {position % 64, -(u64)!side, -(u64)fill, filter,
+                             side && classes[0] < 0};
         if (!status) kernels->expand_bits(output, buffer, words, word_count, options);
     }
     free(buffer);

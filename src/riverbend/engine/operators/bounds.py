@@ -24,8 +24,6 @@ def find_kept_rows(block: Block, rows: Rows, limit: int) -> tuple[Vector | None,
 
     The rows are a bitmap, or None if they are all rows.
     """
-    if rows.length - rows.count_runs() < limit:
-        return None, 0
     starts = rows.starts
     long_runs = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
     if not (excess_count := kernels.count_bits(long_runs)):
@@ -90,7 +88,7 @@ def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
     mask = find_mask(rows, origin)
     if origin.sharing and len(tests) == 1:
         matches = find_mask(filter_rows(origin, tests, mask), origin)
-    elif is_sparse(mask):
+    elif any(_is_costly(origin, item) for item in sources if item) and is_sparse(mask):
         # The values are copied out, so that adding them up does not read the column again.
         matches = find_mask(Subset(rows, test.narrow(rows, 0)), origin)
     else:
@@ -98,6 +96,11 @@ def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
     if origin.is_in_row_order:
         return Subset(origin, matches).count_runs()
     return kernels.count_bits(origin.find_groups(matches))
+
+
+def _is_costly(origin: Rows, column: Operand) -> bool:
+    """Return whether a stored column has no wavelet tree, or has to be unpacked."""
+    return column.encoding.bit_width > 16 or not origin.is_read_in_place(column)
 
 
 def drop_cells(rows: Rows, cell: Operand, first_rows: Rows, excess: Vector) -> Rows:

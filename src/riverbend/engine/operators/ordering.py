@@ -148,7 +148,7 @@ def reduce_runs(operator: int, values: Vector, rows: Rows, bit_width: int = 0) -
 def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
     """Return the row of each run that a stable sort by keys would put first."""
     for index, key in enumerate(keys):
-        if rows.length == rows.count_runs():
+        if kernels.is_full(rows.starts):
             return rows
         operands = [item.reversed_operand for item in keys[index:] if item.reversed_operand]
         if len(operands) == len(keys) - index:

@@ -47,8 +47,13 @@ def derive_facts(name: str, arguments: Sequence[TextFacts | Array]) -> TextFacts
     if name in ("equal", "in"):
         texts = (text + END_OF_TEXT * (len(text) < length) for text in map(str, constants))
         return TextFacts(length, prefixes=frozenset(texts), is_range=len(constants) == 1)
-    if name in _ORDERINGS or arguments[0] is not inputs[0]:
-        return TextFacts(length, is_range=name in _ORDERINGS)
+    if name in _ORDERINGS:
+        # For text < constant and its negation, the constant and all its extensions are alike.
+        is_text_first = arguments[0] is inputs[0]
+        names = ("less", "greater_equal") if is_text_first else ("greater", "less_equal")
+        return TextFacts(min(length, len(str(constants[0])) + (name not in names)), is_range=True)
+    if arguments[0] is not inputs[0]:
+        return TextFacts(length)
     if name == "left" and isinstance(constants[0], int) and 0 < constants[0] < 2**31:
         return TextFacts(min(length, constants[0]), is_prefix=True)
     if name not in ("like", "starts_with"):
