@@ -71,6 +71,14 @@ def test_the_slot_covers_the_largest_patient_whom_the_join_limit_admits(
     assert plan.patient_seconds >= measured_seconds
 
 
+def test_a_new_generation_plans_a_statistic_again(snapshot, tmp_path):
+    statistic, plan = make_statistic("SELECT count(*) FROM visits"), compile_count("visits")
+    code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
+    plans = PlanCache(snapshot.directory, tmp_path)
+    prepared = [plans.get_statistic(code, item).prepared for item in (None, 0, 1, None, 1)]
+    assert list(map(prepared.index, prepared)) == [0, 0, 2, 2, 2]
+
+
 def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
     for path in EXAMPLE_PATHS:
         plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)

@@ -54,6 +54,8 @@ class HospitalModel:
         self.scheduler.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
+        # The CPU time that a worker adds to each scan, as when it rebuilds its lookup tables.
+        self.extra_seconds = {}
         self.crashing_workers = set()
         # Whether a run that ends with UnavailableError is submitted again, as a leader does.
         self.retries_runs = False
@@ -122,6 +124,7 @@ class HospitalModel:
         if slowdown == math.inf:
             return
         needed_seconds = self.compute_scan_seconds(task, self._has_patient)
+        needed_seconds += self.extra_seconds.get(attempt.worker, 0.0) * (not task.exact_parts)
         cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
         is_finished = cpu_seconds == needed_seconds
         if task.exact_parts:

@@ -1,8 +1,13 @@
 """Answer times on neighbouring datasets. timing_campaign measures with more trials."""
 
+import itertools
+import math
+import statistics
+
 import pytest
 
 from riverbend.owner.compute.scheduler import Scheduler
+from tests.simulation.hospital_model import HospitalModel, create_slot
 from tests.simulation.mutations import mutate_function
 from tests.simulation.timing_campaign import (
     COVERED_CASES,
@@ -56,3 +61,46 @@ def test_replay_exposes_a_deliberate_leak(leak):
     with mutate_function(*mutation), pytest.raises((AssertionError, ValueError, KeyError)):
         for case in COVERED_CASES:
             list_log_ratios(COVERED_CASES[case], strategy, trial_count=10)
+
+
+def measure_idle_time(seed, has_patient, worker_index):
+    """Return when the slower worker of a hedged job takes the first of many queued probes."""
+    hospital = HospitalModel(seed, has_patient=has_patient)
+    slow_worker = hospital.workers[worker_index]
+    del hospital.scheduler.workers[hospital.workers[2]]
+    hospital.extra_seconds[slow_worker] = 0.3
+    slot = create_slot(seconds=0.02)
+    hospital.submit_run(slot, 0.1, patient_seconds=slot.patient_seconds)
+    hospital.run_for(0.09)
+    assert len(hospital.attempts) == 2
+    for _ in range(20):
+        hospital.submit_run(create_slot(seconds=0.1), 0.001)
+    hospital.run_for(2)
+    return next(item.start_time for item in hospital.attempts[2:] if item.worker == slow_worker)
+
+
+@pytest.mark.parametrize("worker_index", [0, 1], ids=["first attempt", "hedge"])
+def test_slower_attempt_frees_its_worker_at_a_noised_time(worker_index):
+    without_patient, with_patient = (
+        [measure_idle_time(seed, has_patient, worker_index) for seed in range(100)]
+        for has_patient in (False, True)
+    )
+    pairs = itertools.product(without_patient, with_patient)
+    assert statistics.mean(first < second for first, second in pairs) < 0.53
+
+
+@pytest.mark.parametrize("excess_seconds", [-1e-9, 1e-9], ids=["finished", "interrupted"])
+@pytest.mark.parametrize("timeout_seconds", [0.05, math.inf], ids=["deadline", "CPU limit"])
+def test_lookup_tables_are_rebuilt_whether_or_not_a_late_scan_was_interrupted(
+    timeout_seconds, excess_seconds
+):
+    hospital, slot = HospitalModel(), create_slot(seconds=0.008)
+    hospital.submit_run(slot, 0.001)
+    hospital.run_for(1)
+    limit_seconds = min(hospital.attempts[0].task.max_cpu_seconds, timeout_seconds)
+    hospital.submit_run(slot, limit_seconds + excess_seconds, timeout_seconds=timeout_seconds)
+    hospital.run_for(10)
+    hospital.submit_run(slot, 0.001)
+    hospital.run_for(10)
+    assert hospital.attempts[1].task.plan_generation == 0
+    assert hospital.attempts[-1].task.plan_generation == 1

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.scheduler import Scheduler
+from riverbend.owner.compute.scheduler import _SLOWER_ATTEMPT_NOISE_FACTOR, Scheduler
 from riverbend.owner.compute.slots import NOISE_SHIFT, Slot
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.cores import count_cores
@@ -83,24 +83,35 @@ class _RecordingScheduler(Scheduler):
         self._idle_times[attempt.worker] = round(self._idle_times[attempt.worker], _CLOCK_DIGITS)
 
     def _draw_padded_seconds(self, attempt, cpu_seconds):
-        task, batch = attempt.task, attempt.job.batch
-        key = round(attempt.start_time, 4), attempt.worker
+        batch, seconds = attempt.job.batch, super()._draw_padded_seconds(attempt, cpu_seconds)
+        return self._record_draw(attempt, seconds, batch.job_seconds, batch.noise_scale)
+
+    def _draw_slower_seconds(self, attempt, scan_seconds):
+        job, seconds = attempt.job, super()._draw_slower_seconds(attempt, scan_seconds)
+        noise_scale = _SLOWER_ATTEMPT_NOISE_FACTOR * job.batch.noise_scale
+        seconds = max(seconds, job.padded_seconds)
+        return self._record_draw(attempt, seconds, job.padded_seconds, noise_scale)
+
+    def _record_draw(self, attempt, seconds, min_seconds, noise_scale):
+        task, key = attempt.task, (round(attempt.start_time, 4), attempt.worker)
         if self._replayed_draws:
             return self._replayed_draws[key]
-        seconds = self.draws[key] = super()._draw_padded_seconds(attempt, cpu_seconds)
+        self.draws[key] = seconds
         limit_seconds = min(task.max_cpu_seconds, task.timeout_seconds)
         for has_patient, sign in ((True, 1), (False, -1)):
             cpu_seconds = min(compute_scan_seconds(task, has_patient), limit_seconds)
-            self.log_ratio += sign * _compute_log_likelihood(batch, cpu_seconds, seconds)
+            self.log_ratio += sign * _compute_log_likelihood(
+                cpu_seconds, seconds, min_seconds, noise_scale
+            )
         return seconds
 
 
-def _compute_log_likelihood(batch, cpu_seconds, padded_seconds):
+def _compute_log_likelihood(cpu_seconds, padded_seconds, min_seconds, noise_scale):
     """Return Gumbel's log density for an overrun, and otherwise its log probability of none."""
     if padded_seconds < cpu_seconds:
         return -math.inf
-    log_hazard = math.log(NOISE_SHIFT) + (cpu_seconds - padded_seconds) / batch.noise_scale
-    return log_hazard * (padded_seconds > batch.job_seconds) - math.exp(log_hazard)
+    log_hazard = math.log(NOISE_SHIFT) + (cpu_seconds - padded_seconds) / noise_scale
+    return log_hazard * (padded_seconds > min_seconds) - math.exp(log_hazard)
 
 
 @functools.cache

@@ -28,6 +28,7 @@ class PlannedStatistic(NamedTuple):
     code: tasks.Code
     prepared: PreparedStatistic
     limits: tasks.PlanLimits
+    generation: int
 
 
 @functools.lru_cache(_MAX_PLAN_COUNT)
@@ -50,9 +51,11 @@ class PlanCache:
         self.snapshot.prefault()
         self._statistics: dict[bytes, PlannedStatistic] = {}
 
-    def get_statistic(self, encoded_code: bytes) -> PlannedStatistic:
-        """Return a statistic, after planning it if necessary."""
-        statistic = self._statistics.pop(encoded_code, None) or self._plan_statistic(encoded_code)
+    def get_statistic(self, encoded_code: bytes, generation: int | None = None) -> PlannedStatistic:
+        """Return a statistic, after planning it if it is missing or of another generation."""
+        statistic = self._statistics.pop(encoded_code, None)
+        if statistic is None or generation not in (None, statistic.generation):
+            statistic = self._plan_statistic(encoded_code, generation or 0)
         self._statistics[encoded_code] = statistic
         if len(self._statistics) > _MAX_PLAN_COUNT:
             self.discard_statistic(next(iter(self._statistics)))
@@ -62,7 +65,7 @@ class PlanCache:
         """Make the next use of a statistic plan it again."""
         del self._statistics[encoded_code]
 
-    def _plan_statistic(self, encoded_code: bytes) -> PlannedStatistic:
+    def _plan_statistic(self, encoded_code: bytes, generation: int) -> PlannedStatistic:
         code, plan = compile_code(encoded_code, self.snapshot.schema, self._plan_directory)
         if plan.duckdb_reason or any(isinstance(node, Call) for node in walk_plan(plan)):
             # Loading DuckDB takes 0.1 s, which would otherwise count toward the first scan.
@@ -71,4 +74,4 @@ class PlanCache:
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
         limits = tasks.PlanLimits(plan.patient_seconds, run_count)
-        return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits)
+        return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits, generation)

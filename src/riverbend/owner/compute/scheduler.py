@@ -44,6 +44,8 @@ _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _MAX_ATTEMPT_COUNT = 3
+# The slower attempts of a job count as no overrun, so their noise is this many times wider.
+_SLOWER_ATTEMPT_NOISE_FACTOR = 4
 # A worker gets no job for this long after it has lost one, or finished one after its hedge.
 _LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 1.0
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
@@ -110,8 +112,12 @@ class Scheduler:
             job.first_finished, job.outcome = attempt, outcome
             job.end_time = base_time + job.padded_seconds
         self._idle_times[attempt.worker] = base_time + job.padded_seconds
+        if attempt is not job.first_finished and isinstance(outcome, tasks.Computed):
+            seconds = max(self._draw_slower_seconds(attempt, scan_seconds), job.padded_seconds)
+            self._idle_times[attempt.worker] = base_time + seconds
         if attempt.start_time < job.first_finished.start_time and not self._is_contended():
-            self._idle_times[attempt.worker] = now + _SLOWNESS_BACKOFF_SECONDS
+            idle_time = max(self._idle_times[attempt.worker], now)
+            self._idle_times[attempt.worker] = idle_time + _SLOWNESS_BACKOFF_SECONDS
 
     def advance(self, now: float) -> list[Effect]:
         """Return what has to be done now, in order, and set wake_time."""
@@ -166,6 +172,10 @@ class Scheduler:
         noised_seconds = add_time_noise(cpu_seconds, batch.noise_scale, self._generator)
         return max(batch.job_seconds, noised_seconds)
 
+    def _draw_slower_seconds(self, attempt: Attempt, scan_seconds: float) -> float:
+        noise_scale = _SLOWER_ATTEMPT_NOISE_FACTOR * attempt.job.batch.noise_scale
+        return add_time_noise(scan_seconds, noise_scale, self._generator)
+
     def _complete_job(self, job: Job) -> None:
         self._jobs.remove(job)
         batch, outcome = job.batch, job.outcome
@@ -190,9 +200,12 @@ class Scheduler:
 
         It does not if its padded time exceeds the CPU limit, whether or not it was interrupted.
         """
-        assert job.first_finished and isinstance(job.task, tasks.ComputePartials)
-        batch, (_, worker, _, start_time) = job.batch, job.first_finished
-        is_within_limit = job.padded_seconds <= job.task.max_cpu_seconds
+        assert job.first_finished
+        batch, (_, worker, task, start_time) = job.batch, job.first_finished
+        assert isinstance(task, tasks.ComputePartials)
+        is_within_limit = job.padded_seconds <= task.max_cpu_seconds
+        if not is_within_limit or job.padded_seconds >= task.timeout_seconds:
+            slot.plan_generation += 1
         if seconds := job.padded_seconds - batch.job_seconds:
             # A patient is in only one part, so the parts of a batch count as one overrun.
             if not batch.overrun_seconds:
@@ -402,7 +415,7 @@ def _build_task(batch: Batch) -> tasks.Task:
     run_tasks = [work.task for work in batch.works if isinstance(work.task, tasks.ComputePartials)]
     if not run_tasks:
         return batch.works[0].task
-    parts = [] if batch.slot else batch.parts
+    parts, slot = [] if batch.slot else batch.parts, batch.works[0].slot
     return replace(
         run_tasks[0],
         runs=[task.runs[0] for task in run_tasks],
@@ -411,4 +424,5 @@ def _build_task(batch: Batch) -> tasks.Task:
         exact_parts=[part.exact_values for part in parts],
         part_versions=[part.engine_version for part in parts],
         max_cpu_seconds=_CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * batch.job_seconds,
+        plan_generation=slot.plan_generation if slot else 0,
     )

@@ -40,6 +40,9 @@ class Slot:
     overrun_count: int = 0
     # False until a scan has finished within its CPU limit.
     is_measured: bool = False
+    # Counts the scans that may have been interrupted, by their padded time. Every worker then
+    # rebuilds its lookup tables, so that a rebuild does not reveal an interrupt.
+    plan_generation: int = 0
     # The workers that have built the statistic's lookup tables, and so scan faster.
     used_workers: set[tuple[str, int]] = field(default_factory=set)
 

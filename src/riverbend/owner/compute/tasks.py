@@ -97,6 +97,8 @@ class ComputePartials(Call[Computed], frozen=True):
     timeout_seconds: _Seconds = 1.0
     # The engine versions that computed exact_parts.
     part_versions: list[bytes] = []
+    # A worker plans the statistic again when this changes. See Slot.plan_generation.
+    plan_generation: Count = 0
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

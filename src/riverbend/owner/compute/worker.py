@@ -144,7 +144,7 @@ class _Worker:
     def _compute_partials(
         self, task: tasks.ComputePartials, code: bytes, plans: PlanCache
     ) -> tasks.Computed:
-        statistic = plans.get_statistic(code)
+        statistic = plans.get_statistic(code, task.plan_generation)
         release = statistic.code.release
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
         cpu_seconds = wall_seconds = 0.0
