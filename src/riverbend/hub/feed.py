@@ -10,6 +10,7 @@ from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import PENDING, Run
 from riverbend.protocol.encoding import encode
+from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
 _PROGRESS_INTERVAL_SECONDS = 0.2
@@ -48,7 +49,10 @@ class FeedPublisher:
         # The latest message of each type that a new child needs.
         self._settings: dict[type, messages.Setting] = {}
         self._watchers: dict[str, list[Subscription]] = {}
+        # New runs are sent once per batch period, however many machines propose them.
         self._opened_runs: list[Run] = []
+        self._opened_runs_sent_at = -math.inf
+        self._opened_runs_timer = Timer(self.publish_opened_runs)
         self._changed_owners: set[str] = set()
         self._is_reset = False
         self._progress_time = -math.inf
@@ -107,23 +111,42 @@ class FeedPublisher:
     def record_reset(self) -> None:
         """Note that the state has changed in ways that no Feed describes."""
         self._watchers.clear()
+        self._opened_runs.clear()
         self._is_reset = True
+
+    def publish_opened_runs(self) -> None:
+        """Send the new runs that await the end of the period, if there are any."""
+        if self._opened_runs:
+            self._opened_runs_sent_at = -math.inf
+            self.publish_changes()
+
+    def _take_opened_runs(self, period_seconds: float) -> list[Run]:
+        if not self._opened_runs:
+            return []
+        due_time = self._opened_runs_sent_at + period_seconds
+        if self._loop.time() < due_time:
+            self._opened_runs_timer.schedule_at(due_time)
+            return []
+        self._opened_runs_timer.cancel()
+        self._opened_runs_sent_at = self._loop.time()
+        runs, self._opened_runs = self._opened_runs, []
+        return runs
 
     def publish_changes(self) -> None:
         """Send a Feed to each gateway that has changes."""
-        now = self._loop.time()
+        now, period_seconds = self._loop.time(), self._compute_period()
         is_small_network = len(self._state.owners.records) <= _MAX_OWNERS_AT_LEADER
         is_quiet = len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
         opened_runs = [
             (self.describe_run(run), _list_pending_owners(run))
-            for run in self._opened_runs
+            for run in self._take_opened_runs(period_seconds)
             if run.state == "running"
         ]
         feed = messages.Feed(
             sent_at=now,
             owner_address=self.leader_address if is_small_network else "",
             researcher_address=self.leader_address if is_quiet else "",
-            batch_period_seconds=self._compute_period(),
+            batch_period_seconds=period_seconds,
             opened_runs=[],
             changed_owners=[],
             final_runs=[],
@@ -143,7 +166,7 @@ class FeedPublisher:
             if any(changes) or now - subscription.sent_at >= _EMPTY_FEED_SECONDS:
                 subscription.sent_at = now
                 child.send(encode(feed))
-        self._opened_runs, self._changed_owners, self._is_reset = [], set(), False
+        self._changed_owners, self._is_reset = set(), False
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""

@@ -140,6 +140,8 @@ class GatewayApi:
     async def _read_inbox(self, _caller: Identity, call: messages.ReadInbox) -> messages.Inbox:
         self._subscription.owners.add(call.owner)
         await self._pass_barrier()
+        # No later Feed may hold a run that is older than one in the reply.
+        self._feed.publish_opened_runs()
         state, runs, has_more_runs = self._state, None, False
         if state.owners.get_session(call.owner, call.session).is_synced:
             runs, has_more_runs = messages.take_page(

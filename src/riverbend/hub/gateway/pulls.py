@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import time
 from dataclasses import dataclass, field
 from typing import cast
@@ -15,7 +14,6 @@ from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.ledger import OutcomeEntry
-from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials, Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
@@ -53,10 +51,6 @@ class PullStreams:
         self._streams: dict[str, _Stream] = {}
         self._waiters = Waiters()
         self._preferred_address = ""
-        # New runs reach the streams once per batch period, however many machines propose them.
-        self._new_runs: list[tuple[messages.OpenedRun, list[str]]] = []
-        self._distribution_timer = Timer(self._distribute_runs)
-        self._distribution_time = -math.inf
         link.handlers[messages.Feed].append(self._handle_feed)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
@@ -65,30 +59,18 @@ class PullStreams:
             if stream := self._streams.get(owner):
                 stream.is_stale = True
                 self._waiters.notify_key(owner)
-        self._new_runs += feed.opened_runs
-        due_time = self._distribution_time + feed.batch_period_seconds
-        if due_time <= self._loop.time():
-            self._distribute_runs()
-        elif self._new_runs:
-            self._distribution_timer.schedule_at(due_time)
-
-    def _distribute_runs(self) -> None:
-        if not self._new_runs:
-            return
-        self._distribution_timer.cancel()
-        self._distribution_time = self._loop.time()
         changed_streams: dict[str, _Stream] = {}
-        for run, owners in self._new_runs:
+        for run, owners in feed.opened_runs:
             for owner in owners:
                 if stream := self._streams.get(owner):
                     changed_streams[owner] = stream
                     if not stream.has_more_runs:
                         stream.runs[run.sequence] = run
-        self._new_runs.clear()
+        idle_time = self._loop.time() - _IDLE_STREAM_SECONDS
         for owner, stream in sorted(changed_streams.items()):
             if stream.pull_count:
                 self._waiters.notify_key(owner)
-            elif stream.last_pull_time < self._distribution_time - _IDLE_STREAM_SECONDS:
+            elif stream.last_pull_time < idle_time:
                 del self._streams[owner]
                 self._link.send_call(messages.Unsubscribe(owner))
 
@@ -139,7 +121,6 @@ class PullStreams:
     async def _read_inbox(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
         is_continued = stream.session == call.session
         run_sequence = max(call.run_sequence, stream.acknowledged_sequence if is_continued else 0)
-        self._distribute_runs()
         stream.is_stale, stream.has_more_runs, stream.runs = False, False, {}
         try:
             inbox = await self._link.call(
@@ -152,7 +133,6 @@ class PullStreams:
             stream.session = call.session
             stream.acknowledged_sequence = stream.sent_sequence = run_sequence
         # The feed has added runs during the call, some of them after its reply.
-        self._distribute_runs()
         runs = {run.sequence: run for run in inbox.runs or ()}
         runs |= {} if inbox.has_more_runs else stream.runs
         stream.has_more_runs = inbox.has_more_runs

@@ -63,8 +63,7 @@ class ReportApi:
         link.handlers[messages.Feed].append(self._handle_feed)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
-        # A chunk costs three machines a sync each, and every gateway writes its own.
-        self._reports.period_seconds = 1.5 * feed.batch_period_seconds
+        self._reports.period_seconds = feed.batch_period_seconds
         self._store.read_period_seconds = feed.batch_period_seconds / 2
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
