@@ -27,11 +27,9 @@ from riverbend.owner.compute.slots import Slot, add_time_noise
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 # A batch grows until its margin takes this long, and is split until each part's scan does.
-_PART_SECONDS, _CONTENDED_PART_SECONDS = 0.08, 0.2
-# The runs of a batch, each alone on all workers, would take at most this long together.
-_MAX_BATCH_SECONDS = 0.8
-# A batch takes only runs whose virtual start time is at most this far after that of its first.
-_MAX_OVERTAKE_SECONDS = 0.4
+_PART_SECONDS, _CONTENDED_PART_SECONDS = 0.07, 0.3
+# The runs of a batch, one after another, would take at most this many times that duration.
+_BATCH_FACTOR = 12
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SECONDS = 0.4
 _LONG_JOB_SHARES = ((4.0, 1 / 4), (_LONG_JOB_SECONDS, 2 / 3))
@@ -43,11 +41,11 @@ _FAIR_SHARE = 3 / 4
 _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
-_MAX_ATTEMPT_COUNT = 3
+_LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
 # The slower attempts of a job count as no overrun, so their noise is this many times wider.
 _SLOWER_ATTEMPT_NOISE_FACTOR = 4
 # A worker gets no job for this long after it has lost one, or finished one after its hedge.
-_LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 1.0
+_LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 2.0
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
 # programs may never yield the cores, so it also adds one per this much of its oldest run's wait.
 _BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 0.6, 1.0
@@ -363,7 +361,7 @@ class Scheduler:
         if self._is_contended():
             part_seconds, idle_count = _CONTENDED_PART_SECONDS, 1
         if batch.accepts_runs and slot.is_measured:
-            max_count = min(_MAX_BATCH_SECONDS, remaining_seconds) / seconds
+            max_count = min(_BATCH_FACTOR * part_seconds, remaining_seconds) / seconds
             self._add_runs(batch, slot, min(max_count, part_seconds / slot.get_margin_seconds(1)))
         batches = {*self._queue, *(job.batch for job in self._jobs)}
         open_count = len(
@@ -379,7 +377,7 @@ class Scheduler:
 
     def _add_runs(self, batch: Batch, slot: Slot, max_distinct_count: float) -> None:
         parameters = {batch.works[0].parameters}
-        max_time = self._get_virtual_start_time(batch) + _MAX_OVERTAKE_SECONDS
+        max_time = max(self._get_virtual_start_time(batch), self._now)
         for other in [item for item in self._queue if item.slot is slot and item is not batch]:
             if len(batch.works) == slot.max_run_count:
                 break
@@ -405,7 +403,7 @@ class Scheduler:
         seconds += job.batch.overrun_seconds / max(len(job.batch.parts), 1)
         if self._is_contended() or (slot and not slot.is_measured):
             # The job is likely to be late on any worker.
-            seconds += _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * min(seconds, _LONG_JOB_SECONDS)
+            seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, _LONG_JOB_SECONDS)
         if len(job.attempts) < _MAX_ATTEMPT_COUNT:
             job.hedge_time = self._now + seconds + len(job.attempts) * self._hedge_seconds
 

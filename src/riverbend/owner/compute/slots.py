@@ -15,8 +15,9 @@ _SCALE_STEP, _FIRST_LEVEL = 1.5, 4
 _MARGIN_SCALES = 7
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16
-# Runs of a batch share reads and average out their parameters, so n of them cost n to this power.
-_BATCH_EXPONENT = 0.65
+# Runs of a batch share reads and average out their parameters, so n of them cost n to this power,
+# but at least this share of n.
+_BATCH_EXPONENT, _MIN_RUN_SHARE = 0.65, 0.35
 # The share of an overrun by which a measured slot rises. An outlier is unlikely to repeat.
 _OVERRUN_WEIGHT = 0.5
 # A scan is split over idle workers down to this duration.
@@ -26,6 +27,10 @@ _MIN_PART_SECONDS, _MAX_PART_COUNT = 0.005, 64
 def add_time_noise(cpu_seconds: float, noise_scale: float, generator: random.Random) -> float:
     """Return the noised CPU time of a scan, which is at least cpu_seconds."""
     return cpu_seconds + noise_scale * max(0.0, math.log(NOISE_SHIFT / generator.expovariate(1)))
+
+
+def _weigh_runs(run_count: int) -> float:
+    return max(math.pow(run_count, _BATCH_EXPONENT), _MIN_RUN_SHARE * run_count)
 
 
 @dataclass(slots=True, eq=False)
@@ -57,7 +62,7 @@ class Slot:
 
     def get_scan_seconds(self, run_count: int) -> float:
         """Return the time that the parts of a batch divide among them."""
-        return self.seconds * math.pow(run_count, _BATCH_EXPONENT)
+        return self.seconds * _weigh_runs(run_count)
 
     def split_scan(self, run_count: int, max_seconds: float, idle_count: int) -> tuple[int, float]:
         """Return the part count of a batch, and the duration of each part with its margin."""
@@ -70,4 +75,4 @@ class Slot:
     def raise_seconds(self, scan_seconds: float, overrun_seconds: float, run_count: int) -> None:
         """Take the total overrun of a batch that started with scan_seconds."""
         scan_seconds += overrun_seconds * (_OVERRUN_WEIGHT if self.is_measured else 1)
-        self.seconds = max(self.seconds, scan_seconds / math.pow(run_count, _BATCH_EXPONENT))
+        self.seconds = max(self.seconds, scan_seconds / _weigh_runs(run_count))

@@ -18,7 +18,7 @@ from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.protocol.owner_calls import FileName, SnapshotId
 from riverbend.system.errors import RiverbendError
 
-MAX_BATCH_COUNT = 32
+MAX_BATCH_COUNT = 64
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 
 
