@@ -228,6 +228,13 @@ def add_restore(group):
     return lambda history: history.additions.append(fault)
 
 
+def add_unknown_read(time, action="cut_power", target="hub-1", state="integrated", run_count=1):
+    """Return a mutation that adds a fault at time 18.5, and a read without the second decision."""
+    read = model.RequestRead(**build_request_fields(time, state, "approved", "unknown", run_count))
+    fault = model.Fault(injected_at=18.5, action=action, targets=[target])
+    return lambda history: history.additions.extend([fault, read])
+
+
 def combine_mutations(*mutations):
     def mutate(history):
         for mutation in mutations:
@@ -244,6 +251,13 @@ BAD_HISTORIES = [
     ("request_state_follows_from_decisions", set_field("pending_read.view.state", "integrated")),
     ("request_state_follows_from_decisions", set_field("pending_read.view.state", "rejected")),
     ("request_state_follows_from_decisions", set_field("second_approval.view.state", "pending")),
+    ("request_state_follows_from_decisions", add_unknown_read(19, state="pending", run_count=0)),
+    ("request_state_follows_from_decisions", add_unknown_read(19, state="rejected", run_count=0)),
+    ("request_reads_are_monotonic", add_unknown_read(21, run_count=0)),
+    ("unknown_decisions_follow_an_epoch", add_unknown_read(17)),
+    ("unknown_decisions_follow_an_epoch", add_unknown_read(21)),
+    ("unknown_decisions_follow_an_epoch", add_unknown_read(19, action="kill")),
+    ("unknown_decisions_follow_an_epoch", add_unknown_read(19, target="second-1")),
     ("decisions_have_a_cause", set_field("first_approval", None)),
     ("decisions_have_a_cause", set_field("pending_read.view.state", "withdrawn")),
     ("reads_reflect_decisions", add_copy("second_approval", view=None, **build_interval(2))),
@@ -432,7 +446,7 @@ def test_a_valid_history_has_no_violation_after_storage(tmp_path):
     assert report.counts["Run incomplete"] == report.counts["Debit voided"] == 1
 
 
-@pytest.mark.parametrize("mutate", [supersede_late_hold, lose_strict_value])
+@pytest.mark.parametrize("mutate", [supersede_late_hold, lose_strict_value, add_unknown_read(19)])
 def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     history = build_history()
     history.late_ledger.entries[0].limit = EPSILON
@@ -494,6 +508,26 @@ def test_a_restore_of_the_hub_excuses_no_reversal_or_wrong_charge(rule, mutate):
     history = build_history()
     combine_mutations(mutate, add_restore("hub"))(history)
     assert rule in {violation.rule for violation in Report(list_events(history)).violations}
+
+
+@pytest.mark.parametrize(
+    ("reasons", "is_declined", "is_excused"),
+    [
+        (("deadline", "deadline"), False, True),
+        (("revoked", "deadline"), False, True),
+        (("revoked", "deadline"), True, False),
+        (("revoked", "revoked"), False, False),
+        (("request_cap", "deadline"), True, False),
+    ],
+)
+def test_a_restored_hub_may_repeat_only_an_unanswered_run(reasons, is_declined, is_excused):
+    history, excluded = build_history(), dict(zip(("first", "second"), reasons, strict=True))
+    result = model.ResultView([], excluded, {}, {}, None)
+    history.result.view = model.RunView("failed", excluded, result)
+    history.claim.decline_reason = reasons[0] * is_declined
+    add_restore("hub")(history)
+    rules = {violation.rule for violation in Report(list_events(history)).violations}
+    assert ("results_never_change" not in rules) == is_excused
 
 
 def test_every_rule_has_a_bad_history():

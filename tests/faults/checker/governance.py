@@ -2,25 +2,32 @@
 
 import bisect
 import collections
+import functools
 import math
 
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import Violation, find_regression
 
 _LATER_DECISIONS = {
-    "pending": {"approved", "rejected", "revoked", "unknown"},
-    "approved": {"rejected", "revoked", "unknown"},
-    "unknown": {"pending", "approved", "rejected", "revoked"},
+    "pending": {"approved", "rejected", "revoked"},
+    "approved": {"rejected", "revoked"},
 }
+# "unknown" hides "pending" or "approved", so an order that has it must treat the three as equal.
+_LATER_HIDDEN_DECISIONS = dict.fromkeys(
+    ("unknown", "pending", "approved"), ("unknown", "pending", "approved", "rejected", "revoked")
+)
 _REFUSALS = ("reject", "revoke")
+# After these, a replica is not active until it has caught up.
+_DISK_LOSSES = ("cut_power", "restore", "erase_disk", "damage")
 
 
-def _is_at_most(first, second):
+def _is_at_most(later_decisions, first, second):
     return (
         first.state in ("pending", second.state)
         and first.run_count <= second.run_count
         and all(
-            second.decisions[dataset] in {state, *_LATER_DECISIONS.get(state, ())}
+            second.decisions[dataset] in {state, *later_decisions.get(state, ())}
             for dataset, state in first.decisions.items()
         )
     )
@@ -30,8 +37,9 @@ def _follows_from_decisions(view):
     states = set(view.decisions.values())
     if "unknown" in states:
         # Only a request with an outcome is shown while one of its hospitals is unsynced.
-        is_consistent = view.state != "integrated" or states <= {"approved", "revoked", "unknown"}
-        return view.state != "pending" and is_consistent
+        if view.state == "pending":
+            return False
+        states = states - {"unknown"} | {"approved" if view.state == "integrated" else "pending"}
     if view.state == "integrated":
         return states <= {"approved", "revoked"}
     if view.run_count:
@@ -75,8 +83,15 @@ def check_request_reads(index):
     for request_id, request in index.requests.items():
         if len(request.outcomes) > 1:
             yield Violation("request_outcome_is_unique", request_id, request.outcomes)
-        if regression := find_regression(request.observations, _is_at_most):
-            yield Violation("request_reads_are_monotonic", request_id, regression)
+        full_reads = [
+            item for item in request.observations if "unknown" not in item.view.decisions.values()
+        ]
+        orders = [(full_reads, _LATER_DECISIONS)]
+        if len(full_reads) < len(request.observations):
+            orders.append((request.observations, _LATER_HIDDEN_DECISIONS))
+        for reads, order in orders:
+            if regression := find_regression(reads, functools.partial(_is_at_most, order)):
+                yield Violation("request_reads_are_monotonic", request_id, regression)
         acknowledged = _list_acknowledged(request)
         for operation in request.observations:
             if not _follows_from_decisions(operation.view):
@@ -87,6 +102,33 @@ def check_request_reads(index):
                 is_later = decision is operation or decision.completed_at < operation.invoked_at
                 if is_later and not _reflects_decision(operation.view, decision):
                     yield Violation("reads_reflect_decisions", request_id, (decision, operation))
+
+
+def check_unknown_decisions(index):
+    """A decision is unknown only from a hub's loss of power or a disk until its hospital syncs."""
+    faults = index.list_events(history.Fault)
+    loss_times = sorted(
+        fault.injected_at
+        for fault in faults
+        if fault.action.startswith(_DISK_LOSSES)
+        and any(target.startswith(HUB_GROUP) for target in fault.targets)
+    )
+    # When a read first showed a synced hospital, by dataset and the number of earlier losses.
+    sync_times, unknown_reads = collections.defaultdict(lambda: math.inf), []
+    # A history without faults may have had some that came from elsewhere.
+    for request in index.requests.values() if faults else ():
+        for read in request.observations:
+            loss_count = bisect.bisect(loss_times, read.invoked_at)
+            for dataset, state in read.view.decisions.items():
+                if state == "unknown":
+                    unknown_reads.append((dataset, read))
+                elif state in _LATER_DECISIONS:
+                    key = (dataset, loss_count)
+                    sync_times[key] = min(sync_times[key], read.completed_at)
+    for dataset, read in unknown_reads:
+        loss_count = bisect.bisect(loss_times, read.completed_at)
+        if not loss_count or sync_times[dataset, loss_count] < read.invoked_at:
+            yield Violation("unknown_decisions_follow_an_epoch", dataset, read)
 
 
 def check_run_admission(index):

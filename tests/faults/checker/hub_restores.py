@@ -6,7 +6,8 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import get_owner
 
-_EXCLUSIONS_BY_HUB = {"deadline", "removed", "revoked"}
+# A hospital's ledger holds every other reason, or the revocation that causes it.
+_EXCLUSIONS_BY_HUB = {"deadline", "removed"}
 # These need the hub's log.
 _SUSPENDED_RULES = {
     "acknowledged_writes_are_found",
@@ -35,11 +36,21 @@ def _list_restore_times(events):
 def drop_unanswered_results(events):
     """A run that ended before a restore, without any hospital's answer, may be computed after."""
     restored_at = max(_list_restore_times(events), default=-math.inf)
+    declines = {
+        (event.run_id, event.owner, event.decline_reason)
+        for event in events
+        if isinstance(event, history.OwnerAnswer) and event.decline_reason
+    }
 
     def is_repeatable(event):
-        view = isinstance(event, history.RunRead) and event.view
-        is_unanswered = view and set(view.owners.values()) <= _EXCLUSIONS_BY_HUB
-        return is_unanswered and event.invoked_at < restored_at
+        if not (isinstance(event, history.RunRead) and event.view):
+            return False
+        reasons = {
+            reason
+            for owner, reason in event.view.owners.items()
+            if reason != "revoked" or (event.run_id, owner, reason) in declines
+        }
+        return reasons and reasons <= _EXCLUSIONS_BY_HUB and event.invoked_at < restored_at
 
     return [event for event in events if not is_repeatable(event)]
 

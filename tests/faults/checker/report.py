@@ -8,6 +8,7 @@ from tests.faults.checker.index import HistoryIndex
 
 _CHECKS = (
     governance.check_request_reads,
+    governance.check_unknown_decisions,
     governance.check_run_admission,
     governance.check_ledger_governance,
     governance.check_logged_decisions,
@@ -78,6 +79,9 @@ class Report:
                 counts[f"HubVerdict {event.outcome}"] += 1
         for request in self.index.requests.values():
             counts[f"Request {min(request.outcomes, default='pending')}"] += 1
+            counts["Request read with an unknown decision"] += sum(
+                "unknown" in item.view.decisions.values() for item in request.observations
+            )
         for run in self.index.runs.values():
             if run.result:
                 counts[f"Run {run.results[0].view.state}"] += 1
