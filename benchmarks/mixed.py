@@ -26,7 +26,7 @@ LARGE_RESULT_REQUEST = _COMMON_FIELDS | {
     "sql": "SELECT age, length_of_stay, count(*) AS visits FROM visits GROUP BY ALL",
     "keys": {name: {"min": 0, "max": 99, "step": 1} for name in ("age", "length_of_stay")},
 }
-_COSTLY_REQUEST = _COMMON_FIELDS | {
+COSTLY_REQUEST = _COMMON_FIELDS | {
     "title": "A median over each patient's pairs of visits",
     "sql": """
         SELECT avg(gap) AS mean_gap FROM (
@@ -37,12 +37,12 @@ _COSTLY_REQUEST = _COMMON_FIELDS | {
     "bounds": {"gap": [0, 100]},
 }
 # Each of these is per 500 ordinary runs.
-_BURST_RUN_COUNT = 500
-_ACTIVE_REQUEST_COUNT = _NEW_REQUEST_COUNT = 300
-_EXTRA_RUN_COUNTS = {COSTLY: 12, LARGE_RESULT: 30}
+BURST_RUN_COUNT = 500
+ACTIVE_REQUEST_COUNT = NEW_REQUEST_COUNT = 300
+EXTRA_RUN_COUNTS = {COSTLY: 12, LARGE_RESULT: 30}
 # One active request in this many lists every researcher as a collaborator.
-_LARGE_TEAM_INTERVAL = 10
-_DATASETS_PER_OTHER_REQUEST = 12
+LARGE_TEAM_INTERVAL = 10
+DATASETS_PER_OTHER_REQUEST = 12
 _CONCURRENT_REQUEST_COUNT = 32
 _CORES_PER_CLIENT = 6
 
@@ -59,21 +59,21 @@ class MixedTraffic:
         run_count: int,
     ) -> None:
         self._cluster = cluster
-        self._scale = run_count / _BURST_RUN_COUNT
+        self._scale = run_count / BURST_RUN_COUNT
         self._generator = random.Random(0)
         self._revisions = itertools.count(1)
         self._examples = list(examples.values())
         started_at = time.monotonic()
         self._statistics = {statistic.name: statistic for statistic in statistics}
         self._fields = {name: fields for (_, name), fields in examples.items()}
-        self._extra_researchers = dict(zip(_EXTRA_RUN_COUNTS, cluster.researchers, strict=False))
+        self._extra_researchers = dict(zip(EXTRA_RUN_COUNTS, cluster.researchers, strict=False))
         extra_requests = [
             self._build_request(fields, cluster.datasets, cluster.researchers[:2])
-            for fields in (_COSTLY_REQUEST, LARGE_RESULT_REQUEST)
+            for fields in (COSTLY_REQUEST, LARGE_RESULT_REQUEST)
         ]
         extra_ids = asyncio.run(_integrate_requests(cluster, extra_requests))
-        self._extra_ids = dict(zip(_EXTRA_RUN_COUNTS, extra_ids, strict=True))
-        other_count = request_count - self._scale_count(_ACTIVE_REQUEST_COUNT)
+        self._extra_ids = dict(zip(EXTRA_RUN_COUNTS, extra_ids, strict=True))
+        other_count = request_count - self._scale_count(ACTIVE_REQUEST_COUNT)
         others = self._build_other_requests(other_count)
         # A client compiles each request that it submits or approves.
         count = max(1, count_cores() // _CORES_PER_CLIENT)
@@ -86,13 +86,13 @@ class MixedTraffic:
         """Spread runs over newly integrated requests, and add the costly and the large runs."""
         cluster, generator = self._cluster, self._generator
         runs = generator.sample(runs, len(runs))
-        first_runs = runs[: self._scale_count(_ACTIVE_REQUEST_COUNT)]
+        first_runs = runs[: self._scale_count(ACTIVE_REQUEST_COUNT)]
         requests = [
             self._build_request(
                 self._fields[run.statistic],
                 cluster.datasets,
                 self._statistics[run.statistic].researchers
-                if index % _LARGE_TEAM_INTERVAL
+                if index % LARGE_TEAM_INTERVAL
                 else cluster.researchers,
             )
             for index, run in enumerate(first_runs)
@@ -104,7 +104,7 @@ class MixedTraffic:
             request_id = request_id or generator.choice(request_ids[run.statistic])
             request_ids[run.statistic].append(request_id)
             mixed_runs.append(replace(run, request_id=request_id))
-        for category, count in _EXTRA_RUN_COUNTS.items():
+        for category, count in EXTRA_RUN_COUNTS.items():
             mixed_runs += [
                 replace(
                     run,
@@ -121,7 +121,7 @@ class MixedTraffic:
 
     def approve_new_requests(self, start_time: float) -> None:
         """From the Unix time start_time, submit and approve requests whose code is new."""
-        requests = self._build_other_requests(self._scale_count(_NEW_REQUEST_COUNT))
+        requests = self._build_other_requests(self._scale_count(NEW_REQUEST_COUNT))
         for fields in requests:
             fields["sql"] += f"\n-- {fields['revision']}"
         time.sleep(max(0, start_time - time.time()))
@@ -143,7 +143,7 @@ class MixedTraffic:
 
     def _build_other_requests(self, count: int) -> list[dict[str, Any]]:
         datasets = self._cluster.datasets
-        dataset_count = min(_DATASETS_PER_OTHER_REQUEST, len(datasets))
+        dataset_count = min(DATASETS_PER_OTHER_REQUEST, len(datasets))
         return [
             self._build_request(fields, self._generator.sample(datasets, dataset_count), [])
             for fields in self._generator.choices(self._examples, k=count)

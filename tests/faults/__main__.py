@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 import uvloop
 
@@ -154,6 +155,10 @@ def run_soaks(
     hub_replicas: int = 3,
     runs_per_second: RateOption = None,
     bursts: BurstsOption = False,
+    mixed: Annotated[
+        bool, typer.Option(help="As --bursts, with Mixed's traffic and default policies.")
+    ] = False,
+    requests: Annotated[int, typer.Option(min=1, help="Integrated first, with --mixed.")] = 5000,
     burst_runs: int = 500,
     burst_interval: IntervalOption = 10,
     rows: Annotated[
@@ -175,10 +180,11 @@ def run_soaks(
     from tests.faults.hub_restore_soak import run_hub_restore_soak
     from tests.faults.soak import run_soak
 
-    rate = runs_per_second or _DEFAULT_RUNS_PER_SECOND[bursts]
+    rate = runs_per_second or _DEFAULT_RUNS_PER_SECOND[bursts or mixed]
     fields = {"replica_count": replicas, "hub_replica_count": hub_replicas}
-    if bursts:
+    if bursts or mixed:
         options = _build_burst_options(rows, hospitals or 40, burst_runs, burst_interval)
+        options = msgspec.structs.replace(options, request_count=requests if mixed else 0)
         fields |= {"options": options, "data_directory": data_directory, "has_restores": restores}
         fields["researcher_count"] = researchers - 1
         soak = run_burst_soak

@@ -1,15 +1,17 @@
 """A process that records a share of every burst, and later of the final reads.
 
-It reads one job per line from stdin, and prints a job's id when the job has ended. At the end of
-stdin it cancels what is outstanding.
+It reads one job per line from stdin, and prints a job's id and result when the job has ended. At
+the end of stdin it cancels what is outstanding.
 """
 
 import asyncio
+import base64
 import contextlib
 import functools
 import gc
 import importlib
 import itertools
+import pickle
 import random
 import resource
 import sys
@@ -22,7 +24,7 @@ import uvloop
 from tests.faults.history import MAX_CLOSURE_SECONDS, HistoryWriter
 from tests.faults.ledgers import record_export, record_ledger
 from tests.faults.recorder import Profiles, Recorder
-from tests.faults.workload import RunPlan, retry_call
+from tests.faults.workload import RunPlan, Workload, retry_call
 
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 # The client imports these on first use, which would delay the first burst's submissions.
@@ -31,11 +33,17 @@ _REPEATED_SUBMISSION_SHARE = 0.05
 _PINNED_READ_SHARE = 0.1
 _MAX_READ_DELAY_SECONDS = 3.0
 _TIMER_ERROR_SECONDS = 0.01
-_MAX_CONCURRENT_FINAL_READS = 8
+_MAX_CONCURRENT_FINAL_READS = _MAX_CONCURRENT_REQUESTS = 8
 
 
-class _Job(msgspec.Struct, tag=True):
-    pass
+class _Job(msgspec.Struct):
+    """Jobs are pickled, since JSON would turn a request's dates and decimals into text."""
+
+
+class IntegrateRequests(_Job):
+    """The first researcher submits each request. The result is the list of their ids."""
+
+    sources: list[dict]
 
 
 class ExecuteRuns(_Job):
@@ -70,7 +78,7 @@ class BurstProcess:
         pipes = {"stdin": asyncio.subprocess.PIPE, "stdout": asyncio.subprocess.PIPE}
         process = await asyncio.create_subprocess_exec(
             sys.executable,
-            *("-m", __name__, history_path.resolve()),
+            *("-c", f"import {__name__} as module; module.run_process()", history_path.resolve()),
             cwd=_REPOSITORY_DIRECTORY,
             **pipes,
         )
@@ -81,15 +89,17 @@ class BurstProcess:
 
     async def _read_replies(self):
         async for line in self._process.stdout:
-            self._futures.pop(int(line)).set_result(None)
+            job_id, result = msgspec.json.decode(line)
+            self._futures.pop(job_id).set_result(result)
 
     async def run_job(self, job):
         job_id = next(self._job_ids)
         future = self._futures[job_id] = asyncio.get_running_loop().create_future()
-        self._process.stdin.write(msgspec.json.encode((job_id, job)) + b"\n")
+        self._process.stdin.write(base64.b64encode(pickle.dumps((job_id, job))) + b"\n")
         await asyncio.wait([future, self._reader], return_when=asyncio.FIRST_COMPLETED)
         if not future.done():
             raise ChildProcessError(f"a burst process ended during {type(job).__name__}")
+        return future.result()
 
     async def stop(self):
         self._process.stdin.close()
@@ -104,7 +114,10 @@ class _JobRunner:
         self._export_lock = asyncio.Lock()
 
     async def run_job(self, job_id, job):
+        result = None
         match job:
+            case IntegrateRequests():
+                result = await self._integrate_requests(job.sources)
             case ExecuteRuns():
                 await asyncio.gather(*itertools.starmap(self._execute_run, job.runs))
             case ReadResults():
@@ -115,7 +128,20 @@ class _JobRunner:
             case RecordExport():
                 async with self._export_lock, self._create_recorder() as recorder:
                     await record_export(recorder, job.dataset)
-        print(job_id, flush=True)
+        print(msgspec.json.encode((job_id, result)).decode(), flush=True)
+
+    async def _integrate_requests(self, sources):
+        semaphore = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS)
+
+        async def integrate_request(source):
+            async with semaphore:
+                request_id = await workload.submit_request(source)
+                await workload.approve_request(request_id, source["datasets"])
+            return request_id
+
+        async with self._create_recorder() as recorder:
+            workload = Workload(recorder, [], epsilon=0, deadline_seconds=0, seed=0)
+            return await asyncio.gather(*map(integrate_request, sources))
 
     async def _execute_run(self, start_time, run):
         """Execute run on a new connection. Some are also submitted or read at a single replica."""
@@ -169,17 +195,15 @@ async def _serve_jobs(history_path):
     await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
     profiles = msgspec.json.decode(await reader.readline(), type=Profiles)
     runner = _JobRunner(profiles, HistoryWriter(history_path, is_new=False))
-    decoder = msgspec.json.Decoder(
-        tuple[int, ExecuteRuns | ReadResults | RecordLedger | RecordExport]
-    )
+    jobs = (pickle.loads(base64.b64decode(line)) async for line in reader)
     gc.freeze()
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(runner.run_job(*decoder.decode(line))) async for line in reader]
+        tasks = [group.create_task(runner.run_job(*item)) async for item in jobs]
         for task in tasks:
             task.cancel()
 
 
-if __name__ == "__main__":
+def run_process():
     for module in _PRELOADED_MODULES:
         importlib.import_module(module)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -21,6 +21,7 @@ from tests.faults.bursts import (
     has_short_deadline,
 )
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS
+from tests.faults.mixed import MixedWorkload, compute_steady_epsilon
 from tests.faults.scenario import run_scenario
 from tests.faults.soak import GroupFaults
 
@@ -29,6 +30,7 @@ _HUB_FAULT_SHARE = 0.7
 _HOSPITALS_PER_FAULT = 6
 _BURSTS_PER_OUTAGE = 7
 _BURSTS_PER_POWER_LOSS = 15
+_BURSTS_PER_BLOB_LOSS = 5
 # An outage ends around the burst's deadline, so that late claims race with the runs' closure.
 _OUTAGE_SECONDS = (Traffic().deadline_seconds - 4, Traffic().deadline_seconds + 6)
 _SHORT_OUTAGE_SECONDS = (SHORT_DEADLINE_SECONDS - 1, SHORT_DEADLINE_SECONDS + 3)
@@ -45,7 +47,8 @@ class BurstFaults:
     has_restores also restores each hospital once from backups, which is beyond the fault model.
     """
 
-    def __init__(self, scenario, seed, has_restores):
+    def __init__(self, scenario, seed, has_restores, is_mixed):
+        self._is_mixed = is_mixed
         self._faults, self._workload = scenario.faults, scenario.workload
         self._random = random.Random(seed)
         self._row_counts = {get_owner(name): n for name, n in self._workload.row_counts.items()}
@@ -82,6 +85,11 @@ class BurstFaults:
             (hospital,) = self._random.choices(hospitals, weights)
             arguments = (self._draw_time(start_time), self._random.uniform(*outage_range))
             self._start_fault(hospital, GroupFaults.run_outage, *arguments)
+        if self._is_mixed:
+            (hospital,) = self._random.choices(hospitals, weights)
+            self._start_fault(hospital, GroupFaults.run_worker_pause, self._draw_time(start_time))
+            if index % _BURSTS_PER_BLOB_LOSS == 0:
+                self._start_fault(HUB_GROUP, GroupFaults.run_blob_loss, self._draw_time(start_time))
         # Half are drawn by size, since the largest hospitals have the most runs in flight.
         groups = self._random.choices(hospitals, weights, k=count)
         groups += self._random.sample(hospitals, count)
@@ -149,18 +157,20 @@ async def run_burst_soak(
     if data_directory:
         paths = generate_snapshots(settings, settings.get_hospital_names(), data_directory)
         fields |= {"row_counts": [], "snapshot_paths": list(map(os.fspath, paths.values()))}
+    is_mixed = options.request_count > 0
+    steady_run_count = duration_seconds * runs_per_second
     async with run_scenario(
         directory,
         seed=seed,
-        epsilon=_STEADY_EPSILON,
+        epsilon=compute_steady_epsilon(steady_run_count) if is_mixed else _STEADY_EPSILON,
         deadline_seconds=SHORT_DEADLINE_SECONDS,
         proxy_count=max(1, len(settings.get_node_groups()) // _NODES_PER_PROXY),
         has_exact_counts=False,
-        create_workload=functools.partial(BurstWorkload, options),
+        create_workload=functools.partial(MixedWorkload if is_mixed else BurstWorkload, options),
         budget=settings.budget,
         **fields,
     ) as scenario:
-        workload, faults = scenario.workload, BurstFaults(scenario, seed, has_restores)
+        workload, faults = scenario.workload, BurstFaults(scenario, seed, has_restores, is_mixed)
         await workload.prepare_bursts()
         async with workload.generate_load(runs_per_second, has_races=True):
             print(f"{time.strftime('%X')} bursts and faults for {duration_seconds:g} s", flush=True)

@@ -47,6 +47,8 @@ class BurstOptions(msgspec.Struct, frozen=True, kw_only=True):
     run_count: int
     interval_seconds: float
     process_count: int
+    # The integrated requests of Mixed, or 0 for Burst.
+    request_count: int = 0
 
 
 def has_short_deadline(burst_index):
@@ -64,30 +66,45 @@ class BurstWorkload(Workload):
         by_size = sorted(datasets, key=self.row_counts.get, reverse=True)
         self._policy_kinds = {name: _POLICY_KINDS.get(rank) for rank, name in enumerate(by_size)}
         self._paths = find_request_files(["*"])
+        self._examples = {
+            path.stem: tomllib.loads(path.read_text(), parse_float=Decimal) for path in self._paths
+        }
         self._statistics = [None] * len(self._paths)
-        self._processes, self._burst_tasks, self._budget_tasks = [], [], {}
+        self._all_processes, self._burst_tasks, self._budget_tasks = [], [], {}
         self._run_ids, self.burst_request_ids = collections.defaultdict(set), set()
 
     async def prepare_bursts(self):
         """Start the processes, and integrate every statistic on every dataset."""
-        start = functools.partial(BurstProcess.start, self.recorder.profiles)
-        self._processes = await asyncio.gather(
-            *(start(self.recorder.writer.path) for _ in range(self._options.process_count))
-        )
+        await self._raise_all_budgets()
+        await self._start_statistics()
+
+    async def _raise_all_budgets(self):
         await asyncio.gather(*(self._raise_budget(name, Decimal(0)) for name in self.datasets))
+
+    async def _start_processes(self, count):
+        arguments = (self.recorder.profiles, self.recorder.writer.path)
+        processes = await asyncio.gather(*(BurstProcess.start(*arguments) for _ in range(count)))
+        self._all_processes += processes
+        return processes
+
+    async def _start_statistics(self):
+        self._processes = await self._start_processes(self._options.process_count)
         for index in range(len(self._paths)):
             await self._integrate_statistic(index)
+
+    def _build_example_source(self, fields, team, author):
+        return fields | {
+            "title": f"Example {secrets.token_hex(8)}",
+            "datasets": self.datasets,
+            "collaborators": [name for name in team if name != author],
+            "max_runs": MAX_RUNS,
+        }
 
     async def _integrate_statistic(self, index):
         """Each researcher belongs to the team of one statistic, as in the benchmark."""
         path, researchers = self._paths[index], self.recorder.researchers
         team = researchers[index % len(researchers) :: len(self._paths)]
-        source = tomllib.loads(path.read_text(), parse_float=Decimal) | {
-            "title": f"{path.stem} {secrets.token_hex(8)}",
-            "datasets": self.datasets,
-            "collaborators": team[1:],
-            "max_runs": MAX_RUNS,
-        }
+        source = self._build_example_source(self._examples[path.stem], team, team[0])
         request_id = await self.submit_request(source, team[0])
         await self.approve_request(request_id, self.datasets)
         self.burst_request_ids.add(request_id)
@@ -117,7 +134,7 @@ class BurstWorkload(Workload):
         traffic = self._traffic
         if has_short_deadline(index):
             traffic = msgspec.structs.replace(traffic, deadline_seconds=SHORT_DEADLINE_SECONDS)
-        planned_runs = plan_burst(traffic, self._statistics, self.row_counts, index)
+        planned_runs = self._plan_runs(traffic, index)
         start_time = time.monotonic() + _PREPARATION_SECONDS
         names = ("researcher", "request_id", "datasets", "epsilon", "parameters")
         shares, demands = collections.defaultdict(list), collections.defaultdict(Decimal)
@@ -133,19 +150,29 @@ class BurstWorkload(Workload):
         burst = history.Burst(started_at=start_time, run_ids=run_ids, is_final=is_final)
         self.recorder.writer.append(burst)
         self._burst_tasks.append(self.start_task(self._execute_shares(shares)))
-        for dataset, demand in demands.items():
-            if dataset not in self._budget_tasks or self._budget_tasks[dataset].done():
-                self._budget_tasks[dataset] = self.start_task(self._raise_budget(dataset, demand))
+        self._prepare_budgets(demands)
         for run in self.random.sample(planned_runs, min(_REQUEST_READ_COUNT, len(planned_runs))):
             self.start_task(self._read_request_in_burst(run.request_id, start_time))
         if index % _BURSTS_PER_REVOCATION:
-            self.start_task(self._revoke_statistic(self.random.choice(planned_runs), start_time))
+            run = self.random.choice([run for run in planned_runs if run.is_ordinary])
+            self.start_task(self._revoke_statistic(run, start_time))
         return start_time
+
+    def _plan_runs(self, traffic, index):
+        return plan_burst(traffic, self._statistics, self.row_counts, index)
+
+    def _prepare_budgets(self, demands):
+        for dataset, demand in demands.items():
+            if dataset not in self._budget_tasks or self._budget_tasks[dataset].done():
+                self._budget_tasks[dataset] = self.start_task(self._raise_budget(dataset, demand))
+
+    async def _start_final_burst(self):
+        self.start_burst(0, is_final=True)
 
     async def run_final_burst(self, timeout_seconds):
         """Repeat the first burst after all others. If one stalls, finish reports it."""
         if not (await asyncio.wait(self._burst_tasks, timeout=timeout_seconds))[1]:
-            self.start_burst(0, is_final=True)
+            await self._start_final_burst()
             await asyncio.wait(self._burst_tasks, timeout=timeout_seconds)
 
     async def _execute_shares(self, shares):
@@ -200,4 +227,4 @@ class BurstWorkload(Workload):
 
     async def cancel_tasks(self):
         await super().cancel_tasks()
-        await asyncio.gather(*(process.stop() for process in self._processes))
+        await asyncio.gather(*(process.stop() for process in self._all_processes))

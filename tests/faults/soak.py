@@ -81,6 +81,23 @@ class GroupFaults:
         faults.start(*self._names)
         await faults.wait_until_ready(*self._names)
 
+    async def run_worker_pause(self, start_time):
+        """Pause some of the leader's workers at the monotonic start_time."""
+        leader = await self._faults.find_leader(self._group)
+        await asyncio.sleep(max(0, start_time - time.monotonic()))
+        await self._inject_worker_pause(leader)
+
+    async def run_blob_loss(self, start_time):
+        """Erase or damage the blob store of one hub node at the monotonic start_time."""
+        faults, target = self._faults, self._random.choice(self._names)
+        await faults.wait_until_ready(*self._names)
+        await asyncio.sleep(max(0, start_time - time.monotonic()))
+        await faults.kill(target)
+        lose_files = self._random.choice([faults.erase_disk, faults.damage_files])
+        await asyncio.to_thread(lose_files, target, "blobs")
+        faults.start(target)
+        await faults.wait_until_ready(target)
+
     async def _hold_fault(self):
         await asyncio.sleep(self._random.uniform(*_FAULT_SECONDS))
 

@@ -55,7 +55,9 @@ def count_bursts(index):
         counts["Burst run"] += len(runs)
         counts["Burst run with a fault injected while it was open"] += exposed_count
         counts["Burst run refused"] += sum(run.is_refused for run in runs)
-        counts["Burst partial"] += sum(len(item.view.result.partials) for item in results)
+        partial_count = sum(len(item.view.result.partials) for item in results)
+        counts["Burst partial"] += partial_count
+        counts["Burst without a partial"] += not partial_count
     return counts
 
 
