@@ -45,7 +45,7 @@ def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
             await asyncio.wait(results, return_when=asyncio.FIRST_COMPLETED)
             assert [result.done() for result in results] == [True] * 4 + [False] * 4
             verdicts = [(position, Outcome.ACCEPTED, True) for position in state.debits.outbox]
-            queue.add_verdicts(verdicts, 0, is_urgent=False)
+            queue.add_verdicts(verdicts, 0, fence=0, is_urgent=False)
             queue.resume_work()
             assert await asyncio.gather(*results) == ["held"] * 8
             sizes = [(len(batch.settle.outcomes), len(batch.holds)) for batch in batches]

@@ -19,6 +19,7 @@ from tests.simulation.fakes import SNAPSHOT_IDS, install_fakes
 from tests.simulation.mutations import mutate_function
 from tests.simulation.network_campaign import check_convergence, wait_until
 from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.promise_checker import PromiseChecker
 from tests.simulation.scheduler import Simulation
 
 OWNER, DATASET = "hospital-1", "hospital-1/visits"
@@ -29,9 +30,9 @@ DEADLINE_SECONDS = 20
 class Scenario:
     """A network without random faults. A call is lost if is_lost accepts its encoded form."""
 
-    def __init__(self, deployment):
+    def __init__(self, deployment, workload):
         self.deployment, self.simulation = deployment, deployment.simulation
-        self.workload = NetworkWorkload(deployment)
+        self.workload = workload
         self.is_lost = lambda body: False
 
     def run_task(self, coroutine):
@@ -69,7 +70,7 @@ class Scenario:
 
 
 @contextlib.contextmanager
-def open_scenario(seed):
+def open_scenario(seed, create_checker=PromiseChecker, create_workload=NetworkWorkload):
     def send_call(connection, call_id, body, send=SimulatedConnection._send_call):
         if body is None or not scenario.is_lost(body):
             send(connection, call_id, body)
@@ -78,9 +79,9 @@ def open_scenario(seed):
     with (
         install_fakes(simulation),
         mock.patch.object(SimulatedConnection, "_send_call", send_call),
-        contextlib.closing(Deployment(simulation)) as deployment,
+        contextlib.closing(Deployment(simulation, create_checker)) as deployment,
     ):
-        scenario = Scenario(deployment)
+        scenario = Scenario(deployment, create_workload(deployment))
         deployment.start()
         scenario.run_task(scenario.workload.set_up())
         # Some seeds start just before a new year.

@@ -57,6 +57,8 @@ class DebitQueue:
         self.has_news = asyncio.Event()
         # Those that are queued or being committed, by position.
         self.verdicts: dict[int, Verdict] = {}
+        # The outcome fences of the verdicts that have not been proposed.
+        self._fences: set[int] = set()
         self._deferred_commands: list[Command] = []
         self._holds: list[_QueuedHold] = []
         self._reported_position = self._last_refused_position = 0
@@ -81,10 +83,16 @@ class DebitQueue:
         if self._holds:
             self._is_due.set()
 
-    def add_verdicts(self, verdicts: list[Verdict], position: int, is_urgent: bool) -> None:
-        """Queue the hub's reply to a report whose receipts end at position."""
+    def add_verdicts(
+        self, verdicts: list[Verdict], position: int, fence: int, is_urgent: bool
+    ) -> None:
+        """Queue the reply to a report that was sent under fence, with receipts up to position."""
         self.verdicts |= {verdict[0]: verdict for verdict in verdicts}
+        self._fences.add(fence)
         self._reported_position = max(self._reported_position, position)
+        self._schedule_settlement(is_urgent)
+
+    def _schedule_settlement(self, is_urgent: bool = False) -> None:
         delay_seconds = _BUSY_DELAY_SECONDS if self.expects_holds else _IDLE_DELAY_SECONDS
         due_time = self._get_time() + (0 if is_urgent else delay_seconds)
         self._settlement_time = min(self._settlement_time, due_time)
@@ -93,7 +101,7 @@ class DebitQueue:
     def defer_command(self, command: Command) -> None:
         """Let command share the commit of the next hold or decline, which it precedes."""
         self._deferred_commands.append(command)
-        self.add_verdicts([], 0, is_urgent=False)
+        self._schedule_settlement()
 
     def propose_deferred_commands(self) -> None:
         """Put the deferred commands ahead of whatever is proposed next."""
@@ -106,7 +114,7 @@ class DebitQueue:
         position = next(reversed(self._state.debits.refused_senders), 0)
         if position != self._last_refused_position:
             self._last_refused_position = position
-            self.add_verdicts([], 0, is_urgent=False)
+            self._schedule_settlement()
 
     async def commit_batches(self) -> None:
         """Commit what is due, until cancelled."""
@@ -164,7 +172,8 @@ class DebitQueue:
             if outcome == Outcome.REFUSED and position in debits.outbox
         }
         unsent = self.sender.withhold_envelopes(senders)
-        return Settle(get_unix_milliseconds(), verdicts, self._reported_position, unsent)
+        fence, self._fences = min(self._fences, default=0), set()
+        return Settle(get_unix_milliseconds(), verdicts, self._reported_position, unsent, fence)
 
     async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:
         is_ahead = settle.reported_position > self._state.reported_position
@@ -176,7 +185,7 @@ class DebitQueue:
         except RiverbendError:
             # The runs try again, and the next report asks for the verdicts again.
             results = [release.NOT_READY] * len(holds)
-            self.add_verdicts([], 0, is_urgent=False)
+            self._schedule_settlement()
         for position, _, _ in settle.outcomes:
             del self.verdicts[position]
         self.sender.forget_finished(self._state.debits)

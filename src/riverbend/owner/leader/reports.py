@@ -110,6 +110,7 @@ class ReportStream:
         self, report: Report, claims: dict[int, Answer], is_urgent: bool
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
+        fence = self._state.outcome_fence
         outcomes = await retry_while_unavailable(lambda: self._send_report(report, claims))
         del self._has_failed[report.number]
         self._confirmed_number = max(self._confirmed_number, report.number)
@@ -122,7 +123,7 @@ class ReportStream:
                 is_last_message = bool(claim.partial or claim.decline_reason or claim.is_query)
                 verdicts.append((position, verdict, is_last_message))
                 is_urgent |= verdict != Outcome.ACCEPTED or not claim.partial
-        self._queue.add_verdicts(verdicts, report.receipt_position, is_urgent)
+        self._queue.add_verdicts(verdicts, report.receipt_position, fence, is_urgent)
         self._queue.resume_work()
 
     async def _send_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:

@@ -98,7 +98,7 @@ class HubSession:
 
     async def _settle_without_session(self) -> None:
         """A removed hospital still needs the verdict on each debit that it holds."""
-        debits = list(self._state.debits.outbox.values())
+        debits, fence = list(self._state.debits.outbox.values()), self._state.outcome_fence
         queries = [build_query(debit, self._queue.sender.may_have_left(debit)) for debit in debits]
         outcomes = await self._link.call_hub(hub_calls.Report(0, answers=queries)) if debits else []
         verdicts: list[commands.Verdict] = [
@@ -106,7 +106,7 @@ class HubSession:
             for debit, outcome in zip(debits, outcomes, strict=False)
             if outcome not in (hub_calls.Outcome.OPEN, hub_calls.Outcome.UNDECIDED)
         ]
-        self._queue.add_verdicts(verdicts, 0, is_urgent=True)
+        self._queue.add_verdicts(verdicts, 0, fence, is_urgent=True)
 
     async def _restore_partial(self, run: Signed, positions: dict[str, int]) -> None:
         """Noise repeats, so a claim that was accepted before a restore can still be delivered."""

@@ -133,6 +133,8 @@ class Settle(RecordedCommand, frozen=True):
     reported_position: Count
     # (position, sender) of each refused debit whose envelope sender has not sent, and never will.
     unsent_envelopes: list[tuple[Count, bytes]] = []
+    # outcomes are ignored once a PrepareSession has replaced it. None in release 0.1.
+    fence: Count | None = None
 
 
 class DebitBatch(Command, frozen=True):

@@ -2,6 +2,8 @@
 
 import sqlite3
 
+from msgspec.structs import replace
+
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.owner.state import (
     budgets,
@@ -48,7 +50,7 @@ class OwnerState:
 
     @property
     def outcome_fence(self) -> int:
-        """Once a restored hub has been told every outcome, none from its lost history follows."""
+        """No outcome or verdict of a hub's lost history follows the next session's start."""
         return self.store.get_setting("outcome_fence")
 
     def flush(self) -> None:
@@ -74,6 +76,9 @@ class OwnerState:
                 self.apply_command(command.settle)
                 return [self.apply_command(hold) for hold in command.holds]
             case commands.Settle():
+                # A restored hub may have released a partial that its lost history refused.
+                if command.fence not in (None, self.outcome_fence):
+                    command = replace(command, outcomes=[])
                 self.release.settle_debits(command)
                 if command.reported_position > self.reported_position:
                     self.store.set_setting("reported_position", command.reported_position)
