@@ -186,3 +186,54 @@ def test_the_range_of_row_numbers_hides_the_row_count(tmp_path_factory):
     rows = [ROWS[0] | {"patient_id": index} for index in range(70_001)]
     snapshots = [write_rows(rows[first:], tmp_path_factory.mktemp("rows")) for first in (0, 1)]
     assert [get_storage(item).row_encoding.size for item in snapshots] == [2**17] * 2
+
+
+def count_kernel_elements(plan, snapshot, name, monkeypatch):
+    """Return the total length of the vectors that one kernel returns in a run."""
+    kernel, lengths = getattr(kernels, name), []
+
+    def record_call(*arguments):
+        result = kernel(*arguments)
+        lengths.append((result[0] if isinstance(result, tuple) else result).length)
+        return result
+
+    with monkeypatch.context() as patches:
+        patches.setattr(kernels, name, record_call)
+        execute_checked(plan, snapshot)
+    return sum(lengths)
+
+
+RARE_KEY = "CASE WHEN procedure_code = 'A81.0' THEN {} ELSE 0 END"
+RARE_COST = RARE_KEY.format("total_cost")
+
+
+@pytest.mark.parametrize(
+    ("kernel_name", "clause"),
+    [
+        ("sort_runs", f"QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY {RARE_COST}) > 1"),
+        ("sort_runs", f"GROUP BY patient_id HAVING median({RARE_COST}) > 1"),
+        ("sort_runs", f"GROUP BY patient_id, {RARE_COST} HAVING sum(age) > 1"),
+        ("number_groups", f"GROUP BY patient_id, {RARE_KEY.format('age')} HAVING sum(age) > 1"),
+    ],
+)
+def test_the_only_unsorted_patient_adds_only_her_rows(kernel_name, clause, tmp_path, monkeypatch):
+    patient = [
+        RARE_PATIENT | {"visit_id": 10**6 + index, "age": value, "total_cost": value}
+        for index, value in enumerate((2, 3, 1))
+    ]
+    plan = compile_sql(f"SELECT count(*) FROM (SELECT 1 FROM visits {clause})")
+    counts = [
+        count_kernel_elements(plan, write_rows(rows, tmp_path), kernel_name, monkeypatch)
+        for rows in (ROWS, ROWS + patient)
+    ]
+    assert counts == [len(ROWS), len(ROWS) + len(patient)]
+
+
+@pytest.mark.parametrize("selected_count", [10, 25, 26, 90])
+def test_a_computed_filter_reads_only_selected_rows(selected_count, tmp_path, monkeypatch):
+    rows = [ROWS[0] | {"patient_id": age, "visit_id": age, "age": age} for age in range(100)]
+    plan = compile_sql(
+        f"SELECT count(*) FROM visits WHERE age < {selected_count} AND pow(total_cost, 0.3) > 2"
+    )
+    snapshot = write_rows(rows, tmp_path)
+    assert count_kernel_elements(plan, snapshot, "compute_doubles", monkeypatch) == selected_count

@@ -314,19 +314,14 @@ class KeyGroup(Operator):
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
         runs, keys = self._keys.split_runs(rows), self._keys.unsorted
-        starts = mark_key_changes(rows, keys, runs.starts)
-        # A key such as sex is often constant within each patient, though no schema promises it.
-        if kernels.count_bits(starts) == runs.count_runs():
+        if not keys:
             return GroupRows(rows, runs, self._reductions)
         if self._code_tests:
             return CodeGroupRows(rows, runs, self._code_tests, self._reductions)
         if self._is_numbered:
-            codes = widen_vector(rows.get_vector(keys[0]))
-            if not kernels.is_sorted(codes, runs.starts, False):
-                return NumberedGroupRows(rows, runs, keys[0], self._reductions)
-        ordered = None if self._is_numbered else sort_rows(runs, keys)
-        if ordered is None:
-            return GroupRows(rows, Regrouped(rows, starts), self._reductions)
+            return NumberedGroupRows(rows, runs, keys[0], self._reductions)
+        ordered = sort_rows(runs, keys)
+        assert ordered
         starts = mark_key_changes(ordered, keys, runs.starts)
         groups = GroupRows(rows, Regrouped(ordered, starts), self._reductions)
         # Each group's number, counted from 1, goes to the position of its first row.

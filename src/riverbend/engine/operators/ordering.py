@@ -83,7 +83,10 @@ def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
             words[-1].append(key)
         else:
             words.append([key])
-    return [word[0] if len(word) == 1 else combine_codes(word) for word in words]
+    packed_keys = [word[0] if len(word) == 1 else combine_codes(word) for word in words]
+    for key, word in zip(packed_keys, words, strict=True):
+        key.is_reversed = all(item.is_reversed for item in word)
+    return packed_keys
 
 
 def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Operand]:
@@ -95,22 +98,25 @@ def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Opera
             keys.append(create_sort_key(term))
             is_reversed = term.descending and (term.nulls_first or not operand.encoding.nullable)
             if is_reversed and source.is_sorted(operand):
-                keys[-1].reversed_operand = operand
+                keys[-1].reversed_operand, keys[-1].is_reversed = operand, True
     while keys and source.is_sorted(keys[-1]):
         keys.pop()
     return keys
 
 
 def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
-    """Return rows with each run stably sorted by keys, or None if that changes nothing."""
+    """Return rows with each run stably sorted by keys, or None if there are no keys.
+
+    Rows that happen to be sorted are sorted too, or one patient would add her whole block's sort.
+    """
     permutation = None
     for key in reversed(keys):
         codes = widen_vector(rows.get_vector(key))
         if permutation is not None:
             codes = kernels.gather_values(codes, permutation)
-        if not kernels.is_sorted(codes, rows.starts, False):
-            step = _reverse_runs(codes, rows) or kernels.sort_runs(codes, rows.starts)
-            permutation = step if permutation is None else kernels.gather_values(permutation, step)
+        step = _reverse_runs(codes, rows) if key.is_reversed else None
+        step = step or kernels.sort_runs(codes, rows.starts)
+        permutation = step if permutation is None else kernels.gather_values(permutation, step)
     return None if permutation is None else Permuted(rows, permutation)
 
 

@@ -506,7 +506,8 @@ def filter_rows(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None
 def apply_predicates(rows: Rows, predicates: Sequence[Predicate], mask: Vector | None) -> Rows:
     """Implement filter_rows for one run."""
     for predicate in predicates:
-        if mask is not None and not rows.is_stored(predicate.source) and is_sparse(mask):
+        # A choice by density would let one patient change a costly predicate's rows for her block.
+        if mask is not None and not rows.is_stored(predicate.source):
             rows, mask = Subset(rows, mask), None
         mask = rows.get_vector(predicate) if mask is None else predicate.narrow(rows, mask)
     return rows if mask is None else select_rows(rows, mask)

@@ -94,6 +94,8 @@ class Operand:
     increasing_source: "Operand | None" = None
     # For a sort key: a sorted operand of whose codes these codes are a decreasing function.
     reversed_operand: "Operand | None" = None
+    # For a sort key: it has a reversed_operand, or is packed from keys that all have one.
+    is_reversed = False
     # Within a patient, rows that are equal in this operand are equal in these columns.
     determined_tokens = NO_TOKENS
     # For a double, or a comparison of two: its value as a part of a larger program.
