@@ -24,7 +24,7 @@ async def test_mixed_with_default_policies_breaks_no_promise(tmp_path):
 
 
 async def test_mixed_finds_a_deliberate_bug(tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("bugs")))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("patches")))
     monkeypatch.setenv("FAULTS_BUG", "checking the budget at proposal")
     with pytest.raises(AssertionError, match="VIOLATION debits_stay_within_budget"):
         await run_mixed_soak(tmp_path)
