@@ -32,6 +32,8 @@ def test_the_period_is_long_only_for_many_old_runs_on_a_busy_machine(
     pacer = BatchPacer(state, deadlines, lambda: utilization, lambda: times[-1])
     times.append(1)
     assert pacer.compute_period() == pytest.approx(expected_seconds)
+    pacer.record_commit(1.2)
+    assert pacer.compute_period() == pytest.approx(min(0.3, run_count * 0.00015, age_seconds / 10))
 
 
 def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():

@@ -54,6 +54,7 @@ class HubNode(Node):
         self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
         meter = UtilizationMeter()
         pacer = BatchPacer(state, self._deadlines, meter.measure_utilization, self._loop.time)
+        self._pacer = pacer
         self._feed = FeedPublisher(state, self._deadlines, pacer.compute_period)
         self._proposer = BatchProposer(
             config.name, state, self._deadlines, commit, pacer.compute_period
@@ -113,7 +114,9 @@ class HubNode(Node):
         """Commit a command. That also shows the gateways that this replica can serve."""
         started_at = self._loop.time()
         result = await super().commit_command(command)
-        self._admission.record_commit(self._loop.time() - started_at)
+        duration_seconds = self._loop.time() - started_at
+        self._admission.record_commit(duration_seconds)
+        self._pacer.record_commit(duration_seconds)
         self._feed.announce_progress()
         return result
 

@@ -9,11 +9,14 @@ from collections.abc import Callable
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 
-# The period is this times the ratio of busy to idle CPU time, but at most each of the next three.
-_BASE_PERIOD_SECONDS = 0.003
+# The period is the first times the ratio of busy to idle CPU time, up to the second.
+_BASE_PERIOD_SECONDS, _MAX_CPU_PERIOD_SECONDS = 0.003, 0.15
+# It is at least this share of the last commit's duration, which shows a backlog of the log.
+_COMMIT_DURATION_SHARE = 0.25
+# Each of these limits it.
 _PERIOD_SECONDS_PER_RUN = 0.00015
 _MAX_AGE_SHARE = 0.1
-_MAX_PERIOD_SECONDS = 0.15
+_MAX_PERIOD_SECONDS = 0.4
 # The kernel counts idle time in ticks of 10 ms.
 _SAMPLE_INTERVAL_SECONDS = 0.08
 
@@ -34,6 +37,11 @@ class BatchPacer:
         self._get_time = get_time
         self._sample_time = get_time()
         self._utilization = 0.5
+        self._commit_seconds = 0.0
+
+    def record_commit(self, duration_seconds: float) -> None:
+        """Note how long this replica has just waited for a proposal to apply."""
+        self._commit_seconds = duration_seconds
 
     def compute_period(self) -> float:
         """Return the least number of seconds between the starts of two batches."""
@@ -45,5 +53,9 @@ class BatchPacer:
             self._sample_time = self._get_time()
             self._utilization = self._measure_utilization()
         age_seconds = self._deadlines.get_age_seconds(next(iter(running.values())))
-        period_seconds = _BASE_PERIOD_SECONDS * self._utilization / max(1 - self._utilization, 0.01)
+        busy_ratio = self._utilization / max(1 - self._utilization, 0.01)
+        period_seconds = max(
+            min(_BASE_PERIOD_SECONDS * busy_ratio, _MAX_CPU_PERIOD_SECONDS),
+            self._commit_seconds * _COMMIT_DURATION_SHARE,
+        )
         return min(period_seconds, limit_seconds, age_seconds * _MAX_AGE_SHARE)
