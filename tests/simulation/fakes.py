@@ -12,10 +12,10 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
-from riverbend.consensus.replica import _complete_future
 from riverbend.model.schema import Column, Schema
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import Member
+from riverbend.system.futures import complete_future
 from riverbend.transport.identity import Identity, RevocationList
 from tests.simulation import hub_children
 from tests.simulation.fake_workers import FakeWorkerTemplate
@@ -94,7 +94,7 @@ class ReplicaAdapter:
     def _submit(self, request, timeout_seconds):
         future = self._process.create_future()
         if not self._process.is_closed():
-            request(partial(_complete_future, future), timeout_seconds)
+            request(partial(complete_future, future), timeout_seconds)
         return future
 
 

@@ -1,6 +1,5 @@
 """`riverbend group`: the replicas of the profile's hospital, or else of the hub."""
 
-import time
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +13,7 @@ from riverbend.client.base import check_timeout
 from riverbend.client.group_status import describe_group
 from riverbend.deploy.configuration import parse_member
 from riverbend.system.errors import UnavailableError
+from riverbend.system.retries import iterate_attempts
 
 command = CommandGroup()
 
@@ -44,17 +44,15 @@ def show_status(profile: Path, output_format: OutputFormat) -> None:
 def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputFormat) -> None:
     """Wait until every replica is healthy, and so one of them can be stopped."""
     check_timeout(timeout_seconds)
-    deadline = time.monotonic() + timeout_seconds
     with connect(profile) as client, show_progress("Asking the replicas") as on_progress:
-        while True:
+        for _ in iterate_attempts(timeout_seconds, _POLL_SECONDS):
             rows = describe_group(client.get_group_status())
             unhealthy = [row["name"] or row["address"] for row in rows if row["problems"]]
-            if not unhealthy or time.monotonic() > deadline:
+            if not unhealthy:
                 break
             on_progress(
                 f"Waiting for {', '.join(unhealthy)}", len(rows) - len(unhealthy), len(rows)
             )
-            time.sleep(_POLL_SECONDS)
     _print_group(rows, output_format)
     if unhealthy:
         raise UnavailableError(f"not healthy after {timeout_seconds:g} s: {', '.join(unhealthy)}")

@@ -23,8 +23,9 @@ from riverbend.system.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from riverbend.system.futures import discard_outcome
 from riverbend.system.text import quote_value
-from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS, Endpoint, discard_outcome
+from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS, Endpoint
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 from riverbend.transport.identity import Credentials, Role
 

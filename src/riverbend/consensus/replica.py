@@ -25,7 +25,9 @@ from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.replica_status import ReplicaStatus
 from riverbend.system.configuration import Member, NodeConfig, split_address
-from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.futures import complete_future
+from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 
@@ -36,19 +38,6 @@ _JOINER_TIMEOUT_SECONDS, _JOINER_REDIAL_SECONDS = 6.0, 0.2
 _REMOVAL_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.005
 _logger = logging.getLogger(__name__)
-
-
-def _complete_future(
-    future: "asyncio.Future[Any]", result: object, error: RiverbendError | None
-) -> None:
-    if future.done():
-        return
-    if error:
-        future.set_exception(error)
-        # A caller that has stopped waiting must not cause a "never retrieved" log line.
-        future.exception()
-    else:
-        future.set_result(result)
 
 
 class Replica:
@@ -93,8 +82,8 @@ class Replica:
         self._tasks: set[asyncio.Task[None]] = set()
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._fetch_task: asyncio.Task[None] | None = None
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_time = 0.0
+        self._timer = Timer(self._handle_timer)
+        self._timer_time: float | None = None
         self._is_running = False
         self._is_flush_scheduled = False
         self._reported_members: tuple[Member, ...] = ()
@@ -138,8 +127,7 @@ class Replica:
         self._is_running = False
         self._node.abort_requests()
         self._network.close()
-        if self._timer:
-            self._timer.cancel()
+        self._timer.cancel()
         async with self._snapshots.file_lock:
             for task in self._tasks:
                 task.cancel()
@@ -261,10 +249,10 @@ class Replica:
         future: asyncio.Future[object] = self._loop.create_future()
         if self._is_running:
             self._advance_clock()
-            request(partial(_complete_future, future))
+            request(partial(complete_future, future))
             self._schedule_flush()
         else:
-            _complete_future(future, None, UnavailableError(f"{self._config.name} has stopped"))
+            complete_future(future, None, UnavailableError(f"{self._config.name} has stopped"))
         return future
 
     # Failures
@@ -331,7 +319,7 @@ class Replica:
         self._start_task(self._snapshots.serve_chunk(connection, call_id, request))
 
     def _handle_timer(self) -> None:
-        self._timer = None
+        self._timer_time = None
         self._handle_event(self._node.tick)
 
     # Effects
@@ -381,13 +369,9 @@ class Replica:
             self._log_writer.submit_batch(effects.write_batch)
         if effects.probe_target:
             self._network.send_probe(effects.probe_target)
-        if self._timer is None or node.tick_time != self._timer_time:
-            if self._timer:
-                self._timer.cancel()
+        if node.tick_time != self._timer_time:
             self._timer_time = node.tick_time
-            # The event loop rounds timers to milliseconds, and may fire them that much early.
-            delay_seconds = node.tick_time - time.monotonic() + 0.001
-            self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
+            self._timer.reschedule_after(node.tick_time - time.monotonic())
         return effects.has_more
 
     def _start_checkpoint_if_due(self) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar
 
 from riverbend.system.errors import RiverbendError
+from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
 
 # An urgent input shortens the period to this share.
@@ -79,11 +80,4 @@ class Batcher(Generic[Input, Output]):
         error = task.exception()
         outputs = [error] * len(futures) if error else task.result()
         for future, output in zip(futures, outputs, strict=True):
-            if future.done():
-                continue
-            if isinstance(output, BaseException):
-                future.set_exception(output)
-                # A caller that has stopped waiting must not cause a "never retrieved" log line.
-                future.exception()
-            else:
-                future.set_result(output)
+            complete_future(future, output, output if isinstance(output, BaseException) else None)

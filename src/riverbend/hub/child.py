@@ -1,7 +1,6 @@
 """The children of a hub replica: its gateways, and the process that maintains its blob store."""
 
 import asyncio
-import gc
 import os
 import socket
 
@@ -67,16 +66,10 @@ def _exit_on_failure(task: "asyncio.Task[None]") -> None:
 def _start_child(
     config: NodeConfig, credentials: Credentials, node: Connection, sockets: list[socket.socket]
 ) -> HubChild:
-    gc.set_threshold(20_000)
     child = HubChild(config, credentials, node, sockets)
     child.task.add_done_callback(_exit_on_failure)
     return child
 
 
-def main() -> None:
-    """Run the template."""
-    run_template(_start_child)
-
-
 if __name__ == "__main__":
-    main()
+    run_template(_start_child)

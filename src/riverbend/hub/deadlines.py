@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Run, Stage
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
 # A follower gives the leader this long to act first.
 _FOLLOWER_DELAY_SECONDS = 0.2
@@ -43,8 +44,7 @@ class Deadlines:
         self._check_times: list[tuple[float, str]] = []
         # For each run whose check time has passed: when this replica first saw it announced.
         self._overdue_runs: dict[str, float] = {}
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_time = math.inf
+        self._timer = Timer(self._check_runs)
 
     def track_run(self, run: Run, is_replayed: bool) -> None:
         """Start timing a running run. is_replayed is True if it may have opened long ago."""
@@ -56,7 +56,7 @@ class Deadlines:
             age_seconds = (self._get_unix_milliseconds() - run.admitted_at) / 1000
             check_time -= min(max(age_seconds, 0), _get_duration_seconds(run))
         heapq.heappush(self._check_times, (check_time, run.id))
-        self._schedule_check(check_time)
+        self._timer.schedule_at(check_time)
 
     def track_runs(self) -> None:
         """Track exactly the running runs, after the state has been opened."""
@@ -101,18 +101,10 @@ class Deadlines:
                 expired_ids.append(run_id)
         return expired_ids, closed_ids
 
-    def _schedule_check(self, time: float) -> None:
-        if time < self._timer_time:
-            if self._timer:
-                self._timer.cancel()
-            self._timer, self._timer_time = self._loop.call_at(time, self._check_runs), time
-
     def _check_runs(self) -> None:
-        self._timer, self._timer_time = None, math.inf
         if any(self.list_due_runs(0.0 if self._is_leader() else _FOLLOWER_DELAY_SECONDS)):
             self.on_due()
         if self._overdue_runs:
-            self._schedule_check(self._loop.time() + _CHECK_INTERVAL_SECONDS)
+            self._timer.schedule_after(_CHECK_INTERVAL_SECONDS)
         if self._check_times:
-            # The event loop rounds timers to milliseconds, and may fire them that much early.
-            self._schedule_check(self._check_times[0][0] + 0.001)
+            self._timer.schedule_at(self._check_times[0][0] + TIMER_RESOLUTION_SECONDS)

@@ -4,6 +4,7 @@ A child exits when its connection closes, so none outlives its node.
 """
 
 import contextlib
+import gc
 import logging
 import os
 import signal
@@ -24,6 +25,7 @@ from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import attach_socket
 
 RESTART_DELAY_SECONDS = 0.1
+_GC_THRESHOLD = 20_000
 ChildSetup = Callable[[NodeConfig, Credentials, Connection, list[socket.socket]], object]
 _logger = logging.getLogger(__name__)
 
@@ -72,6 +74,7 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
         await attach_socket(streams[0], set_up)
         await release_memory_when_idle()
 
+    gc.set_threshold(_GC_THRESHOLD)
     config = load_config(sys.argv[1], NodeConfig)
     configure_logging(config.name)
     # This loads the libraries that the children then share.

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Hashable
 
+from riverbend.system.futures import complete_future
+
 
 class Waiters:
     """Tasks that wait for a notification, by key."""
@@ -16,7 +18,7 @@ class Waiters:
         future: asyncio.Future[bool] = loop.create_future()
         futures = self._futures.setdefault(key, set())
         futures.add(future)
-        timer = loop.call_later(max(timeout_seconds, 0), _resolve_future, future, False)
+        timer = loop.call_later(max(timeout_seconds, 0), complete_future, future, False)
         try:
             return await future
         finally:
@@ -28,9 +30,4 @@ class Waiters:
     def notify_key(self, key: Hashable) -> None:
         """Wake every task that waits for key."""
         for future in self._futures.pop(key, ()):
-            _resolve_future(future, True)
-
-
-def _resolve_future(future: "asyncio.Future[bool]", is_notified: bool) -> None:
-    if not future.done():
-        future.set_result(is_notified)
+            complete_future(future, True)

@@ -109,7 +109,7 @@ class OwnerNode(Node):
         """Wake whatever waits for the ledger."""
         super().handle_applied()
         self._api.has_applied.set()
-        self.debit_queue.has_news.set()
+        self.debit_queue.needs_report.set()
         self.debit_queue.check_refusals()
         if self._list_missing_snapshots():
             self._lacks_snapshot.set()

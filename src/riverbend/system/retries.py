@@ -1,7 +1,8 @@
 """Repeating an idempotent operation until its outcome is known."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from riverbend.system.errors import UnavailableError
@@ -18,3 +19,12 @@ async def retry_while_unavailable(
             return await operation()
         except UnavailableError:
             await asyncio.sleep(delay_seconds)
+
+
+def iterate_attempts(timeout_seconds: float, delay_seconds: float) -> Iterator[None]:
+    """Yield at once, and then after each sleep of delay_seconds, until timeout_seconds pass."""
+    deadline = time.monotonic() + timeout_seconds
+    yield
+    while time.monotonic() <= deadline:
+        time.sleep(delay_seconds)
+        yield

@@ -9,6 +9,8 @@ from typing import Any
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.futures import discard_outcome
+from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import dial
@@ -30,12 +32,6 @@ _MAX_SILENCE_SECONDS = 10.0
 _LAG_FACTOR = 10
 _MAX_NORMAL_LAG_SECONDS = 0.02
 _MAX_LAG_EXTENSION_SECONDS = 4.0
-
-
-def discard_outcome(future: "asyncio.Future[Reply]") -> None:
-    """Mark a future's exception as retrieved. For use as a done callback."""
-    if not future.cancelled():
-        future.exception()
 
 
 def compute_lag_extension(lag_seconds: float) -> float:
@@ -66,13 +62,15 @@ class Endpoint:
         self._dial_waiter_count = 0
         self._is_dial_abandoned = False
         self._ping: asyncio.Future[bytes] | None = None
-        self._ping_time = self._call_time = self._check_time = -math.inf
+        self._ping_time = self._call_time = -math.inf
         self.round_trip_seconds = 0.0
         self._ping_delay_seconds = DEFAULT_PING_DELAY_SECONDS
         # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
         self._drain_time = self._ping_drain_time = -math.inf
         self._silence: asyncio.Future[None] | None = None
-        self._silence_timer: asyncio.TimerHandle | None = None
+        self._silence_timer = Timer(self._check_silence)
+        # When the silence check is due, or infinity once its timeout has been extended.
+        self._check_time = -math.inf
 
     @property
     def is_connected(self) -> bool:
@@ -175,9 +173,9 @@ class Endpoint:
         if self._get_call_count() > 1 + bool(self._ping):
             ping_delay_seconds = min(ping_delay_seconds, self._ping_delay_seconds)
         delay_seconds = self._ping_delay_seconds = min(ping_delay_seconds, _MAX_PING_DELAY_SECONDS)
-        if not self._silence_timer or self._check_time > loop.time() + 2 * delay_seconds:
+        if self._silence_timer.due_time > loop.time() + 2 * delay_seconds:
             self._schedule_silence_check(delay_seconds)
-        elif self._check_time < loop.time() + delay_seconds / 2:
+        elif self._silence_timer.due_time < loop.time() + delay_seconds / 2:
             self._postpone_silence_check()
         return self._silence
 
@@ -187,9 +185,8 @@ class Endpoint:
             self._dialing.cancel()
         if self._connection:
             self._connection.close()
-        if self._silence_timer:
-            self._silence_timer.cancel()
-        self._silence = self._silence_timer = None
+        self._silence_timer.cancel()
+        self._silence = None
 
     async def _dial_and_call(self, body: bytes) -> bytes:
         connection = self._connection
@@ -270,24 +267,18 @@ class Endpoint:
 
     def _postpone_silence_check(self) -> None:
         """Check now, which saves a wake-up if the replica has answered since the timer was set."""
-        if self._silence_timer and not self._ping and self._get_call_count():
+        if self._silence_timer.due_time < math.inf and not self._ping and self._get_call_count():
             self._silence_timer.cancel()
-            self._check_silence(is_extended=False)
+            self._check_silence()
 
     def _get_call_count(self) -> int:
         return self._connection.get_call_count() if self._connection else 0
 
-    def _schedule_silence_check(self, delay_seconds: float, is_extended: bool = False) -> None:
-        loop = asyncio.get_running_loop()
-        # The event loop rounds timers to milliseconds, and may fire them that much early.
-        delay_seconds += 0.001
-        if self._silence_timer:
-            self._silence_timer.cancel()
-        self._check_time = loop.time() + delay_seconds
-        self._silence_timer = loop.call_later(delay_seconds, self._check_silence, is_extended)
+    def _schedule_silence_check(self, delay_seconds: float) -> None:
+        self._silence_timer.reschedule_after(delay_seconds)
+        self._check_time = self._silence_timer.due_time
 
-    def _check_silence(self, is_extended: bool) -> None:
-        self._silence_timer = None
+    def _check_silence(self) -> None:
         connection, silence = self._connection, self._silence
         if not connection or not connection.get_call_count() or not silence or silence.done():
             return
@@ -305,9 +296,8 @@ class Endpoint:
         deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
         if now < deadline:
             self._schedule_silence_check(deadline - now)
-        elif not is_extended and (
-            extension_seconds := compute_lag_extension(now - self._check_time)
-        ):
-            self._schedule_silence_check(extension_seconds, is_extended=True)
+        elif extension_seconds := compute_lag_extension(now - self._check_time):
+            self._silence_timer.reschedule_after(extension_seconds)
+            self._check_time = math.inf
         else:
             silence.set_result(None)

@@ -20,12 +20,12 @@ from typing import Any
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
+from riverbend.system.futures import discard_outcome
 from riverbend.transport.endpoint import (
     DEFAULT_PING_DELAY_SECONDS,
     REVOCATION_REFRESH_SECONDS,
     Endpoint,
     compute_lag_extension,
-    discard_outcome,
 )
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection

@@ -21,6 +21,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.version import SOFTWARE_VERSION, WIRE_VERSION
 from riverbend.system import errors
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.futures import complete_future
 from riverbend.transport.buffers import BufferLimits
 from riverbend.transport.identity import Identity, read_identity
 
@@ -236,10 +237,7 @@ class Connection(asyncio.Protocol):
         self.close_error = error or self.close_error
         calls, self._calls = self._calls, {}
         for future in calls.values():
-            if not future.done():
-                future.set_exception(self.close_error)
-                # A caller that has stopped waiting must not cause a "never retrieved" log line.
-                future.exception()
+            complete_future(future, None, self.close_error)
         if self.on_close:
             self.on_close(self)
 
@@ -349,12 +347,7 @@ class Connection(asyncio.Protocol):
             elif future := self._calls.get(call_id):
                 error = decode_error(body) if kind == FrameKind.ERROR else None
                 del self._calls[call_id]
-                if future.done():
-                    return
-                if error:
-                    future.set_exception(error)
-                else:
-                    future.set_result(body)
+                complete_future(future, body, error)
         except RiverbendError as error:
             if kind == FrameKind.MESSAGE and call_id and self.peer_version:
                 self.reply_error(call_id, error)

@@ -16,6 +16,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from OpenSSL import SSL
 
+from riverbend.system.futures import complete_future
+
 # SSL_MODE_NO_AUTO_CHAIN: the CA certificate is not sent, since every peer has it.
 _MODE_NO_AUTO_CHAIN = 0x8
 # A memory BIO keeps its peak size until the connection ends, so data passes through it in slices.
@@ -173,10 +175,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         error = self._error or exc
         if self._is_established:
             self._inner.connection_lost(error)
-        elif not self.handshake.done():
-            self.handshake.set_exception(error or ConnectionError("the TLS handshake was cut off"))
-            # A server does not await its handshakes.
-            self.handshake.exception()
+        else:
+            error = error or ConnectionError("the TLS handshake was cut off")
+            complete_future(self.handshake, None, error)
         # inner refers to this stream. The cycle would hold OpenSSL's buffers until a collection.
         self._inner = asyncio.Protocol()
 

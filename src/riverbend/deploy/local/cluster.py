@@ -46,6 +46,7 @@ from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import Member, NodeConfig, Profile, load_config
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_file, replace_file
+from riverbend.system.retries import iterate_attempts
 from riverbend.transport.identity import Credentials
 
 MANIFEST_NAME = "cluster.json"
@@ -79,9 +80,8 @@ def _ignore_progress(description: str, completed: int, total: int) -> None:
     pass
 
 
-def _check_deadline(node: ClusterNode, deadline: float) -> None:
-    if time.monotonic() > deadline:
-        raise UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
+def _build_stall_error(node: ClusterNode) -> UnavailableError:
+    return UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
 
 
 def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -185,13 +185,11 @@ class LocalCluster:
 
     def find_leader(self, group: str, are_local: bool = True) -> ClusterNode:
         """Wait until exactly one node of group reports that it leads, and return it."""
-        deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
+        for _ in iterate_attempts(STALL_TIMEOUT_SECONDS, _POLL_SECONDS):
             nodes = self._describe_nodes(self._load_configs(self.get_node_names(group)), are_local)
             leaders = [node for node in nodes if node.role == "leader"]
             if len(leaders) == 1:
                 return leaders[0]
-            time.sleep(_POLL_SECONDS)
         raise UnavailableError(f"{group} has no leader after {STALL_TIMEOUT_SECONDS:g} s")
 
     def start_cluster(self, on_progress: ProgressCallback = _ignore_progress) -> None:
@@ -317,7 +315,8 @@ class LocalCluster:
             for config in pending if are_local else ():
                 self._check_running(config.name)
             awaited_node = next(node for node in nodes if node.name not in ready_names)
-            _check_deadline(awaited_node, deadline)
+            if time.monotonic() > deadline:
+                raise _build_stall_error(awaited_node)
             description = f"Waiting for {awaited_node.name} ({awaited_node.role})"
             # Each probe is a TLS handshake, which takes CPU time from the nodes that are starting.
             batch_size = 1
@@ -325,12 +324,11 @@ class LocalCluster:
 
     def wait_until_reachable(self, name: str) -> ClusterNode:
         """Wait until a started node answers in any role, since it may need others to recover."""
-        deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
-        while (node := self.get_status([name])[0]).role in ("down", "unreachable"):
+        for _ in iterate_attempts(STALL_TIMEOUT_SECONDS, _POLL_SECONDS):
+            if (node := self.get_status([name])[0]).role not in ("down", "unreachable"):
+                return node
             self._check_running(name)
-            _check_deadline(node, deadline)
-            time.sleep(_POLL_SECONDS)
-        return node
+        raise _build_stall_error(node)
 
     @functools.cached_property
     def _admin_credentials(self) -> Credentials:

@@ -10,13 +10,13 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 from riverbend.system.configuration import get_node_role
 from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.system.files import try_lock_file
+from riverbend.system.retries import iterate_attempts
 
 _POLL_SECONDS = 0.02
 _TERMINATE_TIMEOUT_SECONDS = 10.0
@@ -46,7 +46,7 @@ class NodeProcess:
     def start(self, command: list[str], environment: Mapping[str, str]) -> int:
         """Run command as the leader of a new process group, and return its pid."""
         with self._pid_path.open("a") as pid_file, self.log_path.open("ab") as log_file:
-            if not _poll(lambda: try_lock_file(pid_file.fileno()), _LOCK_TIMEOUT_SECONDS):
+            if not _wait_until(lambda: try_lock_file(pid_file.fileno()), _LOCK_TIMEOUT_SECONDS):
                 raise ConflictError(
                     f"{self._pid_path.parent.name} is already running, with pid {self.get_pid()}"
                 )
@@ -71,18 +71,18 @@ class NodeProcess:
             pid_file = self._pid_path.open()
         except FileNotFoundError:
             return None
-        deadline = time.monotonic() + _PID_TIMEOUT_SECONDS
         with pid_file:
-            while not try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
+            for _ in iterate_attempts(_PID_TIMEOUT_SECONDS, _POLL_SECONDS):
+                if try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
+                    break
+                # The file is empty while the node starts.
                 if content := pid_file.read():
                     return int(content)
-                if time.monotonic() > deadline:
-                    raise UnavailableError(
-                        f"a process has locked {self._pid_path}, but has not written its pid "
-                        f"within {_PID_TIMEOUT_SECONDS:g} s"
-                    )
-                # The node is starting.
-                time.sleep(_POLL_SECONDS)
+            else:
+                raise UnavailableError(
+                    f"a process has locked {self._pid_path}, but has not written its pid "
+                    f"within {_PID_TIMEOUT_SECONDS:g} s"
+                )
         self._reap_child()
         return None
 
@@ -108,13 +108,13 @@ def stop_processes(processes: Iterable[NodeProcess], force: bool = False) -> Non
     if not force:
         _signal_groups(running.values(), signal.SIGTERM)
         _signal_groups(running.values(), signal.SIGCONT)
-        _poll(have_ended, _TERMINATE_TIMEOUT_SECONDS)
+        _wait_until(have_ended, _TERMINATE_TIMEOUT_SECONDS)
     _signal_groups(running.values(), signal.SIGKILL)
-    if not _poll(have_ended, _KILL_TIMEOUT_SECONDS):
+    if not _wait_until(have_ended, _KILL_TIMEOUT_SECONDS):
         pids = [pid for process, pid in running.items() if process.get_pid() == pid]
         raise UnavailableError(f"processes {pids} are still running after SIGKILL")
     # Workers have a low priority, so on a busy machine they exit well after their node.
-    _poll(lambda: not _has_live_member(set(running.values())), _KILL_TIMEOUT_SECONDS)
+    _wait_until(lambda: not _has_live_member(set(running.values())), _KILL_TIMEOUT_SECONDS)
 
 
 def _has_live_member(process_group_ids: set[int]) -> bool:
@@ -135,10 +135,5 @@ def _signal_groups(process_group_ids: Iterable[int], signal_number: int) -> None
             os.killpg(process_group_id, signal_number)
 
 
-def _poll(condition: Callable[[], bool], timeout_seconds: float) -> bool:
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(_POLL_SECONDS)
-    return True
+def _wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    return any(condition() for _ in iterate_attempts(timeout_seconds, _POLL_SECONDS))

@@ -179,6 +179,7 @@ class AggregateJoin(Join):
     def define_columns(self, binder: Binder, join: relations.Join) -> None:
         """Define the aggregates."""
         # Binding them here marks the comparisons among the aggregates' own conditions.
+        # The binder refers to predicates weakly, so the marks last only as long as this list.
         self._conditions = [bind_conjuncts(binder, item.condition) for item in join.aggregates]
         self._joins: dict[tuple[Predicate, ...], Join] = {}
         aggregates = ReductionBinder(binder, self.describe_pairs(), may_be_empty=True)

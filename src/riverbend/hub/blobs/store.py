@@ -28,7 +28,8 @@ from riverbend.node.service import Service
 from riverbend.protocol.calls import Call, Reply
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
-from riverbend.transport.endpoint import Endpoint, discard_outcome
+from riverbend.system.futures import discard_outcome
+from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials, Identity
 
 _CALL_TIMEOUT_SECONDS = 15.0

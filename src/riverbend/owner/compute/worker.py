@@ -4,7 +4,6 @@ It verifies a run's signature, computes the exact values, and noises, seals and 
 result is only a candidate, which the hospital's log may drop.
 """
 
-import gc
 import logging
 import os
 import signal
@@ -210,5 +209,4 @@ if __name__ == "__main__":
     lower_priority()
     # Executing a plan recurses as deeply as compiling it.
     sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
-    gc.set_threshold(20_000)
     run_template(_Worker)

@@ -22,8 +22,8 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError
-from riverbend.system.timers import Timer
-from riverbend.transport.endpoint import discard_outcome
+from riverbend.system.futures import discard_outcome
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
 # A run waits this long, or half of its remaining time, for room in the escrow allowance.
 _MAX_ESCROW_WAIT_SECONDS = 3.0
@@ -54,7 +54,7 @@ class DebitQueue:
         # Set by the session while a run has no result.
         self.expects_holds = False
         # Set when there may be something to report.
-        self.has_news = asyncio.Event()
+        self.needs_report = asyncio.Event()
         # Those that are queued or being committed, by position.
         self.verdicts: dict[int, Verdict] = {}
         # The outcome fences of the verdicts that have not been proposed.
@@ -79,7 +79,7 @@ class DebitQueue:
 
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
-        self.has_news.set()
+        self.needs_report.set()
         if self._holds:
             self._is_due.set()
 
@@ -122,8 +122,7 @@ class DebitQueue:
             self._is_due.clear()
             self._timer.cancel()
             holds = self._take_holds() if self._holds and self.can_report() else []
-            # The loop's timers can fire up to a millisecond early.
-            if holds or self._get_time() + 0.001 >= self._settlement_time:
+            if holds or self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time:
                 self.propose_deferred_commands()
                 await self._commit_batch(self._take_verdicts(), holds)
                 self.resume_work()

@@ -48,10 +48,10 @@ class ReportStream:
         self._receipted_position = self._receipts.position
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
         while True:
-            self._queue.has_news.clear()
+            self._queue.needs_report.clear()
             may_start = self._has_capacity() and self._confirmed_number >= self._allowance_number
             if not (may_start and self._start_report()):
-                await self._queue.has_news.wait()
+                await self._queue.needs_report.wait()
 
     def _has_capacity(self) -> bool:
         # The hub would refuse a new report that overtakes a repeated one.

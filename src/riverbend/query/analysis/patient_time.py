@@ -123,10 +123,10 @@ class _PatientTime:
     def estimate_seconds(self) -> float:
         """Return the sum over all operators and expressions."""
         relation = self._aggregation.input
-        time = self._time_expressions(self._aggregation, self._count_rows(relation))
+        time = self._estimate_expression_time(self._aggregation, self._count_rows(relation))
         # Each lookup table has an entry for a code that only she has.
-        time += sum(map(self._time_characters, self._lengths))
-        return (time + sum(map(self._time_operator, walk_relation(relation)))) / 1e9
+        time += sum(map(self._estimate_text_time, self._lengths))
+        return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
 
     def _measure_text(self, node: Expression) -> int:
         if node in self._lengths:
@@ -156,7 +156,7 @@ class _PatientTime:
             return (argument.value,)
         return self._inference.infer_domain(argument, None).list_values(argument.type) or (None,)
 
-    def _time_characters(self, node: Expression) -> int:
+    def _estimate_text_time(self, node: Expression) -> int:
         """Return the time of one evaluation that grows with the lengths of its text and pattern."""
         match node:
             case Operation("like" as name, arguments) | Call(name, arguments):
@@ -171,15 +171,15 @@ class _PatientTime:
                 return length * _CHARACTER_TIME
         return 0
 
-    def _time_operator(self, relation: Relation) -> float:
+    def _estimate_operator_time(self, relation: Relation) -> float:
         row_count = sum(map(self._count_rows, get_inputs(relation)))
         if isinstance(relation, Join) and _binds_constant_rows(relation):
-            time = self._time_expressions(relation, self._count_rows(relation.left))
+            time = self._estimate_expression_time(relation, self._count_rows(relation.left))
             time *= self._count_rows(relation.right) if self._reads_several_columns(relation) else 1
             return time + _weigh_rows(self._count_rows(relation)) * _OPERATOR_TIME
         if isinstance(relation, Join) and not is_searched(relation):
             row_count = self._count_pairs(relation)
-        time = self._time_expressions(relation, row_count)
+        time = self._estimate_expression_time(relation, row_count)
         if not isinstance(relation, Group | Join | Window):
             return time
         functions = relation.functions if isinstance(relation, Window) else relation.aggregates
@@ -215,7 +215,7 @@ class _PatientTime:
         pair_count = left_count * self._count_rows(join.right)
         return min(pair_count, evaluate_bound(bound, self._row_count))
 
-    def _time_expressions(self, part: Aggregation | Relation, row_count: int) -> float:
+    def _estimate_expression_time(self, part: Aggregation | Relation, row_count: int) -> float:
         binds_constant_rows = isinstance(part, Join) and _binds_constant_rows(part)
         times: dict[Expression, float] = {}
         stack = list_expressions(part)
@@ -231,7 +231,7 @@ class _PatientTime:
                 call_time = _KERNEL_CALL_TIME + exception_count * _DUCKDB_CALL_TIME
                 row_time = _SIMPLE_TIME
             else:
-                row_time = max(row_time, self._time_characters(node))
+                row_time = max(row_time, self._estimate_text_time(node))
                 stack += node.arguments
             times[node] = call_time + _weigh_rows(row_count) * row_time
         return sum(times.values())

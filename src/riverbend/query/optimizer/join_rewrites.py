@@ -31,13 +31,13 @@ def rewrite_patient_joins(relation: Relation, compilation: Compilation) -> Relat
         return relation
     left_names = get_column_names(*list_expressions(relation)) - get_output_names(relation.right)
     if left_names:
-        return _sink_join(relation, relation.left, left_names, compilation) or relation
+        return _push_down_join(relation, relation.left, left_names, compilation) or relation
     if relation.kind == "aggregate" and not isinstance(relation.right, Values):
         return _aggregate_before_join(relation, compilation)
     return relation
 
 
-def _sink_join(
+def _push_down_join(
     join: Join, target: Relation, left_names: set[str], compilation: Compilation
 ) -> Relation | None:
     """Return `target` with `join` applied to a smaller table within it that has `left_names`."""
@@ -48,7 +48,7 @@ def _sink_join(
     side_count = 2 if isinstance(target, Join) and target.kind == "inner" else 1
     for index, side in enumerate(inputs[:side_count]):
         if left_names <= get_output_names(side) and not isinstance(side, Values):
-            sunk = _sink_join(join, side, left_names, compilation)
+            sunk = _push_down_join(join, side, left_names, compilation)
             if sunk is None and count_rows(side).row_count < count_rows(target).row_count:
                 sunk = replace(join, left=side)
             if sunk is not None:
