@@ -204,20 +204,19 @@ def test_idle_hospital_is_listed_and_runs_after_it_is_admitted_again(cluster, re
         assert rika.wait_for_result(rika.submit_run(request_id).id).state == "complete"
 
 
-def test_changed_schema_is_named_by_the_import_and_by_the_check(
-    cli, cluster, get_profile, tmp_path
-):
+def test_changed_schema_is_named_by_the_import_and_by_the_check(cli, create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
     (tmp_path / "schema.toml").write_text(
         'table = "visits"\nprivacy_unit = "id"\n[columns]\nid = { type = "identifier" }\n'
     )
     (tmp_path / "rows.csv").write_text("id,other\n1,2\n")
     command = ("dataset", "import", tmp_path / "rows.csv", "--schema", tmp_path / "schema.toml")
-    outcome = cli.run(*command, get_profile("hospital-03-operator"))
-    assert "the schema of hospital-03/visits changed" in outcome.stderr
+    outcome = cli.run(*command, f"--profile={cluster.get_profile_path('hospital-02-operator')}")
+    assert "the schema of hospital-02/visits changed" in outcome.stderr
     request = REQUEST | {"datasets": cluster.datasets, "sql": "SELECT AVG(age) FROM visits"}
     with cluster.connect("rika") as rika:
         wait_until(lambda: len(rika.list_datasets()[-1].schema.columns) == 1)
-        with pytest.raises(riverbend.InvalidRequestError, match="schema of hospital-03/visits"):
+        with pytest.raises(riverbend.InvalidRequestError, match="schema of hospital-02/visits"):
             rika.check_request(request)
 
 
