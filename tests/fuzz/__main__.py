@@ -19,7 +19,7 @@ import time
 import traceback
 from pathlib import Path
 
-TARGETS = ("frames", "hub_state", "owner_state", "releases", "sql", "cluster")
+TARGETS = ("frames", "hub_state", "owner_state", "releases", "sql", "files", "exports", "cluster")
 CASE_CPU_SECONDS = 10
 # Of each process, the nodes included.
 MEMORY_BYTES = 3 << 30
@@ -63,7 +63,7 @@ def main(target, first_seed, case_count, directory):
     faulthandler.enable()
     module = importlib.import_module(f"tests.fuzz.{target}")
     with contextlib.ExitStack() as stack:
-        if target == "cluster":
+        if hasattr(module, "open_fuzzer"):
             run_case = stack.enter_context(module.open_fuzzer(Path(directory))).run_case
         else:
             run_case = module.run_case

@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import json
 
+from OpenSSL import SSL
+
 import riverbend
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
@@ -21,7 +23,7 @@ from riverbend.transport.sockets import dial
 from tests.fuzz import corpus
 from tests.fuzz.cluster_calls import CallGenerator
 from tests.fuzz.frames import generate_stream
-from tests.fuzz.mutation import mutate_bytes, sign_documents
+from tests.fuzz.mutation import INTEGERS, mutate_bytes, sign_documents
 from tests.fuzz.releases import show_request
 
 CALL_TIMEOUT_SECONDS = 40
@@ -33,10 +35,18 @@ PROFILE_NAMES = {
     "admin": "admin",
 }
 NODE_NAMES = {"hub": "hub-1", "owner": "hospital-03-1", "peer": "hospital-02-1"}
-# The start of a TLS 1.3 ClientHello.
-CLIENT_HELLO = (
-    bytes.fromhex("160301004f0100004b0303") + bytes(33) + bytes.fromhex("0002130101000020")
-)
+
+
+def generate_client_hello(rng, credentials):
+    """Return the first record of a conditional handshake, whose condition may be damaged."""
+    condition = b"riverbend-if-list-after-%d" % rng.choice([*INTEGERS, 10**200])
+    condition = rng.choice([condition, mutate_bytes(condition, rng)[:255] or b"0"])
+    connection = SSL.Connection(credentials.tls_context)
+    connection.set_alpn_protos([condition] * rng.choice([1, 1, 3]))
+    connection.set_connect_state()
+    with contextlib.suppress(SSL.WantReadError):
+        connection.do_handshake()
+    return connection.bio_read(2**16)
 
 
 class ClusterFuzzer:
@@ -120,8 +130,10 @@ class ClusterFuzzer:
         member = rng.choice(self._members[group])
         address = rng.choice([member.address, member.peer_address])
         if rng.random() < 0.4:
+            hello = generate_client_hello(rng, self._credentials["researcher"])
             _, writer = await asyncio.open_connection(*split_address(address))
-            writer.write(rng.choice([mutate_bytes(CLIENT_HELLO, rng), rng.randbytes(3000)]))
+            writer.write(rng.choice([hello, mutate_bytes(hello, rng), rng.randbytes(3000)]))
+            await asyncio.sleep(0.002)
             writer.close()
             return ["tls_garbage"]
         connection = await dial(address, rng.choice(list(self._credentials.values())), group)

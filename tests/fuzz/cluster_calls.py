@@ -2,6 +2,10 @@
 
 from msgspec.structs import replace
 
+from riverbend.hub import messages
+from riverbend.hub.blobs import calls as blob_calls
+from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.documents import compute_request_id
@@ -30,6 +34,7 @@ class CallGenerator:
         self._datasets = tuple(cluster.datasets)
         self._snapshot_id = cluster.get_snapshot_path(HOSPITAL).name
         self._request_id = request_id
+        self._blob_files = BlobFiles(cluster.load_node_config("hub-1").blob_directory)
         self._credentials = credentials
         request = corpus.build_request(corpus.RUNNABLE_PATH, self._datasets)
         self._pending_request = replace(request, draft=replace(request.draft, revision=1))
@@ -49,6 +54,8 @@ class CallGenerator:
         member = Member(rng.choice(["extra", *TEXTS]), *[rng.choice(MALFORMED_ADDRESSES)] * 2)
         candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
         missing_types = set(calls.Call.__subclasses__()) - {type(item[2]) for item in candidates}
+        # Only a node's own children can send those of hub.messages.
+        missing_types = {item for item in missing_types if item.__module__ != messages.__name__}
         assert missing_types == WORKER_CALL_TYPES, missing_types
         role, group, call = rng.choice(candidates)
         name = type(call).__name__
@@ -88,10 +95,19 @@ class CallGenerator:
             hub_calls.ListUndeliveredRuns(),
             *[report] * 5,
         ]
+        blob_id = rng.choice([*self._blob_files.list_sizes(), 1])
+        store_calls = [
+            # The stores trust the content of each other's chunks, so this names no real blob.
+            blob_calls.WriteBlob(1, rng.choice([0, len(HEADER)]), HEADER),
+            blob_calls.ReadBlob(blob_id),
+            blob_calls.ReadItems([Extent(blob_id, len(HEADER), 100)]),
+            blob_calls.ListMissingBlobs([(blob_id, 100)]),
+        ]
         revocation_list = b"-----BEGIN X509 CRL-----\nMAA=\n-----END X509 CRL-----\n"
         return [
             *(("researcher", call) for call in user_calls),
             *(("owner", call) for call in node_calls),
+            *(("hub", call) for call in store_calls),
             ("admin", hub_calls.PublishRevocations(revocation_list)),
             ("admin", hub_calls.SetOwnerRemoved("hospital-03", False)),
         ]

@@ -24,9 +24,9 @@ def generate_stream(rng, message=b"\x01"):
     frames = [build_frame(encode(hello), 0, FrameKind.HELLO)]
     for _ in range(rng.randrange(6)):
         error = [rng.choice(["OverloadedError", "ConflictError", "Other"]), "text", 1.0]
-        kind = rng.choice([1, 1, 1, 2, 3, 3, rng.randrange(256)])
+        kind = rng.choice([*FrameKind, FrameKind.MESSAGE, FrameKind.ERROR, rng.randrange(256)])
         body = encode(mutate_value(error, rng) if rng.random() < 0.5 else error)
-        body = body if kind == FrameKind.ERROR else rng.choice([message, rng.randbytes(1001)])
+        body = body if kind == FrameKind.ERROR else rng.choice([message, b"", rng.randbytes(1001)])
         frames.append(build_frame(body, rng.randrange(4), kind))
     stream = b"".join(frames)
     return mutate_bytes(stream, rng) if rng.random() < 0.6 else stream
@@ -54,8 +54,10 @@ async def receive_packets(packets):
     connection.on_message = lambda _, call_id, body: connection.reply(
         call_id, encode(decode(body, int))
     )
+    connection.on_ping = lambda body: encode(decode(body, int))
+    connection.on_health_check = lambda _, send_reply: send_reply()
     connection.connection_made(transport)
-    calls = [connection.call(b""), connection.call(b"")]
+    calls = [connection.call(b""), connection.call(b""), connection.ping()]
     for packet in packets:
         connection.data_received(packet)
         assert len(connection._input) <= MAX_MESSAGE_BYTES + 9 + max(map(len, packets))
@@ -64,7 +66,7 @@ async def receive_packets(packets):
     connection.connection_lost(None)
     errors = [call.exception() for call in calls]
     results = [repr(error or call.result()) for call, error in zip(calls, errors, strict=True)]
-    return was_closed, transport.output, results
+    return was_closed, transport.output, results, connection.progress_notice_time > 0
 
 
 def run_case(rng):

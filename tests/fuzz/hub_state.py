@@ -1,10 +1,18 @@
 """No command that the hub's API proposes raises in apply, or makes replicas diverge."""
 
+import asyncio
+import collections
+
 from msgspec.structs import replace
 
+from riverbend.hub import messages
+from riverbend.hub.blobs.archives import write_archive
+from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
 from riverbend.hub.catalog import Catalog
+from riverbend.hub.gateway.reports import _split_report
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Run
 from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import hub_calls
@@ -31,6 +39,8 @@ STORE = commands.StoreSession("hub-1", 1)
 
 class Submission(Command, frozen=True):
     run: Signed
+    attempt_id: bytes
+    is_key_new: bool
 
 
 class OwnerReport(Command, frozen=True):
@@ -38,10 +48,95 @@ class OwnerReport(Command, frozen=True):
     report: hub_calls.Report
 
 
+class BlobFuzzer:
+    """The blob store and the replica link of write_archive, in memory."""
+
+    def __init__(self, pair, rng):
+        self._pair, self._rng = pair, rng
+        self._contents, self._archive_ids = {}, set()
+        self._open_blob_id = None
+
+    def create_builder(self, may_extend=False):
+        if may_extend and self._open_blob_id and self._rng.random() < 0.6:
+            return BlobBuilder(self._open_blob_id, len(self._contents[self._open_blob_id]))
+        return BlobBuilder(len(self._contents) + 1)
+
+    def store_chunk(self, builder):
+        blob_id = self._open_blob_id = builder.blob_id
+        self._contents[blob_id] = self._contents.get(blob_id, b"") + builder.build_content()
+        incarnations = {STORE.name: 1 if self._rng.random() < 0.95 else 2}
+        byte_count = len(self._contents[blob_id])
+        return commands.StoredBlob(blob_id, byte_count, [], incarnations, 1, builder.start_offset)
+
+    async def write_chunk(self, builder):
+        blob = self.store_chunk(builder)
+        self._archive_ids.add(blob.id)
+        self._open_blob_id = None
+        return blob
+
+    def read_item(self, item):
+        if not isinstance(item, Extent):
+            return item
+        content = unpack_item(item, self._contents[item.blob_id][item.offset : item.end_offset])
+        assert content is not None, f"{item} is no item"
+        return content
+
+    async def read_items(self, items):
+        return list(map(self.read_item, items))
+
+    read_contents = read_items
+
+    async def call(self, call):
+        """Other commands can overtake the archive."""
+        state, limit = self._pair.state, self._rng.choice([1, 100])
+        if isinstance(call, messages.PlanArchive):
+            runs = list(state.runs.iterate_archivable_runs(limit))
+            receipts = state.receipts.list_oldest(limit)
+            return messages.ArchivePlan(STORE, state.blobs.generation, runs, receipts)
+        apply_random_commands(self._pair, self, self._rng, self._rng.choice([0, 3]))
+        return self._pair.apply_command(call.command)
+
+    def generate_loss(self):
+        """A blob is lost from its start, or from that of an item."""
+        extent = self._rng.choice([*self._list_referenced_extents(), Extent(1, 0, 0)])
+        self._open_blob_id = None
+        return commands.DropBlob(extent.blob_id, self._rng.choice([0, extent.offset]))
+
+    def _list_referenced_extents(self):
+        state, items = self._pair.state, []
+        for (run_id,) in state.store.execute("SELECT id FROM runs").fetchall():
+            entry = state.runs.find_entry(run_id)
+            items += entry.run.partials if entry.run else []
+            if entry.archived_record and not state.verdicts.is_lost(run_id):
+                assert decode(self.read_item(entry.archived_record), Run).id == run_id
+                items.append(entry.archived_record)
+        query = "SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages"
+        items += [decode_union(item, bytes | Extent) for (item,) in state.store.execute(query)]
+        return [item for item in items if isinstance(item, Extent)]
+
+    def check_references(self):
+        """The stores keep only registered blobs, so each must count exactly its references."""
+        extents = self._list_referenced_extents()
+        execute = self._pair.state.store.execute
+        sizes = dict(execute("SELECT id, byte_count FROM blobs"))
+        counts = dict(execute("SELECT id, reference_count FROM blobs"))
+        surplus = collections.Counter(counts)
+        surplus.subtract(extent.blob_id for extent in extents)
+        # An archive is permanent, and still counts the runs of a lost tail.
+        assert not -surplus and (+surplus).keys() <= self._archive_ids, surplus
+        assert all(extent.end_offset <= sizes[extent.blob_id] for extent in extents)
+
+
 def build_report(rng, session, dataset, request_ids, run_ids):
     kind = rng.choice(["approve", "approve", "approve", "reject", "revoke"])
     answers = [
-        hub_calls.Answer(run_id, rng.choice(["", "", "restored", "other"]), rng.choice([b"", b"p"]))
+        hub_calls.Answer(
+            run_id,
+            rng.choice(["", "", "restored", "other"]),
+            rng.choice([b"", b"p"]),
+            is_query=rng.random() < 0.1,
+            may_have_left=rng.random() < 0.3,
+        )
         for run_id in rng.choices(run_ids, k=2)
     ]
     outcome = rng.choice(["integrated", "rejected", "withdrawn", "expired"])
@@ -65,46 +160,69 @@ def generate_input(rng, state):
     record = state.owners.records[owner]
     run_ids = [run_id for run_id in RUN_IDS if state.runs.find_entry(run_id)] + RUN_IDS[-1:]
     report = build_report(rng, record.session, f"{owner}/visits", REQUEST_IDS, run_ids)
+    is_set = rng.random() < 0.5
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
-        (Submission(Unsigned("run", rng.choice(RUNS))), 6),
+        (Submission(Unsigned("run", rng.choice(RUNS)), rng.choice([b"", b"a"]), is_set), 6),
         (commands.StartSession(owner, rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
-        (commands.SetOwnerMembership(owner, rng.random() < 0.3), 1),
+        (commands.SetOwnerMembership(owner, rng.random() < 0.3, is_set), 1),
+        (commands.FinishRemoval(owner), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("abc"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_input, strict=True))[0]
 
 
-def build_command(value, pair, due_run_ids=()):
+def build_command(value, pair, blobs, due_run_ids=()):
     """Return the command for an input, or raise RiverbendError where a gateway would."""
     value = decode_union(encode(value), commands.HubCommand | Submission | OwnerReport)
     batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids), list(due_run_ids[1:]))
     if isinstance(value, OwnerReport):
-        report = value.report
-        partials = [answer.partial or None for answer in report.answers]
-        logged = commands.LoggedReport(value.owner, report, encode(report.receipt), partials)
-        return replace(batch, report_groups=[encode(commands.ReportGroup(None, [logged]))])
+        builder = blobs.create_builder(may_extend=True)
+        logged = _split_report(builder, value.owner, value.report)
+        blob = blobs.store_chunk(builder) if builder.item_count else None
+        return replace(batch, report_groups=[encode(commands.ReportGroup(blob, [logged]))])
     if isinstance(value, Submission):
         run = decode(value.run.payload, RunDocument)
         if not pair.state.requests.find_state(run.request_id):
             raise NotFoundError(run.request_id)
         request = Catalog(pair.state).load_document(run.request_id)
         RunLimits(decode(request.payload, RequestDocument)).check_run(run)
-        return replace(batch, admissions=[commands.Admission.from_document(value.run, run, 1, 0)])
+        admission = commands.Admission.from_document(value.run, run, 1, 0)
+        admission = replace(admission, attempt_id=value.attempt_id, is_key_new=value.is_key_new)
+        return replace(batch, admissions=[admission])
     if isinstance(value, commands.AddRequest):
         validate_draft(decode(value.request.payload, RequestDocument).draft)
     return value
 
 
+def apply_random_commands(pair, blobs, rng, command_count):
+    for _ in range(command_count):
+        if (choice := rng.random()) < 0.02:
+            pair.apply_command(blobs.generate_loss())
+        elif choice < 0.03:
+            pair.begin_epoch()
+            pair.apply_command(commands.OpenStore(STORE, 0, 1))
+        value = generate_input(rng, pair.state)
+        value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
+        due_run_ids = rng.sample(RUN_IDS, rng.choice([0, 0, 0, 2]))
+        try:
+            command = build_command(value, pair, blobs, due_run_ids)
+        except RiverbendError:
+            continue
+        pair.apply_command(command)
+        blobs.check_references()
+
+
 def run_case(rng):
     pair = ReplicaPair(HubState)
+    blobs = BlobFuzzer(pair, rng)
 
     def apply_report(owner, **fields):
         record = pair.state.owners.records[owner]
         report = hub_calls.Report(record.session, number=record.report_number + 1, **fields)
-        pair.apply_command(build_command(OwnerReport(owner, report), pair))
+        pair.apply_command(build_command(OwnerReport(owner, report), pair, blobs))
 
     pair.apply_command(commands.OpenStore(STORE, 0, 1))
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
@@ -115,12 +233,8 @@ def run_case(rng):
         endorsement = corpus.build_endorsement(REQUEST_IDS[0], dataset, "approve")
         apply_report(owner, endorsements=[sign_documents(endorsement)])
     apply_report("a", outcomes=[OutcomeEntry(REQUEST_IDS[0], "integrated")])
-    for _ in range(COMMAND_COUNT):
-        value = generate_input(rng, pair.state)
-        value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
-        try:
-            command = build_command(value, pair, rng.sample(RUN_IDS, rng.choice([0, 0, 0, 2])))
-        except RiverbendError:
-            continue
-        pair.apply_command(command)
+    for _ in range(3):
+        apply_random_commands(pair, blobs, rng, COMMAND_COUNT // 3)
+        asyncio.run(write_archive(blobs, blobs))
+        blobs.check_references()
     return pair.outcomes

@@ -1,10 +1,11 @@
 """No command that an owner proposes raises in apply, or makes replicas diverge."""
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name, validate_draft
 from riverbend.model.schema import validate_schema
+from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import ledger
@@ -14,6 +15,7 @@ from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import build_nonce
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import RiverbendError
+from riverbend.transport.identity import RevocationList
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import KNOWN_TEXTS, REQUEST_IDS, REQUESTS
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents
@@ -24,6 +26,8 @@ DATA_OWNER = ("owner", b"key")
 NOW = 1_800_000_000_000
 AMOUNTS = [0, 1, 10**8, 10**9, 10**10, 10**18]
 DATASET_ENTRY = ledger.DatasetEntry("operator", DATASET, "snapshot", load_default_schema())
+SALTED_DATASET_ENTRY = ledger.SaltedDatasetEntry(*astuple(DATASET_ENTRY), bytes(16))
+SENDERS = [b"", b"first", b"second"]
 DATA_OWNER_ENTRY = ledger.DataOwnerEntry("operator", *DATA_OWNER, ())
 
 
@@ -52,25 +56,44 @@ def generate_command(rng, state):
     position, request = state.ledger.position, rng.choice(REQUESTS)
     nonce = build_start_nonce(state, position if rng.randrange(10) else rng.randint(1, position))
     request_id = rng.choice([REQUEST_IDS[0], *REQUEST_IDS])
-    terms = commands.RunTerms(str(rng.randrange(40)), request_id, DATASET, "rika", 10**8)
+    is_set = rng.random() < 0.7
+    terms = commands.RunTerms(str(rng.randrange(40)), request_id, DATASET, "rika", 10**8, is_set)
     candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")
     outcomes = [
         (rng.randint(1, state.ledger.position), rng.choice(list(Outcome)), rng.random() < 0.5)
         for _ in range(6)
     ]
     hold = commands.Hold(NOW, terms, {"a": "1"}, "snapshot", candidate, rng.random() < 0.5)
-    settle = commands.Settle(NOW, outcomes, state.ledger.position)
+    hold = replace(hold, sender=rng.choice(SENDERS), inputs_id=rng.choice(["", "a", "b"]))
+    unsent_envelopes = [(verdict[0], rng.choice(SENDERS)) for verdict in outcomes[::2]]
+    fence = rng.choice([state.outcome_fence] * 4 + [0])
+    settle = commands.Settle(NOW, outcomes, position, unsent_envelopes, fence if is_set else None)
+    entries = [
+        ledger.DeclineEntry(terms.run_id, "failed"),
+        ledger.OutcomeEntry(terms.run_id, "expired", ("a",)),
+        ledger.OutcomeEntry(request_id, rng.choice(["integrated", "rejected", "withdrawn"])),
+    ]
+    open_runs = ledger.EarlierRunsEntry(list(map(str, rng.sample(range(40), 10))), ["a"])
+    debit_position = rng.choice([*state.debits.outbox, position])
+    changes = generate_policy_changes(rng)
+    dataset_entry = SALTED_DATASET_ENTRY if is_set else DATASET_ENTRY
     weights_by_command = [
         (commands.StartChange(NOW, ledger.ChangeStartEntry("operator", rng.randbytes(16))), 3),
         (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY), 1),
-        (commands.PublishDataset(NOW, nonce, DATASET_ENTRY, rng.choice(AMOUNTS)), 1),
-        (commands.SetPolicy(NOW, nonce, *DATA_OWNER, DATASET, generate_policy_changes(rng)), 5),
+        (commands.PublishDataset(NOW, nonce, dataset_entry, rng.choice(AMOUNTS)), 1),
+        (commands.SetPolicy(NOW, nonce, *DATA_OWNER, DATASET, changes, is_set), 5),
         (commands.OpenYear(NOW, state.budgets.year + 1), 1),
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (build_integration(request), 2),
         (hold, 8),
         (settle, 4),
         (commands.DebitBatch(settle, [hold, hold]), 3),
+        (commands.PrepareSession(rng.randbytes(32)), 1),
+        (commands.RecordOutcomes(NOW, fence, rng.sample(entries, 2)), 2),
+        (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
+        (commands.RestorePartial(debit_position, b"commitment", b"partial"), 1),
+        (commands.ConfirmLedger(NOW, rng.randrange(4), open_runs, rng.randint(0, position)), 1),
+        (StoreRevocations(RevocationList(rng.randrange(5), frozenset("23"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_command, strict=True))[0]
 
@@ -112,7 +135,7 @@ def restore_and_recover(pair, rng, backup):
         if not isinstance(command, commands.Hold):
             pair.apply_command(command)
     records = [record for position, record in reported if position > resume_position]
-    result = pair.apply_command(commands.RecoverRecords(NOW, records))
+    result = pair.apply_command(commands.RecoverRecords(NOW, records, rng.random() < 0.7))
     assert result is None, f"the recovery was refused: {result!r}"
     signed = sign_documents(Unsigned("receipt", receipt))
     result = pair.apply_command(commands.FinishRecovery(NOW, signed, resume_position))

@@ -44,6 +44,12 @@ class ReplicaPair:
         self.outcomes += ["refused"] if is_refused else ["accepted", name]
         return result
 
+    def begin_epoch(self):
+        self._restarted_state.open(self.databases[1])
+        for state in (self.state, self._restarted_state):
+            state.begin_epoch()
+            state.flush()
+
     def restore_backup(self, backup):
         for database in self.databases:
             database.commit()

@@ -4,8 +4,14 @@ import json
 import os
 import subprocess
 import sys
+import typing
 
 import pytest
+
+from riverbend.hub.state.commands import HubCommand
+from riverbend.owner.state.commands import OwnerCommand
+
+COMMAND_TYPES = {"hub_state": HubCommand, "owner_state": OwnerCommand}
 
 
 @pytest.mark.parametrize(
@@ -16,6 +22,8 @@ import pytest
         ("owner_state", 150),
         ("releases", 1500),
         ("sql", 1500),
+        ("files", 1000),
+        ("exports", 1500),
         ("cluster", 2500),
     ],
 )
@@ -31,3 +39,4 @@ def test_input_is_accepted_or_refused(pytestconfig, tmp_path, target, case_count
     assert process.returncode == 0, process.stderr
     outcomes = json.loads(process.stdout)
     assert min(outcomes["accepted"], outcomes["refused"]) > case_count // 20
+    assert {item.__name__ for item in typing.get_args(COMMAND_TYPES.get(target))} <= outcomes.keys()

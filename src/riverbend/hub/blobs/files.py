@@ -105,6 +105,9 @@ class BlobFiles:
         try:
             descriptor = os.open(self._get_path(extent.blob_id), os.O_RDONLY)
             try:
+                # pread allocates the whole length before it reads.
+                if extent.end_offset > os.lseek(descriptor, 0, os.SEEK_END):
+                    return None
                 data = os.pread(descriptor, ITEM_HEADER.size + extent.length, extent.offset)
             finally:
                 os.close(descriptor)
