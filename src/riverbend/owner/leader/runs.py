@@ -53,8 +53,8 @@ class RunServer:
     _queue: DebitQueue
     # Called with a run's id and one of RUN_RESULTS.
     _on_result: Callable[[str, str], None]
-    # When each run without a result was pulled, oldest first.
-    _pull_times: dict[str, float] = field(default_factory=dict)
+    # The runs that have no result yet.
+    _run_ids: set[str] = field(default_factory=set)
 
     def add_run(self, open_run: OpenRun, answered_at: float) -> None:
         """Start serving a run of a reply that the hub wrote no earlier than answered_at."""
@@ -68,18 +68,13 @@ class RunServer:
         self._link.expiry_times[run_id] = deadline - margin_seconds
         deadline -= min(_HOLD_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == self._hospital]
-        now = self._link.get_time()
-        if len(datasets) == 1 and run_id not in self._pull_times and deadline > now:
-            self._pull_times[run_id], self._queue.expects_holds = now, True
+        if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
+            self._run_ids.add(run_id)
+            self._queue.expects_holds = True
             terms = RunTerms(
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
             )
             self._link.tasks.create_task(self._serve_run(open_run.run, run, terms, deadline))
-
-    def get_backlog_seconds(self) -> float:
-        """Return how long the oldest run without a result has been here."""
-        now = self._link.get_time()
-        return now - next(iter(self._pull_times.values()), now)
 
     async def recompute_partial(self, signed: Signed, dataset: str) -> Candidate | None:
         """Compute a run that already has its debit. Return None if that is not possible soon."""
@@ -111,8 +106,8 @@ class RunServer:
         except RiverbendError as error:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
-        del self._pull_times[terms.run_id]
-        self._queue.expects_holds = bool(self._pull_times)
+        self._run_ids.remove(terms.run_id)
+        self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
 
     async def _try_run(

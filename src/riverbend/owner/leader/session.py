@@ -31,7 +31,6 @@ from riverbend.system.errors import PermissionDeniedError, RiverbendError, Unava
 from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
-_MAX_PULL_DELAY_SECONDS = 0.1
 
 
 @dataclass
@@ -127,17 +126,12 @@ class HubSession:
         if year and not self._is_opening_year:
             self._is_opening_year = True
             self._link.tasks.create_task(self._open_year(year))
-        backlog_seconds = self._runs.get_backlog_seconds()
         for open_run in work.runs:
             self._runs.add_run(open_run, answered_at)
         if work.outcomes:
             self._integrator.prefetch_integrations(work.outcomes)
             self._link.tasks.create_task(self._record_outcomes(work.outcomes))
         self._queue.resume_work()
-        # Runs that would only queue here collect at the hub instead, and then share batches. With a
-        # distant hub, that costs more than it gains; see journal/round-trips.md.
-        if work.runs and backlog_seconds and self._link.window_size == 1:
-            await asyncio.sleep(min(backlog_seconds / 2, _MAX_PULL_DELAY_SECONDS))
 
     async def _open_year(self, year: int) -> None:
         with contextlib.suppress(UnavailableError):
