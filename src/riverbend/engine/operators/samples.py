@@ -6,6 +6,7 @@ from functools import partial, reduce
 import numpy as np
 
 from riverbend.engine import _kernels as kernels
+from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.bounds import (
@@ -20,6 +21,8 @@ from riverbend.engine.operators.cells import CellNumber, Cells
 from riverbend.engine.operators.components import bind_outputs
 from riverbend.engine.operators.ordering import mark_key_changes, select_distinct
 from riverbend.engine.operators.rows import (
+    Compacted,
+    GroupSubset,
     Regrouped,
     Rows,
     Subset,
@@ -34,7 +37,7 @@ from riverbend.engine.operators.totals import Addends, PassResult, Total
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import NEVER, Operand, Predicate, list_conjuncts
-from riverbend.engine.vectors import invert_bits
+from riverbend.engine.vectors import AND, AND_NOT, invert_bits
 from riverbend.model.expressions import Operation
 from riverbend.query import plan
 
@@ -42,6 +45,7 @@ from riverbend.query import plan
 Addition = tuple[int, Addends]
 # Selecting bits skips the empty words of a sparser mask.
 _MAX_ROWS_PER_SELECTED_ROW = 32
+_MIN_PATIENTS_PER_CHANGE = 16
 
 
 class Sample:
@@ -125,26 +129,45 @@ class Sample:
             additions.append((index, item.read_addends(subset)))
         return additions, excess_count
 
-    def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
-        """Return those of the source's rows that satisfy the conjuncts of total."""
+    def _filter_patients(self, block: Block, rows: Rows, total: Total, patients: Vector | None = None) -> Rows:
+        """Return those of rows, the source's rows of patients, that satisfy total's conjuncts."""
         source = self._indexed_sources.get(total)
-        return source.execute(block, None) if source else filter_rows(rows, total.conjuncts)
+        return source.execute(block, patients) if source else filter_rows(rows, total.conjuncts)
 
     def _count_patients(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
         """Return the patient counts, and the number of patients with too many cells."""
-        cell, limit = self._cells.number.operand, self._aggregation.max_cells
-        totals = self._passes.patient_totals
+        cell, totals = self._cells.number.operand, self._passes.patient_totals
         if cell is None:
             return [
                 (index, self._filter_patients(block, rows, total).count_runs())
                 for index, total in enumerate(totals)
             ], 0
+        if self._source.max_row_count == 1:
+            return self._count_cells(block, rows, cell, None, rows)
+        if (changes := _mark_rare_changes(rows, cell)) is None:
+            return self._count_cells(block, rows, cell, None, None)
+        # Patients with several cells are counted apart, so that they do not slow their whole block.
+        origin, patients, excess_count = find_origin(rows), None, 0
+        mask = find_mask(rows, origin)
+        additions: list[Addition] = []
+        if kernels.count_bits(changes):
+            others = GroupSubset(origin, origin.find_groups(changes))
+            other_rows = Compacted(Subset(origin, kernels.combine_bits(AND, mask, others.mask)))
+            additions, excess_count = self._count_cells(block, other_rows, cell, others.groups, None)
+            mask = kernels.combine_bits(AND_NOT, mask, others.mask)
+            rows, patients = Subset(origin, mask), invert_bits(others.groups)
+        first_rows = Subset(origin, kernels.scan_bits(mask, origin.starts, True))
+        additions += self._count_cells(block, rows, cell, patients, first_rows)[0]
+        return additions, excess_count
+
+    def _count_cells(
+        self, block: Block, rows: Rows, cell: Operand, patients: Vector | None, only_rows: Rows | None
+    ) -> tuple[list[Addition], int]:
+        """Count patients, or all if None. If each has one cell, only_rows has a row of each."""
+        limit, totals = self._aggregation.max_cells, self._passes.patient_totals
         is_single = self._source.max_row_count == 1
-        first_rows = rows if is_single else _select_only_cells(rows, cell)
-        may_exceed = (
-            first_rows is None and min(self._source.max_row_count, cell.encoding.size) > limit
-        )
-        first_rows = first_rows or self._select_cells(rows, cell)
+        may_exceed = not only_rows and min(self._source.max_row_count, cell.encoding.size) > limit
+        first_rows = only_rows or self._select_cells(rows, cell)
         kept, excess_count = find_kept_rows(block, first_rows, limit) if may_exceed else (None, 0)
         if kept is not None:
             if any(total.conjuncts for total in totals):
@@ -156,7 +179,7 @@ class Sample:
             if total.conjuncts:
                 is_complete = kept is None
                 counted = (
-                    self._filter_patients(block, rows, total)
+                    self._filter_patients(block, rows, total, patients)
                     if is_complete
                     else filter_rows(rows, total.conjuncts)
                 )
@@ -211,8 +234,8 @@ def _bind_alternatives(binder: Binder, test: plan.CutoffTest) -> list[Predicate]
     return [item for item in map(binder.bind_condition, parts) if item is not NEVER]
 
 
-def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
-    """Return each patient's first row, if stored planes show that no patient has two cells.
+def _mark_rare_changes(rows: Rows, cell: Operand) -> Vector | None:
+    """Return the origin's rows at which a patient's cell changes, if stored planes show few.
 
     The test reads all rows of the origin, which costs less than selecting many from the planes.
     """
@@ -226,6 +249,7 @@ def _select_only_cells(rows: Rows, cell: Operand) -> Rows | None:
     mask = find_mask(rows, origin)
     if kernels.estimate_bits(mask) * _MAX_ROWS_PER_SELECTED_ROW < mask.length:
         return None
-    if kernels.count_bits(mark_key_changes(origin, [cell], origin.starts)) > origin.count_runs():
-        return None
-    return Subset(origin, kernels.scan_bits(mask, origin.starts, True))
+    starts = origin.starts
+    changes = kernels.combine_bits(AND_NOT, mark_key_changes(origin, [cell], starts), starts)
+    is_rare = kernels.count_bits(changes) * _MIN_PATIENTS_PER_CHANGE <= origin.count_runs()
+    return changes if is_rare else None
