@@ -157,7 +157,9 @@ class OwnerNode(Node):
             Metric("runs", "Runs that this replica served as leader", "counter", results),
             create_gauge("queue_age_seconds", "The longest wait for a worker", queue_age_seconds),
             create_gauge("hub_silence_seconds", "Time since the hub answered", silence_seconds),
-            create_gauge("worker_backlog", "1 while a worker is busy", self.workers.has_backlog()),
+            create_gauge(
+                "worker_backlog", "1 while the leader has work", self.compute.has_backlog()
+            ),
         ]
 
     def _accept_connection(self, connection: Connection) -> None:

@@ -78,6 +78,10 @@ class ComputeDriver:
         """Return how long pending work has made no progress."""
         return self._scheduler.get_stall_seconds(self._loop.time())
 
+    def has_backlog(self) -> bool:
+        """Tell whether any work is unreleased. A worker's own state would reveal its scan time."""
+        return bool(self._futures)
+
     def update_workers(self) -> None:
         """Tell the scheduler which workers there are now, this replica's first."""
         worker_count = self._workers.worker_count * self._workers.is_ready()

@@ -26,15 +26,10 @@ class WorkerSupervisor:
         self.on_change: Callable[[], None] = lambda: None
         self._template = ChildTemplate(fork_server)
         self._connections: dict[int, Connection] = {}
-        self._task_count = 0
 
     def is_ready(self) -> bool:
         """Tell whether any worker runs."""
         return bool(self._connections)
-
-    def has_backlog(self) -> bool:
-        """Tell whether any worker has an unfinished task."""
-        return bool(self._task_count)
 
     async def supervise_worker(self, worker_index: int) -> None:
         """Keep one worker running, until cancelled."""
@@ -72,14 +67,8 @@ class WorkerSupervisor:
         timeout_seconds = _SILENCE_SECONDS + _SILENCE_FACTOR * cpu_seconds
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
-
-        def finish_task(_: object) -> None:
-            timer.cancel()
-            self._task_count -= 1
-
-        self._task_count += 1
         reply = connection.call(encode(assignment))
-        reply.add_done_callback(finish_task)
+        reply.add_done_callback(lambda _: timer.cancel())
         return reply
 
     def _kill_worker(self, connection: Connection, timeout_seconds: float) -> None:
