@@ -237,3 +237,24 @@ def test_a_computed_filter_reads_only_selected_rows(selected_count, tmp_path, mo
     )
     snapshot = write_rows(rows, tmp_path)
     assert count_kernel_elements(plan, snapshot, "compute_doubles", monkeypatch) == selected_count
+
+
+@pytest.mark.parametrize("max_cell_count", [1, 2])
+def test_a_patient_with_several_cells_is_counted_apart(max_cell_count, tmp_path, monkeypatch):
+    others = [row | {"sex": "FM"[row["patient_id"] % 2]} for row in ROWS]
+    patient = [
+        RARE_PATIENT | {"visit_id": 10**6 + index, "age": 50, "sex": sex}
+        for index, sex in enumerate("FMU")
+    ]
+    plan = compile_sql(
+        """SELECT sex, count(DISTINCT patient_id) FILTER (diagnosis_code LIKE 'A81%')
+            / count(DISTINCT patient_id) FROM visits WHERE age > 20 GROUP BY sex""",
+        max_cell_count,
+    )
+    # Only the bound on a patient's cells calls this kernel.
+    counts = [
+        count_kernel_elements(plan, write_rows(rows, tmp_path), "mark_last_rows", monkeypatch)
+        for rows in (others, others + patient)
+    ]
+    assert counts == [0, len(patient)]
+    assert plan.cost_class == "linear"

@@ -129,7 +129,9 @@ class Sample:
             additions.append((index, item.read_addends(subset)))
         return additions, excess_count
 
-    def _filter_patients(self, block: Block, rows: Rows, total: Total, patients: Vector | None = None) -> Rows:
+    def _filter_patients(
+        self, block: Block, rows: Rows, total: Total, patients: Vector | None = None
+    ) -> Rows:
         """Return those of rows, the source's rows of patients, that satisfy total's conjuncts."""
         source = self._indexed_sources.get(total)
         return source.execute(block, patients) if source else filter_rows(rows, total.conjuncts)
@@ -153,7 +155,9 @@ class Sample:
         if kernels.count_bits(changes):
             others = GroupSubset(origin, origin.find_groups(changes))
             other_rows = Compacted(Subset(origin, kernels.combine_bits(AND, mask, others.mask)))
-            additions, excess_count = self._count_cells(block, other_rows, cell, others.groups, None)
+            additions, excess_count = self._count_cells(
+                block, other_rows, cell, others.groups, None
+            )
             mask = kernels.combine_bits(AND_NOT, mask, others.mask)
             rows, patients = Subset(origin, mask), invert_bits(others.groups)
         first_rows = Subset(origin, kernels.scan_bits(mask, origin.starts, True))
@@ -161,7 +165,12 @@ class Sample:
         return additions, excess_count
 
     def _count_cells(
-        self, block: Block, rows: Rows, cell: Operand, patients: Vector | None, only_rows: Rows | None
+        self,
+        block: Block,
+        rows: Rows,
+        cell: Operand,
+        patients: Vector | None,
+        only_rows: Rows | None,
     ) -> tuple[list[Addition], int]:
         """Count patients, or all if None. If each has one cell, only_rows has a row of each."""
         limit, totals = self._aggregation.max_cells, self._passes.patient_totals

@@ -43,6 +43,8 @@ class CostAnalysis:
         classes = [name for item in aggregations for name in self._list_classes(item.input)]
         if any(map(self._computes_text_by_row, aggregations)):
             classes.append("duckdb")
+        if any(map(_groups_by_cell, aggregations)):
+            classes.append("linear")
         return max(classes, key=COST_CLASSES.index, default="single_pass")
 
     def _computes_text_by_row(self, aggregation: Aggregation) -> bool:
@@ -81,6 +83,11 @@ class CostAnalysis:
             isinstance(relation, Join)
             and min(map(self._count_rows, get_inputs(relation))) >= ROW_COUNT
         )
+
+
+def _groups_by_cell(aggregation: Aggregation) -> bool:
+    kinds = (component.kind for component in aggregation.table.components)
+    return bool(aggregation.keys) and "patient_count" in kinds
 
 
 def sorts_rows(relation: Relation) -> bool:
