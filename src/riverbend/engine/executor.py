@@ -27,9 +27,9 @@ from riverbend.storage.snapshot import Snapshot
 # A block grows or shrinks until its intermediate results take about this many bytes.
 # Twice the L2 cache, within the sizes that were measured (journal/engine-execution.md).
 TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 << 10), 1 << 20)
-# That size is for a run with this many kernel calls in a block. The interpreter's cost follows the
-# calls, so the size is proportional to them, within these limits (journal/engine-scan-cost.md).
-TARGET_CALL_COUNT, MIN_CALL_COUNT, MAX_CALL_COUNT = 50, 50, 125
+# That size is for up to TARGET_CALL_COUNT kernel calls in a block. The interpreter's cost
+# follows the calls, so the size grows with further ones (journal/engine-scan-cost.md).
+TARGET_CALL_COUNT, MAX_CALL_COUNT = 50, 100
 FIRST_BLOCK_ROW_COUNT = 1 << 18
 
 
@@ -193,7 +193,7 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
         # The next run reads the same rows, so the stored arrays have to fit the cache too.
         byte_count = (2 * byte_count + stored_byte_count) // 4
     call_count = (kernels.get_call_count() - earlier_call_count) // len(scan.aggregations)
-    call_count = min(max(call_count, MIN_CALL_COUNT), MAX_CALL_COUNT)
+    call_count = min(max(call_count, TARGET_CALL_COUNT), MAX_CALL_COUNT)
     return length * TARGET_BLOCK_BYTES * call_count // (TARGET_CALL_COUNT * max(byte_count, 1))
 
 
