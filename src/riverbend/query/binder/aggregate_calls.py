@@ -9,7 +9,7 @@ from riverbend.model.expressions import DOUBLE, Expression
 from riverbend.model.relations import SortKey
 from riverbend.query import builders as build
 from riverbend.query.binder.constant_tables import evaluate_constant, is_list
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import get_function_name, get_row_items
 
@@ -93,7 +93,7 @@ def make_sort_key(node: exp.Expr, expression: Expression) -> SortKey:
     return SortKey(expression, bool(node.args.get("desc")), bool(node.args.get("nulls_first")))
 
 
-def bind_sort_keys(block: Block, order: exp.Expr | None) -> tuple[SortKey, ...]:
+def bind_sort_keys(block: QueryBlock, order: exp.Expr | None) -> tuple[SortKey, ...]:
     """Return the keys of the ORDER BY of an aggregate or of a window."""
     return tuple(
         make_sort_key(term, block.bind_final(item))
@@ -102,7 +102,7 @@ def bind_sort_keys(block: Block, order: exp.Expr | None) -> tuple[SortKey, ...]:
     )
 
 
-def bind_call(block: Block, node: exp.Expr) -> AggregateCall:
+def bind_call(block: QueryBlock, node: exp.Expr) -> AggregateCall:
     """Bind the arguments and modifiers of the aggregate or window function call `node`."""
     function = get_called_function(node)
     name = get_function_name(function)
@@ -153,7 +153,7 @@ def bind_call(block: Block, node: exp.Expr) -> AggregateCall:
     )
 
 
-def _bind_fraction(block: Block, node: exp.Expr) -> float:
+def _bind_fraction(block: QueryBlock, node: exp.Expr) -> float:
     if is_list(block, node):
         raise RefusalError("write one column for each quantile; they share one histogram")
     level = build.coerce_value(block.bind(node), DOUBLE)

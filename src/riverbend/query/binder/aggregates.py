@@ -18,7 +18,7 @@ from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
 from riverbend.query.binder.aggregate_calls import AggregateCall
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 
 # A floating-point sum depends on the order of its terms, and so on how an executor batches other
@@ -47,7 +47,7 @@ class AggregateLowering:
     in a window frame or a correlated subquery.
     """
 
-    def __init__(self, block: Block, keys: list[Expression] | None) -> None:
+    def __init__(self, block: QueryBlock, keys: list[Expression] | None) -> None:
         self.aggregates: list[Aggregate] = []
         self._block = block
         self._keys = keys
@@ -290,7 +290,7 @@ def _remove_scale(value: Expression) -> Expression:
 
 
 def add_row_number(
-    block: Block, partition_by: list[Expression], order_by: tuple[SortKey, ...] = ()
+    block: QueryBlock, partition_by: list[Expression], order_by: tuple[SortKey, ...] = ()
 ) -> Column:
     """Add a row_number column to `block`, and return it."""
     output = block.compilation.create_column("row_number", INTEGER)
@@ -298,7 +298,10 @@ def add_row_number(
 
 
 def mark_first_rows(
-    block: Block, keys: list[Expression], values: list[Expression], condition: Expression | None
+    block: QueryBlock,
+    keys: list[Expression],
+    values: list[Expression],
+    condition: Expression | None,
 ) -> Expression:
     """Return a test for one row of each distinct `values`, per group, that meets `condition`."""
     partition_by = [*keys, *values, *([] if condition is None else [condition])]

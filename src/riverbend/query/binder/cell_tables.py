@@ -41,7 +41,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.system.errors import InvalidRequestError
@@ -94,7 +94,7 @@ class _ClampedValue(NamedTuple):
 class CellTableBuilder:
     """Turns the aggregates over the rows of `block` into the components that owners release."""
 
-    def __init__(self, block: Block, group_keys: Sequence[GroupKey]) -> None:
+    def __init__(self, block: QueryBlock, group_keys: Sequence[GroupKey]) -> None:
         self.key_columns: list[Column] = []
         self._block = block
         self._compilation = block.compilation

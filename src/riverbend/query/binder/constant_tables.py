@@ -33,7 +33,7 @@ from riverbend.query import builders as build
 from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.binder import dates as date_binder
-from riverbend.query.binder.scopes import SINGLE_ROW, Block, BoundQuery, Compilation, Field
+from riverbend.query.binder.scopes import SINGLE_ROW, BoundQuery, Compilation, Field, QueryBlock
 from riverbend.query.optimizer.simplification import is_constant
 from riverbend.query.refusals import RefusalError
 from riverbend.query.render.evaluation import evaluate_constants, evaluate_expression
@@ -53,7 +53,7 @@ class ConstantRow(NamedTuple):
     condition: Expression = build.TRUE
 
 
-def is_list(block: Block, node: exp.Expr) -> bool:
+def is_list(block: QueryBlock, node: exp.Expr) -> bool:
     """Return whether `node` is a list literal or a list parameter."""
     node = unwrap_parentheses(node)
     if isinstance(node, exp.Placeholder):
@@ -61,7 +61,7 @@ def is_list(block: Block, node: exp.Expr) -> bool:
     return isinstance(node, exp.Array) or get_function_name(node) == "list_value"
 
 
-def bind_list(block: Block, node: exp.Expr) -> list[Expression]:
+def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     """Return the items of a list, where a list parameter stands for all of its own."""
     node = unwrap_parentheses(node)
     if get_function_name(node) in ("range", "generate_series"):
@@ -74,7 +74,7 @@ def bind_list(block: Block, node: exp.Expr) -> list[Expression]:
 
 
 def expand_list_parameter(
-    block: Block, parameter: Parameter
+    block: QueryBlock, parameter: Parameter
 ) -> list[tuple[Expression, Expression]]:
     """Return each value that the list may hold, with the condition that it does."""
     domain = block.compilation.declarations.parameter_domains[parameter.name]
@@ -97,7 +97,7 @@ def evaluate_constant(expression: Expression, description: str) -> Value:
     return evaluate_constants([expression], {})[0]
 
 
-def _generate_series(block: Block, node: exp.Expr) -> list[Expression]:
+def _generate_series(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     arguments = node.expressions
     if not 1 <= len(arguments) <= 3:
         raise RefusalError("give it a start, an end and optionally a step")
@@ -133,7 +133,7 @@ def _generate_series(block: Block, node: exp.Expr) -> list[Expression]:
     return [Constant(value, value_type) for value in values]
 
 
-def bind_variable_series(block: Block, node: exp.Expr) -> tuple[BoundQuery, Expression]:
+def bind_variable_series(block: QueryBlock, node: exp.Expr) -> tuple[BoundQuery, Expression]:
     """Return the integers that the series `node` may hold, and the test that a row's does."""
     if len(node.expressions) not in (1, 2):
         raise RefusalError(_VARIABLE_SERIES_ADVICE)
@@ -152,7 +152,7 @@ def bind_variable_series(block: Block, node: exp.Expr) -> tuple[BoundQuery, Expr
     )
 
 
-def bind_constant_table(block: Block, node: exp.Expr) -> BoundQuery:
+def bind_constant_table(block: QueryBlock, node: exp.Expr) -> BoundQuery:
     """Return the table for VALUES or for a call of one of TABLE_FUNCTION_NAMES."""
     if isinstance(node, exp.Values):
         rows = [list(map(block.bind, get_row_items(row))) for row in node.expressions]

@@ -21,7 +21,7 @@ from riverbend.model.expressions import (
     Operator,
 )
 from riverbend.query import builders as build
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 
@@ -69,7 +69,7 @@ def is_interval(node: exp.Expr) -> bool:
     return isinstance(node, exp.Interval) or get_function_name(node) in _INTERVAL_FUNCTIONS
 
 
-def bind_interval(block: Block, node: exp.Expr) -> Interval:
+def bind_interval(block: QueryBlock, node: exp.Expr) -> Interval:
     """Return the interval for `node`. An integer counts as days."""
     node = unwrap_parentheses(node)
     if not is_interval(node):
@@ -143,7 +143,7 @@ def add_interval(value: Expression, interval: Interval) -> Expression:
     return _add(value, interval.days)
 
 
-def bind_arithmetic(block: Block, node: exp.Expr) -> Expression:
+def bind_arithmetic(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the expression for +, -, * or an interval."""
     if is_interval(node):
         interval = bind_interval(block, node)
@@ -167,7 +167,7 @@ def bind_arithmetic(block: Block, node: exp.Expr) -> Expression:
     return builders[node.key](block.bind(left), block.bind(right))
 
 
-def bind_date_part(block: Block, unit_text: str, node: exp.Expr) -> Expression:
+def bind_date_part(block: QueryBlock, unit_text: str, node: exp.Expr) -> Expression:
     """Return one part of the date `node`, of a difference of dates, or of age(later, earlier)."""
     call = node.parent
     unit, node = _normalize_unit(unit_text), unwrap_parentheses(node)
@@ -189,7 +189,7 @@ def bind_date_part(block: Block, unit_text: str, node: exp.Expr) -> Expression:
     return value if value.type == INTEGER and unit == "day" else _make_part(unit, value)
 
 
-def check_resolution(block: Block, unit_text: str) -> None:
+def check_resolution(block: QueryBlock, unit_text: str) -> None:
     """Refuse a unit below a day, unless the statistic was approved when that was accepted."""
     is_below_day = _UNITS_PER_DAY.get(_normalize_unit(unit_text), 1) > 1
     if is_below_day and not block.compilation.declarations.is_version_1:
@@ -200,7 +200,7 @@ def check_resolution(block: Block, unit_text: str) -> None:
         )
 
 
-def check_time_texts(block: Block, node: exp.Expr, expression: Expression) -> None:
+def check_time_texts(block: QueryBlock, node: exp.Expr, expression: Expression) -> None:
     """Refuse node, bound as expression, if it is a literal or a format with a time of day."""
     has_time = node.is_string and _TIMESTAMP_PATTERN.match(node.name)
     match expression:

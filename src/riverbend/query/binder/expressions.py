@@ -22,7 +22,7 @@ from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder import functions as function_binder
 from riverbend.query.binder import predicates as predicate_binder
 from riverbend.query.binder import subqueries
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import bind_window
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import unwrap_parentheses
@@ -45,7 +45,7 @@ _CAST_TYPES = {
 _MAX_LITERAL_LENGTH = 60
 
 
-def bind_expression(block: Block, node: exp.Expr) -> Expression:
+def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the expression for `node`. Binding may add joins and windows to `block`."""
     with locate_refusals(node):
         expression = _bind_node(block, node)
@@ -56,7 +56,7 @@ def bind_expression(block: Block, node: exp.Expr) -> Expression:
     return expression
 
 
-def _bind_node(block: Block, node: exp.Expr) -> Expression:
+def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
     if type(node) in _BINARY_BUILDERS:
         return _BINARY_BUILDERS[type(node)](block.bind(node.this), block.bind(node.expression))
     if isinstance(node, predicate_binder.PREDICATE_NODES):
@@ -116,14 +116,14 @@ def _bind_literal(node: exp.Expr) -> Expression:
     return build.make_constant(number)
 
 
-def _bind_parameter(block: Block, node: exp.Placeholder) -> Expression:
+def _bind_parameter(block: QueryBlock, node: exp.Placeholder) -> Expression:
     parameter = block.compilation.declarations.get_parameter(node.name)
     if parameter.is_list:
         raise RefusalError(f"it is a list; use it as `value IN ${parameter.name}`")
     return parameter
 
 
-def _bind_case(block: Block, node: exp.Expr) -> Expression:
+def _bind_case(block: QueryBlock, node: exp.Expr) -> Expression:
     is_if = isinstance(node, exp.If)
     subject = None if is_if or node.this is None else block.bind(node.this)
     arguments = []
@@ -137,7 +137,7 @@ def _bind_case(block: Block, node: exp.Expr) -> Expression:
     return build.make_case(*arguments, build.NULL if default is None else block.bind(default))
 
 
-def _bind_cast(block: Block, node: exp.Cast) -> Expression:
+def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
     if date_binder.is_interval(node):
         return date_binder.bind_arithmetic(block, node)
     name = getattr(node.to.this, "name", "")

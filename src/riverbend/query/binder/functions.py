@@ -25,7 +25,7 @@ from riverbend.query import builders as build
 from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
 from riverbend.query.binder.constant_tables import bind_list, is_list
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.refusals import RefusalError
@@ -251,7 +251,7 @@ _ADVICE = {
 }
 
 
-def bind_function(block: Block, node: exp.Anonymous) -> Expression:
+def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
     """Return the expression for a call of a scalar function."""
     name, arguments = get_function_name(node), node.expressions
     if date_binder.is_interval(node):
@@ -308,7 +308,7 @@ def _check_argument_count(node: exp.Anonymous, least: int, greatest: int) -> Non
 
 
 def _apply_unit(
-    block: Block, node: exp.Expr, make_for_unit: Callable[[str], Expression]
+    block: QueryBlock, node: exp.Expr, make_for_unit: Callable[[str], Expression]
 ) -> Expression:
     """Return make_for_unit(unit), for a unit that is a literal or a parameter."""
     advice = "the first argument must be a unit in quotes, such as 'day', or a parameter"
@@ -325,7 +325,7 @@ def _apply_unit(
     return branches[-1] if len(values) == 1 else build.make_case(*branches[:-2], branches[-1])
 
 
-def bind_text_syntax(block: Block, node: exp.Expr) -> Expression:
+def bind_text_syntax(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the expression for SUBSTRING, TRIM, POSITION or text[start:end]."""
 
     def bind_argument(parent: exp.Expr, name: str, default: Expression) -> Expression:

@@ -10,7 +10,7 @@ from riverbend.model.relations import Definition, Group, Relation, get_output_na
 from riverbend.query.binder.aggregate_calls import bind_call, find_aggregates, get_called_function
 from riverbend.query.binder.aggregates import AggregateLowering
 from riverbend.query.binder.cell_tables import CellTableBuilder, GroupKey
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import (
     get_function_name,
@@ -46,7 +46,7 @@ def find_item(items: Sequence[SelectItem], node: exp.Expr) -> SelectItem | None:
     )
 
 
-def apply_grouping(block: Block, select: exp.Expr, items: Sequence[SelectItem]) -> None:
+def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectItem]) -> None:
     """Group the rows of `block` if `select` has GROUP BY, HAVING or an aggregate."""
     calls, group = find_select_aggregates(select), select.args.get("group")
     if not calls and not group and not select.args.get("having"):
@@ -71,7 +71,7 @@ def apply_grouping(block: Block, select: exp.Expr, items: Sequence[SelectItem]) 
 
 
 def _list_key_nodes(
-    block: Block, group: exp.Expr | None, items: Sequence[SelectItem]
+    block: QueryBlock, group: exp.Expr | None, items: Sequence[SelectItem]
 ) -> list[exp.Expr]:
     if group is None:
         return []
@@ -86,7 +86,7 @@ def _list_key_nodes(
     return nodes
 
 
-def _list_plain_items(block: Block, items: Sequence[SelectItem]) -> list[exp.Expr]:
+def _list_plain_items(block: QueryBlock, items: Sequence[SelectItem]) -> list[exp.Expr]:
     """Return the items that GROUP BY ALL groups by: those that involve no aggregate or window."""
     nodes, aggregated_names = [], set()
     for item in items:
@@ -107,7 +107,7 @@ def _list_plain_items(block: Block, items: Sequence[SelectItem]) -> list[exp.Exp
 
 
 def _bind_keys(
-    block: Block, nodes: Iterable[exp.Expr], items: Sequence[SelectItem]
+    block: QueryBlock, nodes: Iterable[exp.Expr], items: Sequence[SelectItem]
 ) -> list[GroupKey]:
     keys: dict[Expression, GroupKey] = {}
     for node in nodes:
@@ -125,13 +125,13 @@ def _bind_keys(
     return list(keys.values())
 
 
-def _get_plain_column(block: Block, node: exp.Expr) -> Expression | None:
+def _get_plain_column(block: QueryBlock, node: exp.Expr) -> Expression | None:
     item = block.find_field(node.name, node.table) if isinstance(node, exp.Column) else None
     return item.expression if item else None
 
 
 def replace_rows(
-    block: Block,
+    block: QueryBlock,
     relation: Relation,
     key_outputs: dict[Expression, Expression],
     results: dict[int, Expression],
@@ -143,7 +143,7 @@ def replace_rows(
 
 
 def lower_calls(
-    block: Block, lowering: AggregateLowering, calls: Iterable[exp.Expr]
+    block: QueryBlock, lowering: AggregateLowering, calls: Iterable[exp.Expr]
 ) -> dict[int, Expression]:
     """Return the value of each of `calls`, by the id of its node."""
     results = {}
@@ -153,7 +153,7 @@ def lower_calls(
     return results
 
 
-def _group_rows(block: Block, keys: Sequence[GroupKey], calls: Sequence[exp.Expr]) -> None:
+def _group_rows(block: QueryBlock, keys: Sequence[GroupKey], calls: Sequence[exp.Expr]) -> None:
     lowering = AggregateLowering(block, [key.expression for key in keys])
     results = lower_calls(block, lowering, calls)
     definitions = []
@@ -166,7 +166,7 @@ def _group_rows(block: Block, keys: Sequence[GroupKey], calls: Sequence[exp.Expr
 
 
 def _aggregate_patients(
-    block: Block,
+    block: QueryBlock,
     select: exp.Expr,
     keys: Sequence[GroupKey],
     calls: Sequence[exp.Expr],

@@ -26,10 +26,10 @@ from riverbend.query.binder.constant_tables import bind_variable_series, flatten
 from riverbend.query.binder.grouping import SelectItem
 from riverbend.query.binder.scopes import (
     SINGLE_ROW,
-    Block,
     BoundQuery,
     Environment,
     Field,
+    QueryBlock,
     open_block,
 )
 from riverbend.query.binder.sources import (
@@ -53,7 +53,7 @@ _UNLINKED_JOIN = (
 )
 
 
-def bind_rows(select: exp.Expr, environment: Environment) -> tuple[Block, list[SelectItem]]:
+def bind_rows(select: exp.Expr, environment: Environment) -> tuple[QueryBlock, list[SelectItem]]:
     """Return the block for the FROM and WHERE of `select`, and its output columns."""
     environment = add_ctes(environment, select)
     joins = select.args.get("joins") or []
@@ -71,8 +71,8 @@ def bind_rows(select: exp.Expr, environment: Environment) -> tuple[Block, list[S
     return block, items
 
 
-def _bind_from(select: exp.Expr, joins: list[exp.Join], environment: Environment) -> Block:
-    block = Block(environment)
+def _bind_from(select: exp.Expr, joins: list[exp.Join], environment: Environment) -> QueryBlock:
+    block = QueryBlock(environment)
     if select.args.get("from_"):
         block = open_block(bind_table(block, select.args["from_"].this), environment)
     for index, join in enumerate(joins):
@@ -110,7 +110,7 @@ def _find_variable_series(table: exp.Expr) -> exp.Expr | None:
     return call if is_series and call.find(exp.Column) else None
 
 
-def _bind_series_join(block: Block, join: exp.Join, series: exp.Expr) -> None:
+def _bind_series_join(block: QueryBlock, join: exp.Join, series: exp.Expr) -> None:
     if _get_kind(join) != "inner":
         raise RefusalError("a series whose ends are columns needs an inner or a comma join")
     table, is_member = bind_variable_series(block, series)
@@ -126,7 +126,7 @@ def _get_kind(join: exp.Join) -> str:
     return join.kind.lower() if join.kind in ("SEMI", "ANTI") else join.side.lower() or "inner"
 
 
-def _bind_join(block: Block, right: BoundQuery, join: exp.Join, kind: str = "") -> None:
+def _bind_join(block: QueryBlock, right: BoundQuery, join: exp.Join, kind: str = "") -> None:
     kind = kind or _get_kind(join)
     if {block.level, right.level} == {"patient", "cells"}:
         raise RefusalError(CELLS_WITH_ROWS)
@@ -189,7 +189,7 @@ def _project_constants(query: BoundQuery, environment: Environment) -> BoundQuer
 
 
 def _bind_join_condition(
-    block: Block, join: exp.Join, kind: str, left: tuple[Field, ...], right: tuple[Field, ...]
+    block: QueryBlock, join: exp.Join, kind: str, left: tuple[Field, ...], right: tuple[Field, ...]
 ) -> Expression:
     """Give `block` the fields of both sides, and return the condition of ON or USING."""
     names = [item.name.lower() for item in join.args.get("using") or ()]
@@ -219,7 +219,7 @@ def _bind_join_condition(
     return build.make_and(*tests)
 
 
-def _keep_nearest_match(block: Block, join: Join, kind: str) -> None:
+def _keep_nearest_match(block: QueryBlock, join: Join, kind: str) -> None:
     """Replace `join` by an ASOF join, in which each left row takes its nearest match."""
     right_names = get_output_names(join.right)
     inequalities = [
@@ -246,7 +246,7 @@ def _keep_nearest_match(block: Block, join: Join, kind: str) -> None:
         block.add_filter(has_match)
 
 
-def _bind_full_join(block: Block, copy: Block, join: exp.Join) -> Block:
+def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> QueryBlock:
     """Return the left join of `block`, and the unmatched right rows of the join of its `copy`."""
     right = bind_table(block, join.this)
     if (block.level == "patient") != (right.level == "patient") or join.method == "ASOF":
@@ -291,7 +291,7 @@ def _bind_full_join(block: Block, copy: Block, join: exp.Join) -> Block:
     return open_block(query, block.environment)
 
 
-def _pair_patient_keys(block: Block, left_count: int) -> list[tuple[int, int]]:
+def _pair_patient_keys(block: QueryBlock, left_count: int) -> list[tuple[int, int]]:
     """Return the indexes of each left and right field that hold the privacy unit."""
     unit_type = block.compilation.patient_type
     indexes = [i for i, item in enumerate(block.fields) if item.expression.type == unit_type]
@@ -299,7 +299,7 @@ def _pair_patient_keys(block: Block, left_count: int) -> list[tuple[int, int]]:
     return [pair for pair in pairs if pair[0] < left_count <= pair[1]][:_MAX_MERGED_KEYS]
 
 
-def _bind_lateral_join(block: Block, join: exp.Join) -> None:
+def _bind_lateral_join(block: QueryBlock, join: exp.Join) -> None:
     kind, lateral = _get_kind(join), join.this
     is_simple = kind in ("inner", "left") and not join.method and not join.args.get("using")
     if not is_simple or not isinstance(lateral.this, exp.Subquery) or not block.links.is_connected:

@@ -17,7 +17,7 @@ from riverbend.model.expressions import (
 from riverbend.query import builders as build
 from riverbend.query.binder import subqueries
 from riverbend.query.binder.constant_tables import bind_list, expand_list_parameter, is_list
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import get_function_name, get_row_items, unwrap_parentheses
 
@@ -37,7 +37,7 @@ PREDICATE_NODES = (
 _MAX_TABLE_PATTERNS = 200
 
 
-def bind_predicate(block: Block, node: exp.Expr) -> Expression:
+def bind_predicate(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the expression for one of PREDICATE_NODES."""
     match node:
         case exp.Exists():
@@ -70,7 +70,7 @@ def bind_predicate(block: Block, node: exp.Expr) -> Expression:
     return compare_rows(operator, left, _bind_row(block, node.expression))
 
 
-def _bind_row(block: Block, node: exp.Expr) -> list[Expression]:
+def _bind_row(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     return [block.bind(item) for item in get_row_items(node)]
 
 
@@ -100,7 +100,7 @@ def compare_rows(
     return result
 
 
-def _bind_is(block: Block, node: exp.Is) -> Expression:
+def _bind_is(block: QueryBlock, node: exp.Is) -> Expression:
     value = block.bind(node.this)
     if isinstance(node.expression, exp.Null):
         result = build.make_is_null(value)
@@ -111,7 +111,7 @@ def _bind_is(block: Block, node: exp.Is) -> Expression:
     return build.make_not(result) if node.args.get("negate") else result
 
 
-def _bind_in(block: Block, node: exp.In) -> Expression:
+def _bind_in(block: QueryBlock, node: exp.In) -> Expression:
     left = _bind_row(block, node.this)
     items = node.expressions
     source = node.args.get("query") or node.args.get("field") or node.args.get("unnest")
@@ -130,7 +130,7 @@ def _bind_in(block: Block, node: exp.In) -> Expression:
 
 
 def _bind_quantified(
-    block: Block, operator: Operator, left: list[Expression], quantifier: exp.Expr
+    block: QueryBlock, operator: Operator, left: list[Expression], quantifier: exp.Expr
 ) -> Expression:
     if isinstance(quantifier, exp.Any):
         is_in_filter = quantifier.parent is not None and subqueries.is_in_filter(quantifier.parent)
@@ -140,7 +140,11 @@ def _bind_quantified(
 
 
 def _bind_any(
-    block: Block, operator: Operator, left: list[Expression], source: exp.Expr, is_in_filter: bool
+    block: QueryBlock,
+    operator: Operator,
+    left: list[Expression],
+    source: exp.Expr,
+    is_in_filter: bool,
 ) -> Expression:
     """Return whether `left` compares by `operator` with any item of a list or row of a query."""
     source = _find_unnested_list(unwrap_parentheses(source))
@@ -167,7 +171,7 @@ def _find_unnested_list(source: exp.Expr) -> exp.Expr:
 
 
 def _test_options(
-    block: Block, options: Sequence[Expression], test: Callable[[Expression], Expression]
+    block: QueryBlock, options: Sequence[Expression], test: Callable[[Expression], Expression]
 ) -> Expression:
     """Return whether `test` holds for any of `options`, which may be a list parameter."""
     tests = []
@@ -180,7 +184,7 @@ def _test_options(
     return build.make_connective("or", tests)
 
 
-def _bind_like(block: Block, node: exp.Expr, escape: Expression | None) -> Expression:
+def _bind_like(block: QueryBlock, node: exp.Expr, escape: Expression | None) -> Expression:
     def fold_case(value: Expression) -> Expression:
         is_folded = isinstance(node, exp.ILike) and escape is None
         return build.make_call("lower", value) if is_folded else build.coerce_value(value, TEXT)

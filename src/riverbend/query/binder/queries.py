@@ -12,7 +12,7 @@ from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.constant_tables import bind_constant_table
 from riverbend.query.binder.grouping import SelectItem
 from riverbend.query.binder.joins import CELLS_WITH_ROWS
-from riverbend.query.binder.scopes import Block, BoundQuery, Environment, Field, open_block
+from riverbend.query.binder.scopes import BoundQuery, Environment, Field, QueryBlock, open_block
 from riverbend.query.binder.selects import (
     apply_limit,
     bind_order_by,
@@ -31,7 +31,7 @@ def bind_query(node: exp.Expr, environment: Environment) -> BoundQuery:
         if isinstance(node, exp.Select):
             return bind_select(node, environment)
         if isinstance(node, exp.Values):
-            return bind_constant_table(Block(environment), node)
+            return bind_constant_table(QueryBlock(environment), node)
         environment = add_ctes(environment, node)
         if isinstance(node, exp.Subquery):
             query = bind_query(node.this, environment)
@@ -107,7 +107,7 @@ def _unite_queries(left: BoundQuery, right: BoundQuery, environment: Environment
 
 def _match_queries(
     left: BoundQuery, right: BoundQuery, node: exp.Expr, environment: Environment
-) -> Block:
+) -> QueryBlock:
     """Return the left rows that INTERSECT or EXCEPT keeps, before duplicates are removed."""
     blocks = [open_block(left, environment), open_block(right, environment)]
     rows = []

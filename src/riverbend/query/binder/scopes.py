@@ -1,4 +1,4 @@
-"""The state of binding: one Compilation for the statistic, and one Block for each SELECT."""
+"""The state of binding: one Compilation for the statistic, and one QueryBlock for each SELECT."""
 
 import itertools
 import re
@@ -82,7 +82,7 @@ class Environment:
 
     compilation: "Compilation"
     ctes: Mapping[str, "tuple[exp.CTE, Environment]"] = field(default_factory=dict)
-    outer: "Block | None" = None
+    outer: "QueryBlock | None" = None
     reads_outer_rows: bool = False
 
 
@@ -99,9 +99,9 @@ class LateralTable(Protocol):
 class Binders:
     """The entry points of the mutually recursive binders."""
 
-    bind_expression: Callable[["Block", exp.Expr], Expression]
+    bind_expression: Callable[["QueryBlock", exp.Expr], Expression]
     bind_query: Callable[[exp.Expr, Environment], BoundQuery]
-    bind_subquery: Callable[["Block", exp.Expr], LateralTable]
+    bind_subquery: Callable[["QueryBlock", exp.Expr], LateralTable]
 
 
 class Compilation:
@@ -149,7 +149,7 @@ class Compilation:
         )
 
 
-class Block:
+class QueryBlock:
     """One SELECT while it is bound. `relation` grows as subqueries and windows are met."""
 
     def __init__(self, environment: Environment) -> None:
@@ -338,9 +338,9 @@ class Block:
         return tuple(projected)
 
 
-def open_block(query: BoundQuery, environment: Environment) -> Block:
+def open_block(query: BoundQuery, environment: Environment) -> QueryBlock:
     """Return a block whose only table is `query`."""
-    block = Block(environment)
+    block = QueryBlock(environment)
     block.relation, block.level, block.fields = query.relation, query.level, list(query.fields)
     block.order_by = query.order_by
     if query.level == "patient":

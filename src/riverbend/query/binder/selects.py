@@ -12,7 +12,7 @@ from riverbend.query.binder.aggregate_calls import make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
 from riverbend.query.binder.joins import bind_rows
-from riverbend.query.binder.scopes import Block, BoundQuery, Environment, Field
+from riverbend.query.binder.scopes import BoundQuery, Environment, Field, QueryBlock
 from riverbend.query.binder.windows import require_public_count
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import get_row_items
@@ -40,14 +40,14 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     return finish_query(block, fields)
 
 
-def finish_query(block: Block, fields: Sequence[Field]) -> BoundQuery:
+def finish_query(block: QueryBlock, fields: Sequence[Field]) -> BoundQuery:
     """Return the rows of `block` with the output columns `fields`."""
     projected = block.project_fields(fields, keeps_constants=True)
     is_correlated = block.level == "patient" and block.links.is_correlated
     return BoundQuery(block.relation, block.level, projected, is_correlated, block.order_by)
 
 
-def bind_having(block: Block, select: exp.Expr) -> Expression:
+def bind_having(block: QueryBlock, select: exp.Expr) -> Expression:
     """Return the condition of HAVING, or TRUE."""
     having = select.args.get("having")
     if having is None:
@@ -59,7 +59,7 @@ def bind_having(block: Block, select: exp.Expr) -> Expression:
     return condition
 
 
-def bind_fields(block: Block, items: Sequence[SelectItem]) -> tuple[Field, ...]:
+def bind_fields(block: QueryBlock, items: Sequence[SelectItem]) -> tuple[Field, ...]:
     """Return the output columns `items`."""
     return tuple(
         Field(item.name, block.apply_keys(block.bind_alias(item.name, item.node), item.node))
@@ -68,7 +68,7 @@ def bind_fields(block: Block, items: Sequence[SelectItem]) -> tuple[Field, ...]:
 
 
 def _bind_output_reference(
-    block: Block, node: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
+    block: QueryBlock, node: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
 ) -> Expression:
     """Bind a term of ORDER BY or DISTINCT ON, in which output columns take precedence."""
     item = find_item(items, node) or next((item for item in items if item.node == node), None)
@@ -76,7 +76,7 @@ def _bind_output_reference(
 
 
 def bind_order_by(
-    block: Block, query: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
+    block: QueryBlock, query: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
 ) -> tuple[SortKey, ...]:
     """Return the sort keys of the ORDER BY of `query`."""
     order = query.args.get("order")
@@ -92,7 +92,7 @@ def bind_order_by(
 
 
 def _apply_distinct(
-    block: Block, distinct: exp.Expr, items: Sequence[SelectItem], fields: tuple[Field, ...]
+    block: QueryBlock, distinct: exp.Expr, items: Sequence[SelectItem], fields: tuple[Field, ...]
 ) -> tuple[Field, ...]:
     if not distinct.args.get("on"):
         return remove_duplicates(block, fields)
@@ -104,7 +104,7 @@ def _apply_distinct(
     return fields
 
 
-def remove_duplicates(block: Block, fields: Sequence[Field]) -> tuple[Field, ...]:
+def remove_duplicates(block: QueryBlock, fields: Sequence[Field]) -> tuple[Field, ...]:
     """Keep one row of `block` for each distinct value of `fields`, and return their columns."""
     block.require_per_patient(
         (item.expression for item in fields),
@@ -135,7 +135,7 @@ def get_limit(query: exp.Expr) -> exp.Expr | None:
     return limit.expression if limit else None
 
 
-def apply_limit(block: Block, query: exp.Expr) -> None:
+def apply_limit(block: QueryBlock, query: exp.Expr) -> None:
     """Keep the rows that LIMIT and OFFSET select."""
     limit, offset = get_limit(query), query.args.get("offset")
     if limit is None and offset is None:

@@ -12,7 +12,7 @@ from riverbend.model.schema import Schema
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.constant_tables import TABLE_FUNCTION_NAMES, bind_constant_table
 from riverbend.query.binder.grouping import SelectItem
-from riverbend.query.binder.scopes import Block, BoundQuery, Compilation, Environment, Field
+from riverbend.query.binder.scopes import BoundQuery, Compilation, Environment, Field, QueryBlock
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.query.syntax.parsing import get_function_name
 
@@ -52,7 +52,7 @@ def _describe_tables(schema: Schema) -> str:
     )
 
 
-def bind_table(block: Block, node: exp.Expr) -> BoundQuery:
+def bind_table(block: QueryBlock, node: exp.Expr) -> BoundQuery:
     """Return the table, CTE or subquery `node`, with its fields under its alias."""
     compilation = block.compilation
     environment = replace(block.environment, reads_outer_rows=False)
@@ -61,11 +61,11 @@ def bind_table(block: Block, node: exp.Expr) -> BoundQuery:
         if isinstance(node, exp.Subquery):
             query = compilation.binders.bind_query(node, environment)
         elif isinstance(node, exp.Values | exp.Unnest):
-            query = bind_constant_table(Block(environment), node)
+            query = bind_constant_table(QueryBlock(environment), node)
         elif not isinstance(node, exp.Table):
             raise RefusalError(_describe_tables(compilation.schema))
         elif get_function_name(node.this):
-            query = bind_constant_table(Block(environment), node.this)
+            query = bind_constant_table(QueryBlock(environment), node.this)
         elif node.name.lower() in environment.ctes:
             cte, cte_environment = environment.ctes[node.name.lower()]
             query = compilation.binders.bind_query(cte.this, cte_environment)
@@ -126,7 +126,7 @@ def _get_schema_domain(column: SchemaColumn) -> Domain:
     return Domain(column.minimum, column.maximum, is_nullable=column.nullable)
 
 
-def list_select_items(block: Block, select: exp.Expr) -> list[SelectItem]:
+def list_select_items(block: QueryBlock, select: exp.Expr) -> list[SelectItem]:
     """Return the output columns of `select` with * expanded, and register their aliases."""
     items = []
     for node in select.expressions:
@@ -147,7 +147,7 @@ def list_select_items(block: Block, select: exp.Expr) -> list[SelectItem]:
     return items
 
 
-def _expand_star(block: Block, star: exp.Star, qualifier: str) -> list[SelectItem]:
+def _expand_star(block: QueryBlock, star: exp.Star, qualifier: str) -> list[SelectItem]:
     excluded = star.args.get("except_") or ()
     replaced = {item.alias.lower(): item.this for item in star.args.get("replace") or ()}
     for name in (*(item.name for item in excluded), *replaced):

@@ -34,7 +34,7 @@ from riverbend.query.binder.grouping import (
     replace_rows,
 )
 from riverbend.query.binder.joins import CELLS_WITH_ROWS, bind_rows
-from riverbend.query.binder.scopes import SINGLE_ROW, Block, Environment, Field, open_block
+from riverbend.query.binder.scopes import SINGLE_ROW, Environment, Field, QueryBlock, open_block
 from riverbend.query.binder.selects import bind_fields, bind_having, bind_order_by, get_limit
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import walk_outside_subqueries
@@ -48,8 +48,8 @@ class Subquery:
     Otherwise it has one row where `condition` is TRUE, and reads only the columns of `outer`.
     """
 
-    outer: Block
-    inner: Block | None
+    outer: QueryBlock
+    inner: QueryBlock | None
     fields: tuple[Field, ...]
     condition: Expression
 
@@ -78,7 +78,7 @@ class Subquery:
         condition = build.make_condition(self.condition, is_present, test)
         outer.relation = Join(kind, outer.relation, relation, condition, **options)
 
-    def _check_link(self, inner: Block, link: Expression | None) -> None:
+    def _check_link(self, inner: QueryBlock, link: Expression | None) -> None:
         unit = inner.compilation.schema.privacy_unit
         if self.outer.level != "patient":
             raise RefusalError(
@@ -119,7 +119,7 @@ class Subquery:
         return marker
 
 
-def bind_subquery(outer: Block, node: exp.Expr) -> Subquery:
+def bind_subquery(outer: QueryBlock, node: exp.Expr) -> Subquery:
     """Bind the subquery `node` of `outer`."""
     environment = replace(outer.environment, outer=outer, reads_outer_rows=True)
     select = node
@@ -170,7 +170,7 @@ def _has_simple_shape(select: exp.Expr, privacy_unit: str, node: exp.Expr) -> bo
 
 
 def _bind_simple_subquery(
-    outer: Block, select: exp.Expr, environment: Environment
+    outer: QueryBlock, select: exp.Expr, environment: Environment
 ) -> Subquery | None:
     """Return the subquery, or None if it is uncorrelated and is better bound as a whole."""
     inner, items = bind_rows(select, environment)
@@ -231,7 +231,7 @@ def _is_simple_case(node: exp.Expr | None) -> bool:
     return isinstance(node, exp.Case) and node.this is not None
 
 
-def bind_exists(block: Block, node: exp.Expr) -> Expression:
+def bind_exists(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the value of EXISTS."""
     subquery = bind_subquery(block, node)
     if subquery.inner is None:
@@ -245,7 +245,7 @@ def _add_mark_join(subquery: Subquery, test: Expression | None) -> Expression:
     return mark
 
 
-def bind_scalar_subquery(block: Block, node: exp.Expr) -> Expression:
+def bind_scalar_subquery(block: QueryBlock, node: exp.Expr) -> Expression:
     """Return the value of a subquery that provably has at most one row."""
     subquery = bind_subquery(block, node)
     if len(subquery.fields) != 1:
@@ -267,7 +267,7 @@ def bind_scalar_subquery(block: Block, node: exp.Expr) -> Expression:
 
 
 def bind_any_subquery(
-    block: Block,
+    block: QueryBlock,
     node: exp.Expr,
     compare: Callable[[Sequence[Expression]], Expression],
     is_null_false: bool,
@@ -306,7 +306,7 @@ def _is_identifier_test(test: Expression) -> bool:
     return isinstance(test, Operation) and test.arguments[0].type.kind == "identifier"
 
 
-def _test_constant_rows(subquery: Subquery, inner: Block, test: Expression) -> Expression:
+def _test_constant_rows(subquery: Subquery, inner: QueryBlock, test: Expression) -> Expression:
     """Return whether `test` holds for any row of a constant table, as IN where possible."""
     alternatives: list[Expression] = []
     options: dict[Expression, list[Expression]] = {}

@@ -21,7 +21,7 @@ from riverbend.query.binder.aggregate_calls import (
     get_called_function,
 )
 from riverbend.query.binder.aggregates import AggregateLowering
-from riverbend.query.binder.scopes import Block
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import get_function_name, get_row_items
 
@@ -39,7 +39,7 @@ _MAX_OFFSET = 10**15
 class _Specification(NamedTuple):
     """A window of a block."""
 
-    block: Block
+    block: QueryBlock
     partition_by: tuple[Expression, ...]
     order_by: tuple[SortKey, ...]
     frame: Frame
@@ -56,7 +56,7 @@ class _Specification(NamedTuple):
         return self._replace(order_by=()).add_function("count")
 
 
-def bind_window(block: Block, node: exp.Window) -> Expression:
+def bind_window(block: QueryBlock, node: exp.Window) -> Expression:
     """Add the window function `node` to `block`, and return its value."""
     if not block.allows_windows:
         raise RefusalError(
@@ -93,7 +93,7 @@ def bind_window(block: Block, node: exp.Window) -> Expression:
     return _lower_frame_aggregate(window, call)
 
 
-def _bind_specification(block: Block, node: exp.Window) -> _Specification:
+def _bind_specification(block: QueryBlock, node: exp.Window) -> _Specification:
     clauses: dict[str, Any] = {}
     definitions = dict(block.named_windows)
     while True:
@@ -116,7 +116,7 @@ def _bind_specification(block: Block, node: exp.Window) -> _Specification:
     return _Specification(block, partition_by, order_by, _bind_frame(block, clauses, order_by))
 
 
-def _bind_frame(block: Block, clauses: dict[str, Any], order_by: tuple[SortKey, ...]) -> Frame:
+def _bind_frame(block: QueryBlock, clauses: dict[str, Any], order_by: tuple[SortKey, ...]) -> Frame:
     if "spec" not in clauses:
         return Frame("range", None, build.ZERO) if order_by else Frame()
     arguments = clauses["spec"].args
@@ -153,7 +153,7 @@ def _get_range_type(order_by: tuple[SortKey, ...]) -> ValueType:
     return key_type if key_type.kind == "decimal" else INTEGER
 
 
-def _convert_offset(block: Block, value: Expression, offset_type: ValueType) -> Expression:
+def _convert_offset(block: QueryBlock, value: Expression, offset_type: ValueType) -> Expression:
     """Return the public, non-negative `value` as an integer in the representation of the type."""
     if value.type.scale > offset_type.scale:
         raise RefusalError("an offset may have no more decimal places than what it is added to")
@@ -164,7 +164,7 @@ def _convert_offset(block: Block, value: Expression, offset_type: ValueType) -> 
     return require_public_count(block, value, "an offset")
 
 
-def require_public_count(block: Block, value: Expression, description: str) -> Expression:
+def require_public_count(block: QueryBlock, value: Expression, description: str) -> Expression:
     """Return `value`, after checking that it is a non-negative integer that reads no column."""
     value = build.coerce_value(value, INTEGER)
     domain = block.compilation.inference.infer_domain(value, None)
