@@ -16,6 +16,7 @@ from riverbend.protocol import calls, hub_calls
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.documents import RequestDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.system.caches import LruCache
 from riverbend.system.configuration import HUB_GROUP, Profile, load_config
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -77,7 +78,7 @@ class BaseClient:
             self._hospital = GroupClient(
                 owner_addresses, self.credentials, self.group, "", self.profile.owner_addresses
             )
-        self._requests: dict[str, tuple[Signed, RunLimits]] = {}
+        self._requests: LruCache[str, tuple[Signed, RunLimits]] = LruCache(_MAX_CACHED_REQUESTS)
         self._integrated_request_ids: set[str] = set()
         self._fetches: dict[str, asyncio.Task[tuple[Signed, RunLimits]]] = {}
 
@@ -149,8 +150,8 @@ class BaseClient:
 
     async def _load_request(self, request_id: str) -> tuple[Signed, RunLimits]:
         """Return a request's document, checked against its id. Concurrent callers share a fetch."""
-        if request_id in self._requests:
-            return self._requests[request_id]
+        if request := self._requests.find_value(request_id):
+            return request
         return await asyncio.shield(self._start_fetch(request_id))
 
     def _start_fetch(self, request_id: str) -> "asyncio.Task[tuple[Signed, RunLimits]]":
@@ -165,13 +166,11 @@ class BaseClient:
         return self._fetches[request_id]
 
     def _cache_request(self, request_id: str, signed: Signed) -> tuple[Signed, RunLimits]:
-        if request_id not in self._requests:
-            if compute_request_id(signed.payload) != request_id:
-                raise PermissionDeniedError(f"the fetched document is not request {request_id}")
-            if len(self._requests) >= _MAX_CACHED_REQUESTS:
-                del self._requests[next(iter(self._requests))]
-            self._requests[request_id] = (signed, _decode_request(signed.payload))
-        return self._requests[request_id]
+        if request := self._requests.find_value(request_id):
+            return request
+        if compute_request_id(signed.payload) != request_id:
+            raise PermissionDeniedError(f"the fetched document is not request {request_id}")
+        return self._requests.store_value(request_id, (signed, _decode_request(signed.payload)))
 
     async def get_request_document(self, request_id: str) -> RequestDocument:
         """Return all that a request's whole id covers."""

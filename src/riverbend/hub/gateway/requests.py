@@ -9,6 +9,7 @@ from riverbend.hub.link import ReplicaLink
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.system.caches import LruCache
 from riverbend.transport.identity import Identity
 
 MAX_CACHED_BYTES = 8 * 2**20
@@ -25,16 +26,15 @@ class CachedRequest:
 
 
 class RequestCache:
-    """The oldest documents are dropped past MAX_CACHED_BYTES."""
+    """The least recently used documents are dropped past MAX_CACHED_BYTES."""
 
     def __init__(self, link: ReplicaLink) -> None:
         self._link = link
-        self._requests: dict[str, CachedRequest] = {}
+        self._requests = LruCache[str, CachedRequest](MAX_CACHED_BYTES)
         self._fetches: dict[str, asyncio.Future[bytes]] = {}
-        self._byte_count = 0
 
     def _find_request(self, caller: Identity, request_id: str) -> CachedRequest | None:
-        request = self._requests.get(request_id)
+        request = self._requests.find_value(request_id)
         is_allowed = request and caller.role == "researcher" and caller.name in request.researchers
         return request if is_allowed else None
 
@@ -50,16 +50,12 @@ class RequestCache:
             encoded = await fetch
         finally:
             self._fetches.pop(request_id, None)
-        if request := self._requests.get(request_id):
+        if request := self._requests.find_value(request_id):
             return request
         document = decode(decode(encoded, Signed).payload, RequestDocument)
         researchers = frozenset((document.author, *document.draft.collaborators))
         request = CachedRequest(encoded, RunLimits(document), researchers)
-        self._requests[request_id] = request
-        self._byte_count += len(encoded)
-        while self._byte_count > MAX_CACHED_BYTES:
-            self._byte_count -= len(self._requests.pop(next(iter(self._requests))).encoded)
-        return request
+        return self._requests.store_value(request_id, request, len(encoded))
 
     async def get_document(
         self, caller: Identity, call: hub_calls.GetRequestDocument
@@ -77,6 +73,6 @@ class RequestCache:
             await self._link.check_caller(caller)
             return "integrated"
         state = await self._link.call(call, caller)
-        if state == "integrated" and (request := self._requests.get(call.request_id)):
+        if state == "integrated" and (request := self._requests.find_value(call.request_id)):
             request.is_integrated = True
         return state

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from riverbend.owner.compute import tasks
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import decode, encode
+from riverbend.system.caches import LruCache
 from riverbend.system.errors import InvalidRequestError
 
 # The total size of the cached requests when encoded. Decoded, they take about five times that.
@@ -19,7 +20,6 @@ class ApprovedRequest(NamedTuple):
     limits: RunLimits
     code: bytes
     code_digest: bytes
-    byte_count: int
 
 
 class ApprovedCode:
@@ -27,24 +27,17 @@ class ApprovedCode:
 
     def __init__(self, read_request: Callable[[str, str], bytes]) -> None:
         self._read_request = read_request
-        # In order of last use.
-        self._requests: dict[tuple[str, str], ApprovedRequest] = {}
-        self._byte_count = 0
+        self._requests = LruCache[tuple[str, str], ApprovedRequest](_MAX_CACHED_BYTES)
 
     def get_request(self, request_id: str, dataset: str) -> ApprovedRequest:
         """Return a request that is integrated for dataset."""
-        request = self._requests.pop((request_id, dataset), None)
-        if request is None:
-            payload = self._read_request(request_id, dataset)
-            document = decode(payload, RequestDocument)
-            code = encode(tasks.extract_code(document))
-            digest = hashlib.sha256(code).digest()
-            request = ApprovedRequest(RunLimits(document), code, digest, len(payload))
-            self._byte_count += request.byte_count
-            while self._requests and self._byte_count > _MAX_CACHED_BYTES:
-                self._byte_count -= self._requests.pop(next(iter(self._requests))).byte_count
-        self._requests[request_id, dataset] = request
-        return request
+        if request := self._requests.find_value((request_id, dataset)):
+            return request
+        payload = self._read_request(request_id, dataset)
+        document = decode(payload, RequestDocument)
+        code = encode(tasks.extract_code(document))
+        request = ApprovedRequest(RunLimits(document), code, hashlib.sha256(code).digest())
+        return self._requests.store_value((request_id, dataset), request, len(payload))
 
     def authorize_task(self, task: tasks.Task) -> tasks.Assignment:
         """Check each run of task against its own request, and attach the code that they share."""

@@ -15,6 +15,7 @@ from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
 from riverbend.query.render.evaluation import get_memory_database
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.caches import LruCache
 from riverbend.system.errors import InvalidRequestError
 
 _MAX_PLAN_COUNT = 512
@@ -49,21 +50,19 @@ class PlanCache:
         self.snapshot = open_snapshot(directory)
         # Page faults during a scan would count as its CPU time, and raise its slot.
         self.snapshot.prefault()
-        self._statistics: dict[bytes, PlannedStatistic] = {}
+        self._statistics = LruCache[bytes, PlannedStatistic](_MAX_PLAN_COUNT)
 
     def get_statistic(self, encoded_code: bytes, generation: int | None = None) -> PlannedStatistic:
         """Return a statistic, after planning it if it is missing or of another generation."""
-        statistic = self._statistics.pop(encoded_code, None)
+        statistic = self._statistics.find_value(encoded_code)
         if statistic is None or generation not in (None, statistic.generation):
             statistic = self._plan_statistic(encoded_code, generation or 0)
-        self._statistics[encoded_code] = statistic
-        if len(self._statistics) > _MAX_PLAN_COUNT:
-            self.discard_statistic(next(iter(self._statistics)))
+            self._statistics.store_value(encoded_code, statistic)
         return statistic
 
     def discard_statistic(self, encoded_code: bytes) -> None:
         """Make the next use of a statistic plan it again."""
-        del self._statistics[encoded_code]
+        self._statistics.discard_value(encoded_code)
 
     def _plan_statistic(self, encoded_code: bytes, generation: int) -> PlannedStatistic:
         code, plan = compile_code(encoded_code, self.snapshot.schema, self._plan_directory)
