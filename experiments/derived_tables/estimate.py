@@ -85,7 +85,7 @@ class DerivedTable(Operator):
     def get_segment(self, segment):
         if segment not in self._segments:
             rows = self.source.execute(Block(segment, 0, segment.patient_count), None)
-            lengths = kernels.expand_vector(rows.run_lengths, rows.groups, 0)
+            lengths = kernels.expand_vector(rows.span_lengths, rows.groups, 0)
             self._segments[segment] = rows, to_numpy(compute_offsets(lengths))
         return self._segments[segment]
 

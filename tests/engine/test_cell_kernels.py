@@ -11,19 +11,19 @@ pytestmark = pytest.mark.usefixtures("instruction_set")
 
 
 def keep_cyclic_windows(mask, starts, seeds, limit):
-    """Return the bounded mask, and the set bits of each run before the bound."""
-    offsets, runs = np.flatnonzero(starts), np.cumsum(starts) - 1
+    """Return the bounded mask, and the set bits of each span before the bound."""
+    offsets, spans = np.flatnonzero(starts), np.cumsum(starts) - 1
     before = np.append(0, np.cumsum(mask))
     counts = before[np.append(offsets, len(mask))[1:]] - before[offsets]
-    ranks = before[:-1] - before[offsets][runs] - (seeds * counts >> 16)[runs]
-    return mask & (ranks % np.maximum(counts, 1)[runs] < limit), counts
+    ranks = before[:-1] - before[offsets][spans] - (seeds * counts >> 16)[spans]
+    return mask & (ranks % np.maximum(counts, 1)[spans] < limit), counts
 
 
 @pytest.mark.parametrize("limit", [1, 2, 3, 7, 33, 62, 63, 64, 65, 200])
 def test_the_bound_keeps_a_cyclic_window(limit):
     for generator, length, mask, starts in list_cases(66_000):
         if length % 2:
-            # Runs of about a word.
+            # Spans of about a word.
             starts = starts & (generator.random(length) < 0.03) | (np.arange(length) == 0)
         offsets, bitmap = np.flatnonzero(starts).astype(np.uint32), from_numpy(starts)
         seeds = draw_values(generator, len(offsets), 16)
@@ -32,7 +32,7 @@ def test_the_bound_keeps_a_cyclic_window(limit):
         assert_equal(kernels.mark_last_rows(bitmap, limit), remaining <= limit)
         for selected in (counts > limit, counts >= 0):
             vectors = from_numpy(offsets[selected]), from_numpy(seeds[selected])
-            assert_equal(kernels.bound_runs(bitmap, *vectors, limit), expected)
+            assert_equal(kernels.bound_spans(bitmap, *vectors, limit), expected)
 
 
 @pytest.mark.parametrize("limit", [1, 2, 5, 24, 25, 55, 56, 64, 111])

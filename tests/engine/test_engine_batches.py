@@ -95,9 +95,9 @@ def test_a_batch_computes_a_window_without_parameters_once(snapshot, monkeypatch
     sql = """SELECT count(*) FROM (FROM visits
         QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY total_cost) > $age)"""
     plan = compile_sql(sql, parameters={"age": DOMAINS["age"]})
-    monkeypatch.setattr(kernels, "sort_runs", Mock(wraps=kernels.sort_runs))
+    monkeypatch.setattr(kernels, "sort_spans", Mock(wraps=kernels.sort_spans))
     executor.prepare_statistic(plan, snapshot).execute_batch([{"age": age} for age in (9, 50, 70)])
-    assert sum(call.args[0].length for call in kernels.sort_runs.mock_calls) == snapshot.row_count
+    assert sum(call.args[0].length for call in kernels.sort_spans.mock_calls) == snapshot.row_count
 
 
 @pytest.mark.parametrize("run_count", [2, 7, 20])

@@ -25,7 +25,7 @@ DENSITIES = (0.0, 0.002, 0.1, 0.6, 1.0)
 
 
 def list_cases(max_length=LENGTHS[-1]):
-    """Yield a generator, a length, a mask, and the starts of runs."""
+    """Yield a generator, a length, a mask, and the starts of spans."""
     for seed, (length, density) in enumerate(itertools.product(LENGTHS, DENSITIES)):
         generator = np.random.default_rng(seed)
         starts = generator.random(length) < DENSITIES[seed * 7 // 3 % len(DENSITIES)]
@@ -38,7 +38,7 @@ def draw_values(generator, length, width, limit=None):
     return generator.integers(0, limit or 2**width, length, dtype=UNSIGNED_TYPES[width])
 
 
-def split_runs(values, starts):
+def split_spans(values, starts):
     return np.split(values, np.flatnonzero(starts)[1:])
 
 
@@ -71,9 +71,9 @@ def test_bitmap_functions():
         assert_equal(kernels.set_bits(from_numpy(indexes + 9), 9, length), mask)
         assert_equal(kernels.gather_values(vectors[0], from_numpy(indexes)), bits[indexes])
         ranks = from_numpy((np.cumsum(starts) - starts)[::64].astype(np.uint32))
-        runs = np.cumsum(starts) - 1
-        assert_equal(kernels.rank_bits(vectors[2], ranks, from_numpy(indexes)), runs[indexes])
-        counts = np.cumsum(mask) - (np.cumsum(mask) - mask)[starts][runs]
+        spans = np.cumsum(starts) - 1
+        assert_equal(kernels.rank_bits(vectors[2], ranks, from_numpy(indexes)), spans[indexes])
+        counts = np.cumsum(mask) - (np.cumsum(mask) - mask)[starts][spans]
         assert_equal(kernels.scan_bits(*vectors[1:], False), counts > 0)
         assert_equal(kernels.scan_bits(*vectors[1:], True), mask & (counts == 1))
 
@@ -224,27 +224,27 @@ def test_sets_with_few_members(member_count):
 
 
 @each_width
-def test_functions_of_runs(width):
+def test_functions_of_spans(width):
     operators = (np.add, np.minimum, np.maximum, np.bitwise_or)
     for generator, length, _, starts in list_cases(4100):
         values = draw_values(
             generator, length, width, int(generator.choice([3, 256])) << (width - 8)
         )
-        vector, bitmap, runs = from_numpy(values), from_numpy(starts), split_runs(values, starts)
+        vector, bitmap, spans = from_numpy(values), from_numpy(starts), split_spans(values, starts)
         for number, operator in enumerate(operators):
-            expected = [operator.accumulate(run, dtype=values.dtype) for run in runs]
-            assert_equal(kernels.scan_runs(number, vector, bitmap), np.concatenate(expected))
+            expected = [operator.accumulate(span, dtype=values.dtype) for span in spans]
+            assert_equal(kernels.scan_spans(number, vector, bitmap), np.concatenate(expected))
             ends = np.append(starts, True)[1:]
             assert_equal(
-                kernels.reduce_runs(number, width, vector, bitmap, from_numpy(ends)),
+                kernels.reduce_spans(number, width, vector, bitmap, from_numpy(ends)),
                 np.concatenate(expected)[ends],
             )
         numbers = np.cumsum(starts) - 1
         assert_equal(
-            kernels.broadcast_runs(from_numpy(values[starts]), bitmap), values[starts][numbers]
+            kernels.broadcast_spans(from_numpy(values[starts]), bitmap), values[starts][numbers]
         )
         order = np.lexsort((values, numbers))
-        assert_equal(kernels.sort_runs(vector, bitmap), order)
+        assert_equal(kernels.sort_spans(vector, bitmap), order)
         lows, highs = (
             np.searchsorted(numbers, numbers, side).astype(np.uint32) for side in ("left", "right")
         )
@@ -252,7 +252,7 @@ def test_functions_of_runs(width):
             from_numpy(values[order]), vector, from_numpy(lows), from_numpy(highs)
         )
         assert_equal(
-            found, lows + np.concatenate([np.searchsorted(np.sort(run), run) for run in runs])
+            found, lows + np.concatenate([np.searchsorted(np.sort(span), span) for span in spans])
         )
         keys = (values % 50).astype(np.uint32)
         first_indexes = np.unique(numbers * 50 + keys, return_index=True)[1]
@@ -264,7 +264,7 @@ def test_functions_of_runs(width):
 
 @each_width
 @pytest.mark.parametrize("single_count", [0, 50_000])
-def test_runs_of_every_length_are_sorted_and_deduplicated(width, single_count):
+def test_spans_of_every_length_are_sorted_and_deduplicated(width, single_count):
     generator = np.random.default_rng(width)
     lengths = generator.permutation([*range(1, 270), *[1] * single_count, 127, 128, 129, 5000])
     numbers = np.repeat(np.arange(len(lengths)), lengths)
@@ -272,7 +272,7 @@ def test_runs_of_every_length_are_sorted_and_deduplicated(width, single_count):
     for limit in (2, 200):
         keys = draw_values(generator, len(numbers), width, limit)
         order = np.lexsort((keys, numbers))
-        assert_equal(kernels.sort_runs(from_numpy(keys << (width - 8)), starts), order)
+        assert_equal(kernels.sort_spans(from_numpy(keys << (width - 8)), starts), order)
         _, first_indexes, groups = np.unique(numbers * limit + keys, True, True)
         is_first = np.isin(np.arange(len(keys)), first_indexes)
         assert_equal(kernels.mark_distinct(from_numpy(keys), starts, limit), is_first)
@@ -296,14 +296,14 @@ def test_values_are_reduced_by_index(width):
 
 
 @each_width
-def test_one_step_within_a_run_makes_it_unsorted(width):
+def test_one_step_within_a_span_makes_it_unsorted(width):
     for length, index in itertools.product((2, 64, 65, 130), (1, 63, 64, 129)):
         indexes = np.arange(length)
         rising = (indexes >= index).astype(UNSIGNED_TYPES[width]) << (width - 1)
         for is_reversed, values in ((True, rising), (False, ~rising)):
-            vector, one_run = from_numpy(values), from_numpy(indexes == 0)
-            assert kernels.is_sorted(vector, one_run, is_reversed) == (index >= length)
-            assert kernels.is_sorted(vector, one_run, not is_reversed)
+            vector, one_span = from_numpy(values), from_numpy(indexes == 0)
+            assert kernels.is_sorted(vector, one_span, is_reversed) == (index >= length)
+            assert kernels.is_sorted(vector, one_span, not is_reversed)
             assert kernels.is_sorted(vector, from_numpy(indexes % index == 0), is_reversed)
 
 
@@ -312,7 +312,7 @@ def test_sums_of_32_bits_do_not_wrap_in_64():
         for limit in (2**20, 2**23, 2**32):
             values, ends = draw_values(generator, length, 32, limit), np.append(starts, True)[1:]
             assert_equal(
-                kernels.reduce_runs(0, 64, *map(from_numpy, (values, starts, ends))),
+                kernels.reduce_spans(0, 64, *map(from_numpy, (values, starts, ends))),
                 np.diff(np.cumsum(values, dtype=np.int64)[ends], prepend=0),
             )
 
@@ -349,7 +349,7 @@ def test_invalid_arguments_are_refused():
         (kernels.compress_vector, values, kernels.fill_vector(71, 1, 0)),
         (kernels.compress_vector, values, values),
         (kernels.expand_vector, values, bits, 0),
-        (kernels.broadcast_runs, values, bits),
+        (kernels.broadcast_spans, values, bits),
         (kernels.gather_values, kernels.fill_vector(0, 8, 0), values),
         (kernels.set_bits, values, 0, 0),
         (kernels.fill_vector, -1, 8, 0),
@@ -357,7 +357,7 @@ def test_invalid_arguments_are_refused():
         (kernels.map_vector, memoryview(bytes(600)), 0, 100, 8),
         (kernels.map_vector, memoryview(b"\xff" * 600), 0, 3, 1),
         (kernels.copy_vector, memoryview(bytes(8)), 9, 8),
-        (kernels.sort_runs, values, bits),
+        (kernels.sort_spans, values, bits),
         (kernels.compute_doubles, 70, 64, create_program([("load", (1,))]), values),
         (kernels.compute_doubles, 71, 64, create_program([("load", (0,))]), values),
         (kernels.compute_doubles, 70, 64, create_program([("abs", (0,))]), values),
@@ -381,8 +381,8 @@ def test_invalid_arguments_are_refused():
 SIGNATURES = {
     "accumulate_cells": "tbzzvnnnvzzn",
     "blend_values": "wbvv",
-    "bound_runs": "b42n",
-    "broadcast_runs": "vb",
+    "bound_spans": "b42n",
+    "broadcast_spans": "vb",
     "clamp_values": "wvnnn",
     "combine_bits": "nbb",
     "combine_values": "wvnvnnn",
@@ -409,14 +409,14 @@ SIGNATURES = {
     "number_groups": "vbn",
     "rank_bits": "b44",
     "reduce_by_index": "nwv4n",
-    "reduce_runs": "nwvbb",
+    "reduce_spans": "nwvbb",
     "scan_bits": "bbn",
-    "scan_runs": "nvb",
+    "scan_spans": "nvb",
     "scatter_values": "v4",
     "search_ranges": "vv44",
     "set_bits": "4nn",
     "slice_vector": "vnnn",
-    "sort_runs": "vb",
+    "sort_spans": "vb",
     "sum_values": "v",
 }
 

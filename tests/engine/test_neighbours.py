@@ -210,9 +210,9 @@ RARE_COST = RARE_KEY.format("total_cost")
 @pytest.mark.parametrize(
     ("kernel_name", "clause"),
     [
-        ("sort_runs", f"QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY {RARE_COST}) > 1"),
-        ("sort_runs", f"GROUP BY patient_id HAVING median({RARE_COST}) > 1"),
-        ("sort_runs", f"GROUP BY patient_id, {RARE_COST} HAVING sum(age) > 1"),
+        ("sort_spans", f"QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY {RARE_COST}) > 1"),
+        ("sort_spans", f"GROUP BY patient_id HAVING median({RARE_COST}) > 1"),
+        ("sort_spans", f"GROUP BY patient_id, {RARE_COST} HAVING sum(age) > 1"),
         ("number_groups", f"GROUP BY patient_id, {RARE_KEY.format('age')} HAVING sum(age) > 1"),
     ],
 )

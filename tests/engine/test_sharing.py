@@ -55,7 +55,7 @@ def test_runs_with_equal_parameters_are_computed_once(snapshot):
             GROUP BY 1""",
         ),
         (
-            "sort_runs",
+            "sort_spans",
             """SELECT count(*) FROM visits a WHERE visit_type = 'inpatient' AND EXISTS (
             FROM (FROM visits QUALIFY lag(age) OVER (PARTITION BY patient_id ORDER BY hba1c) > 9) b
             WHERE b.patient_id = a.patient_id AND b.admit_date - a.admit_date > $age)""",
@@ -76,8 +76,8 @@ def test_a_window_is_computed_once_for_each_value_of_its_parameter(snapshot):
         FROM visits WHERE age >= $low)"""
     plan = compile_sql(sql, parameters={"low": AGE, "high": AGE})
     batch = [{"high": 60 + index, "low": (20, 40)[index % 2]} for index in range(6)]
-    expected = 2 * count_calls("sort_runs", plan, snapshot, batch[:1])
-    assert count_calls("sort_runs", plan, snapshot, batch) == expected > 0
+    expected = 2 * count_calls("sort_spans", plan, snapshot, batch[:1])
+    assert count_calls("sort_spans", plan, snapshot, batch) == expected > 0
 
 
 @pytest.mark.parametrize("operator", ["<", "<=", ">", ">="])

@@ -1,7 +1,7 @@
 """The C kernels (sources in native/). They check every length, and raise ValueError otherwise.
 
 Arithmetic wraps modulo 2**bit_width. An index past the end of a vector means its last element. A
-run is the elements from one set bit of `starts` up to the next.
+span is the elements from one set bit of `starts` up to the next.
 """
 
 from typing import Any, final
@@ -59,7 +59,7 @@ def set_bits(indexes: Vector, origin: int, length: int, /) -> Vector:
     """Return a bitmap with the bits indexes - origin set."""
 
 def rank_bits(bits: Vector, ranks: Vector, indexes: Vector, /) -> Vector:
-    """Return the run of bits that holds each index. ranks counts the bits before each word."""
+    """Return the span of bits that holds each index. ranks counts the bits before each word."""
 
 def combine_values(
     bit_width: int,
@@ -149,33 +149,33 @@ def accumulate_cells(totals: NDArray[Any], /, *arguments: Vector | int) -> None:
     """
 
 def scan_bits(bits: Vector, starts: Vector, only_first: bool, /) -> Vector:
-    """Return the running OR within each run or, if only_first, each run's first set bit."""
+    """Return the running OR within each span or, if only_first, each span's first set bit."""
 
-def scan_runs(operator: int, values: Vector, starts: Vector, /) -> Vector:
-    """Return the running sum (0), minimum (1), maximum (2) or OR (3) within each run."""
+def scan_spans(operator: int, values: Vector, starts: Vector, /) -> Vector:
+    """Return the running sum (0), minimum (1), maximum (2) or OR (3) within each span."""
 
-def reduce_runs(
+def reduce_spans(
     operator: int, bit_width: int, values: Vector, starts: Vector, ends: Vector, /
 ) -> Vector:
-    """Return scan_runs, computed in bit_width bits, at ends, which marks each run's last."""
+    """Return scan_spans, computed in bit_width bits, at ends, which marks each span's last."""
 
-def broadcast_runs(values: Vector, starts: Vector, /) -> Vector:
-    """Repeat values[i] over run i."""
+def broadcast_spans(values: Vector, starts: Vector, /) -> Vector:
+    """Repeat values[i] over span i."""
 
 def is_sorted(values: Vector, starts: Vector, is_reversed: bool, /) -> bool:
-    """Return whether no run's values ever decrease or, if is_reversed, increase."""
+    """Return whether no span's values ever decrease or, if is_reversed, increase."""
 
-def sort_runs(keys: Vector, starts: Vector, /) -> Vector:
-    """Return the permutation that sorts each run stably."""
+def sort_spans(keys: Vector, starts: Vector, /) -> Vector:
+    """Return the permutation that sorts each span stably."""
 
 def search_ranges(keys: Vector, targets: Vector, lows: Vector, highs: Vector, /) -> Vector:
     """Return the first index in each sorted range low <= index < high whose key is >= target."""
 
 def mark_distinct(keys: Vector, starts: Vector, key_count: int, /) -> Vector:
-    """Return the first occurrence of each key within each run."""
+    """Return the first occurrence of each key within each span."""
 
 def number_groups(keys: Vector, starts: Vector, key_count: int, /) -> tuple[Vector, Vector]:
-    """Return the index of each key's first occurrence in its run among all such, and those."""
+    """Return the index of each key's first occurrence in its span among all such, and those."""
 
 def reduce_by_index(
     operator: int, bit_width: int, values: Vector | int, indexes: Vector, length: int, /
@@ -189,19 +189,19 @@ def mark_changes(values: Vector, starts: Vector, /) -> Vector:
     """Return starts, and each element that differs from the one before, or from 0 if first."""
 
 def mark_last_rows(starts: Vector, count: int, /) -> Vector:
-    """Return the last `count` elements of each run, or all of a shorter run."""
+    """Return the last `count` elements of each span, or all of a shorter span."""
 
-def bound_runs(starts: Vector, offsets: Vector, seeds: Vector, limit: int, /) -> Vector:
-    """Return a cyclic window of limit elements of each run at one of offsets, and all other runs.
+def bound_spans(starts: Vector, offsets: Vector, seeds: Vector, limit: int, /) -> Vector:
+    """Return a cyclic window of limit elements of each span at one of offsets, and all other spans.
 
-    In a run of n elements, the window starts at the one numbered seed * n >> 16.
+    In a span of n elements, the window starts at the one numbered seed * n >> 16.
     """
 
 def bound_patients(
     mask: Vector, offsets: Vector, origin: int, seeds: Vector, limit: int, /
 ) -> tuple[Vector, int]:
-    """Return mask with only a cyclic window of limit set bits, as in bound_runs, left in each run.
+    """Return mask with only a cyclic window of limit set bits, as in bound_spans, in each span.
 
-    A run is the bits from offset - origin up to the next offset - origin. Lengths never decrease.
-    The second result is the number of runs that lose a bit.
+    A span is the bits from offset - origin up to the next offset - origin. Lengths never decrease.
+    The second result is the number of spans that lose a bit.
     """

@@ -1,4 +1,4 @@
-"""Operations composed from the kernels, on bitmaps and on runs (see _kernels.pyi)."""
+"""Operations composed from the kernels, on bitmaps and on spans (see _kernels.pyi)."""
 
 from array import array as IntegerArray  # noqa: N812
 from collections.abc import Iterable, Sequence
@@ -13,7 +13,7 @@ from riverbend.engine._kernels import Vector
 is_full = kernels.is_full
 # Truth tables for combine_bits.
 AND, OR, AND_NOT, NOT = 0b1000, 0b1110, 0b0010, 0b0101
-# Operators for scan_runs.
+# Operators for scan_spans.
 SCAN_SUM, SCAN_MIN, SCAN_MAX, SCAN_OR = range(4)
 # The opcodes of compute_doubles, by number.
 DOUBLE_OPCODES = (
@@ -143,16 +143,16 @@ def scatter_vector(vector: Vector, permutation: Vector) -> Vector:
 
 
 def broadcast_vector(vector: Vector, starts: Vector) -> Vector:
-    """Repeat vector[i] over run i. Unlike the kernel, it accepts a bitmap."""
+    """Repeat vector[i] over span i. Unlike the kernel, it accepts a bitmap."""
     if vector.bit_width > 1:
-        return kernels.broadcast_runs(vector, starts)
+        return kernels.broadcast_spans(vector, starts)
     if vector.length == starts.length:
         return vector
     return kernels.scan_bits(kernels.expand_vector(vector, starts, 0), starts, False)
 
 
 def find_ends(starts: Vector) -> Vector:
-    """Return the last element of each run."""
+    """Return the last element of each span."""
     return kernels.slice_vector(starts, 1, starts.length, 1)
 
 
@@ -166,4 +166,4 @@ def compute_offsets(lengths: Vector) -> Vector:
     """Return the sum of all earlier elements for each element, and then the total."""
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)
     only_first = kernels.slice_vector(create_ones(1), 0, shifted.length, 0)
-    return kernels.scan_runs(SCAN_SUM, shifted, only_first)
+    return kernels.scan_spans(SCAN_SUM, shifted, only_first)

@@ -162,7 +162,7 @@ KERNEL void compress_bits(u64 *output, const u64 *input, const u64 *mask, size_t
 }
 #endif
 
-/* A prefix OR within runs is a carry chain: a set bit generates a carry, and a start absorbs it. */
+/* A prefix OR within spans is a carry chain: a set bit generates a carry, a start absorbs it. */
 KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t length,
                       int only_first) {
     u64 carry = 0;
@@ -177,7 +177,7 @@ KERNEL void scan_bits(u64 *output, const u64 *input, const u64 *starts, size_t l
         __m512i sum = _mm512_sub_epi64(bits, stops);
         sum = _mm512_mask_sub_epi64(sum, ~(carry ^ propagated), sum, one);
         carry >>= 8;
-        /* ~(sum ^ bits) & ~starts: where an earlier bit of the run is set. */
+        /* ~(sum ^ bits) & ~starts: where an earlier bit of the span is set. */
         __m512i seen = _mm512_ternarylogic_epi64(sum, bits, begins, 0x41);
         STORE(output + word,
               only_first ? _mm512_andnot_si512(seen, bits) : _mm512_or_si512(seen, bits));
@@ -425,7 +425,7 @@ const Kernels KERNELS = {
     .copy_byte_ranges = copy_byte_ranges,
     .copy_bit_ranges = copy_bit_ranges,
     .mark_last_rows = mark_last_rows,
-    .bound_runs = bound_runs,
+    .bound_spans = bound_spans,
     .bound_patients = bound_patients,
     .match_planes = match_planes,
     .merge_planes = merge_planes,

@@ -8,7 +8,7 @@ FUNCTION(mark_last_rows) {
     return (PyObject *)result;
 }
 
-FUNCTION(bound_runs) {
+FUNCTION(bound_spans) {
     PARSE("bIVn");
     Argument starts = arguments[0], offsets = arguments[1], seeds = arguments[2];
     u64 limit = arguments[3].number;
@@ -16,7 +16,7 @@ FUNCTION(bound_runs) {
     REQUIRE(starts.length > 0 || length == 0);
     COMPUTE(starts.length, 1, {
         memset(result->data, 255, get_byte_count(starts.length, 1));
-        kernels->bound_runs(result->data, starts.data, starts.length, offsets.data, seeds.data,
+        kernels->bound_spans(result->data, starts.data, starts.length, offsets.data, seeds.data,
                             length, limit);
     });
     return (PyObject *)result;

@@ -3,7 +3,7 @@
  * A kernel sees raw arrays; module.c checks lengths and allocates outputs. Every array is followed
  * by PADDING bytes, so a kernel may read and write up to the next multiple of 64 elements. A
  * bitmap's bits past its length are zero on input. No kernel trusts an index that it reads from an
- * array. A "run" is the elements from one set bit of `starts` up to the next. */
+ * array. A "span" is the elements from one set bit of `starts` up to the next. */
 #ifndef RIVERBEND_KERNELS_H
 #define RIVERBEND_KERNELS_H
 
@@ -160,8 +160,8 @@ typedef struct {
     void (*copy_bit_ranges)(u8 *output, const u8 *input, u32 length, const u32 *lows,
                             const u32 *highs, size_t range_count);
     void (*mark_last_rows)(u64 *output, const u64 *starts, size_t length, u32 count);
-    void (*bound_runs)(u64 *output, const u64 *starts, u32 bit_count, const u32 *offsets,
-                       const u16 *seeds, size_t run_count, u32 limit);
+    void (*bound_spans)(u64 *output, const u64 *starts, u32 bit_count, const u32 *offsets,
+                       const u16 *seeds, size_t span_count, u32 limit);
     /* output is a copy of mask. Returns the number of patients who lose a row. */
     size_t (*bound_patients)(u64 *output, const u64 *mask, u32 bit_count, const u32 *offsets,
                              u32 origin, const u16 *seeds, size_t patient_count, u32 limit);

@@ -159,7 +159,7 @@ static void write_tile(Vector *result, size_t first, size_t size, int bit_width,
 #include "bound_functions.h"
 #include "cell_inputs.h"
 #include "cell_functions.h"
-#include "run_functions.h"
+#include "span_functions.h"
 #include "tree_functions.h"
 #include "double_functions.h"
 
@@ -240,19 +240,19 @@ static PyMethodDef methods[] = {
     METHOD(sum_values),
     METHOD(accumulate_cells),
     METHOD(scan_bits),
-    METHOD(scan_runs),
-    METHOD(broadcast_runs),
+    METHOD(scan_spans),
+    METHOD(broadcast_spans),
     METHOD(is_sorted),
-    METHOD(sort_runs),
+    METHOD(sort_spans),
     METHOD(number_groups),
     METHOD(reduce_by_index),
     METHOD(search_ranges),
     METHOD(mark_distinct),
-    METHOD(reduce_runs),
+    METHOD(reduce_spans),
     METHOD(mark_merge),
     METHOD(mark_changes),
     METHOD(mark_last_rows),
-    METHOD(bound_runs),
+    METHOD(bound_spans),
     METHOD(bound_patients),
     METHOD(copy_ranges),
     METHOD(match_planes),

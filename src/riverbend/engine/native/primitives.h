@@ -264,7 +264,7 @@ KERNEL void unpack_flags(u8 *flags, u64 bits) {
 }
 
 /* Returns the first start after position, or length. */
-KERNEL size_t find_run_end(const u64 *starts, size_t position, size_t length) {
+KERNEL size_t find_span_end(const u64 *starts, size_t position, size_t length) {
     size_t word = position / 64;
     u64 bits = starts[word] & (~1ull << position % 64);
     while (!bits) {
@@ -274,13 +274,13 @@ KERNEL size_t find_run_end(const u64 *starts, size_t position, size_t length) {
     return word * 64 + __builtin_ctzll(bits);
 }
 
-/* Finds the next run that covers a whole word without a start. It begins at *end, which is a
- * start, or later. Returns 0 if there is none. Every other run has at most 127 elements. */
-KERNEL int find_long_run(const u64 *starts, size_t length, size_t *first, size_t *end) {
+/* Finds the next span that covers a whole word without a start. It begins at *end, which is a
+ * start, or later. Returns 0 if there is none. Every other span has at most 127 elements. */
+KERNEL int find_long_span(const u64 *starts, size_t length, size_t *first, size_t *end) {
     for (size_t word = *end / 64 + 1; word < length / 64; word++) {
         if (starts[word]) continue;
         *first = word * 64 - 1 - __builtin_clzll(starts[word - 1]);
-        *end = find_run_end(starts, word * 64, length);
+        *end = find_span_end(starts, word * 64, length);
         return 1;
     }
     return 0;
@@ -289,8 +289,8 @@ KERNEL int find_long_run(const u64 *starts, size_t length, size_t *first, size_t
 #define SEARCH_BATCH_LENGTH 32
 #define FOR_EACH_SEARCH(index)                                                                     \
     _Pragma("GCC unroll 1") for (size_t index = 0; index < SEARCH_BATCH_LENGTH; index++)
-/* Differences of indexes within a short run fit a signed byte. */
-#define MAX_SHORT_RUN_LENGTH 128
+/* Differences of indexes within a short span fit a signed byte. */
+#define MAX_SHORT_SPAN_LENGTH 128
 #define WINDOW_TILE_LENGTH 2048
-#define WINDOW_LENGTH (WINDOW_TILE_LENGTH + 2 * MAX_SHORT_RUN_LENGTH)
+#define WINDOW_LENGTH (WINDOW_TILE_LENGTH + 2 * MAX_SHORT_SPAN_LENGTH)
 enum neighbor_comparison { EARLIER_AND_GREATER, LATER_AND_LESS };

@@ -1,6 +1,6 @@
 /* Kernels over sorted unsigned integers of BITS bits. typed_kernels.h includes this file. */
 
-/* Compares each element with the next one, unless that starts a run. */
+/* Compares each element with the next one, unless that starts a span. */
 KERNEL int TYPED(is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed) {
     const T *lower = (const T *)input + is_reversed, *upper = (const T *)input + !is_reversed;
     for (size_t first = 0; first + 1 < length; first += 64) {

@@ -112,12 +112,12 @@ KERNEL void TYPED(shuffle_eight)(T *output, const T *input, const ShuffleTable *
 }
 #endif
 
-/* Returns where a - b - low is at most span, for the piece at first. */
-KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T span) {
+/* Returns where a - b - low is at most size, for the piece at first. */
+KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T size) {
 #ifdef AVX512
     __m512i values = SIMD(sub)(LOAD(a + first), SIMD(set1)(low));
     if (b) values = SIMD(sub)(values, LOAD(b + first));
-    return SIMD_COMPARE(cmple)(values, SIMD(set1)(span));
+    return SIMD_COMPARE(cmple)(values, SIMD(set1)(size));
 #elif defined(AVX2)
     /* Flipping the top bits lets a signed comparison order unsigned values. */
     const T top_bit = (T)1 << (BITS - 1);
@@ -126,7 +126,7 @@ KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T spa
         size_t index = first + half * LANE_COUNT / 2;
         __m256i values = SIMD_256(sub)(LOAD_256(a + index), TYPED(repeat)(low ^ top_bit));
         if (b) values = SIMD_256(sub)(values, LOAD_256(b + index));
-        outside[half] = SIMD_256(cmpgt)(values, TYPED(repeat)(span ^ top_bit));
+        outside[half] = SIMD_256(cmpgt)(values, TYPED(repeat)(size ^ top_bit));
     }
 #if BITS == 8
     u64 bits = (u32)_mm256_movemask_epi8(outside[0]) | (u64)_mm256_movemask_epi8(outside[1]) << 32;
@@ -145,25 +145,25 @@ KERNEL u64 TYPED(match_piece)(const T *a, const T *b, size_t first, T low, T spa
     u8 flags[64];
     b = b ? b + first : zeros;
     for (int index = 0; index < 64; index++)
-        flags[index] = -((T)(a[first + index] - b[index] - low) <= span);
+        flags[index] = -((T)(a[first + index] - b[index] - low) <= size);
     return pack_flags(flags);
 #endif
 }
 
 KERNEL __attribute__((always_inline)) void TYPED(match_with)(TYPED(Piece) * output, const T *a,
                                                              const T *b, const TYPED(Piece) * mask,
-                                                             size_t length, T low, T span) {
+                                                             size_t length, T low, T size) {
     if (mask) {
         memset(output, 0, WORD_COUNT(length) * 8);
         FOR_EACH_PIECE(a, mask,
                        output[piece] =
-                           TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span) & mask[piece]);
+                           TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, size) & mask[piece]);
         return;
     }
 #pragma GCC unroll 4
     for (size_t piece = 0; piece < WORD_COUNT(length) * (64 / PIECE_LENGTH); piece++) {
         TYPED(prefetch)(a, (piece + PIECE_DISTANCE) * PIECE_LENGTH, PIECE_LENGTH);
-        output[piece] = TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, span);
+        output[piece] = TYPED(match_piece)(a, b, piece * PIECE_LENGTH, low, size);
     }
 }
 

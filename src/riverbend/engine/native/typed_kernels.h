@@ -248,7 +248,7 @@ KERNEL u64 TYPED(sum)(const void *input, size_t length) {
     return total;
 }
 
-#include "run_kernels.h"
+#include "span_kernels.h"
 #include "search_kernels.h"
 #include "sort_kernels.h"
 #include "group_kernels.h"

@@ -61,7 +61,7 @@ class Aggregation:
         if rows is not all_rows:
             without_cell_count = Subset(
                 all_rows, invert_bits(find_mask(rows, all_rows))
-            ).count_runs()
+            ).count_spans()
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
         outcomes = [sample.evaluate_block(block, rows) for sample in self._samples]
         for sample, outcome in zip(self._samples, outcomes, strict=True):

@@ -74,8 +74,8 @@ class Block(Rows):
         byte_count, self.stored_byte_count = self.stored_byte_count, 0
         return byte_count + sum(table.reset_stored_bytes() for table in self._tables.values())
 
-    def select_runs(self, groups: Vector) -> Vector:
-        """Return the runs of the patients that are set in the bitmap `groups`."""
+    def select_spans(self, groups: Vector) -> Vector:
+        """Return the spans of the patients that are set in the bitmap `groups`."""
         return groups
 
     @cached_property
@@ -86,7 +86,7 @@ class Block(Rows):
     def groups(self) -> Vector:
         return create_ones(self.patient_count)
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         return self.patient_count
 
     def read_array(self, name: str) -> Vector:
@@ -206,20 +206,20 @@ class TableBlock(Block):
     def groups(self) -> Vector:
         return self.read_patient_array(PATIENTS_NAME)
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         return kernels.count_bits(self.groups)
 
-    def select_runs(self, groups: Vector) -> Vector:
+    def select_spans(self, groups: Vector) -> Vector:
         return kernels.compress_vector(groups, self.groups)
 
     def restrict_groups(self, groups: Vector) -> Rows:
         groups = kernels.combine_bits(AND, groups, self.groups)
-        is_same = kernels.count_bits(groups) == self.count_runs()
+        is_same = kernels.count_bits(groups) == self.count_spans()
         return self if is_same else super().restrict_groups(groups)
 
     def find_patients(self, row_numbers: Vector) -> Vector:
-        runs = super().find_patients(row_numbers)
-        return kernels.gather_values(self.segment.vectors[PATIENT_NUMBERS_NAME], runs)
+        spans = super().find_patients(row_numbers)
+        return kernels.gather_values(self.segment.vectors[PATIENT_NUMBERS_NAME], spans)
 
 
 class PatientRanges(GroupSubset):
@@ -258,14 +258,14 @@ class PatientRanges(GroupSubset):
     def length(self) -> int:
         return self.starts.length
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         return kernels.count_bits(self.groups)
 
     def compute_vector(self, operand: Operand) -> Vector:
         if operand.compute:
             return operand.compute(self)
         if operand.stored_name == ROW_NAME:
-            shifts = kernels.broadcast_runs(
+            shifts = kernels.broadcast_spans(
                 add_vectors(self._read_offsets(0), self.offsets, -1), self.starts
             )
             return add_vectors(shifts, 0, step=1)
@@ -458,5 +458,5 @@ class MergedPartitions(Subset):
             bitmaps.append(self._read_entries(others).groups)
         return reduce(partial(kernels.combine_bits, OR), bitmaps)
 
-    def count_runs(self) -> int:
-        return super().count_runs() if "mask" in self.__dict__ else kernels.count_bits(self.groups)
+    def count_spans(self) -> int:
+        return super().count_spans() if "mask" in self.__dict__ else kernels.count_bits(self.groups)

@@ -25,15 +25,15 @@ def find_kept_rows(block: Block, rows: Rows, limit: int) -> tuple[Vector | None,
     The rows are a bitmap, or None if they are all rows.
     """
     starts = rows.starts
-    long_runs = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
-    if not (excess_count := kernels.count_bits(long_runs)):
+    long_spans = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
+    if not (excess_count := kernels.count_bits(long_spans)):
         return None, 0
     if rows.finds_groups_directly:
-        patients = rows.find_groups(long_runs)
+        patients = rows.find_groups(long_spans)
     else:
-        patients = rows.select_groups(kernels.compress_vector(long_runs, starts))
+        patients = rows.select_groups(kernels.compress_vector(long_spans, starts))
     seeds = kernels.compress_vector(block.read_patient_array("seeds"), patients)
-    return kernels.bound_runs(starts, find_bits(long_runs), seeds, limit), excess_count
+    return kernels.bound_spans(starts, find_bits(long_spans), seeds, limit), excess_count
 
 
 def bound_rows(block: Block, rows: Rows, limit: int) -> tuple[Rows, int]:
@@ -73,8 +73,8 @@ def inherit_vectors(bounded: Subset, rows: Rows, operands: Sequence[Operand]) ->
 def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
     """Return the length of bound_rows(...), and the number of patients who lose a row."""
     last_rows = kernels.mark_last_rows(rows.starts, limit)
-    long_runs = kernels.combine_bits(AND_NOT, rows.starts, last_rows)
-    return kernels.count_bits(last_rows), kernels.count_bits(long_runs)
+    long_spans = kernels.combine_bits(AND_NOT, rows.starts, last_rows)
+    return kernels.count_bits(last_rows), kernels.count_bits(long_spans)
 
 
 def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
@@ -84,7 +84,7 @@ def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
         rows = rows.read_unordered(rows, sources)
     origin = find_origin(rows)
     if not all(map(origin.is_stored, sources)):
-        return Subset(rows, test.narrow(rows, 0)).count_runs()
+        return Subset(rows, test.narrow(rows, 0)).count_spans()
     mask = find_mask(rows, origin)
     if origin.sharing and len(tests) == 1:
         matches = find_mask(filter_rows(origin, tests, mask), origin)
@@ -94,7 +94,7 @@ def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
     else:
         matches = test.narrow(origin, mask)
     if origin.is_in_row_order:
-        return Subset(origin, matches).count_runs()
+        return Subset(origin, matches).count_spans()
     return kernels.count_bits(origin.find_groups(matches))
 
 

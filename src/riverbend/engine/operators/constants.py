@@ -13,7 +13,7 @@ from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.base import MAX_ROW_COUNT, Operator
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.joins import bind_join
-from riverbend.engine.operators.ranges import list_ranges, mark_run_starts
+from riverbend.engine.operators.ranges import list_ranges, mark_span_starts
 from riverbend.engine.operators.rows import Extended, Repeated, Rows
 from riverbend.engine.scalars.arithmetic import list_options, match_options, rank_options
 from riverbend.engine.scalars.arrays import MIN_INTEGER, Array, Values, create_array
@@ -62,11 +62,11 @@ class ConstantRows(Rows):
     def starts(self) -> Vector:
         patient_count = kernels.count_bits(self.groups)
         lengths = kernels.fill_vector(patient_count, 32, self._row_count)
-        return mark_run_starts(lengths, patient_count)[0]
+        return mark_span_starts(lengths, patient_count)[0]
 
     def load_column(self, column: Operand) -> Vector:
         return add_vectors(
-            create_sequence(0, self.length), kernels.broadcast_runs(self.offsets, self.starts), -1
+            create_sequence(0, self.length), kernels.broadcast_spans(self.offsets, self.starts), -1
         )
 
 
@@ -105,7 +105,7 @@ class MatchLists:
         counts, lows = (
             kernels.gather_values(item, codes) for item in (self._counts, self._offsets)
         )
-        starts, entries = list_ranges(lows, counts, rows.count_runs())
+        starts, entries = list_ranges(lows, counts, rows.count_spans())
         indexes = kernels.gather_values(self._indexes, entries)
         return Extended(Repeated(rows, starts), self.index.tokens, lambda _: indexes)
 

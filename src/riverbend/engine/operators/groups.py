@@ -135,14 +135,14 @@ def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand
 
 
 class GroupKeys:
-    """The sorted keys cut a patient's rows into shorter runs, within which the others are found."""
+    """The sorted keys cut a patient's rows into shorter spans, in which the others are found."""
 
     def __init__(self, keys: Sequence[Operand], source: Operator) -> None:
         self._sorted = [key for key in keys if source.is_sorted(key)]
         self.unsorted = pack_keys([key for key in keys if key not in self._sorted])
 
-    def split_runs(self, rows: Rows) -> Rows:
-        """Return rows with a run for each value of the sorted keys."""
+    def split_spans(self, rows: Rows) -> Rows:
+        """Return rows with a span for each value of the sorted keys."""
         if not self._sorted:
             return Regrouped(rows)
         return Regrouped(rows, mark_key_changes(rows, self._sorted, rows.starts))
@@ -158,12 +158,14 @@ class Distinct(Operator):
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
-        runs = self._keys.split_runs(rows)
-        return select_rows(rows, find_mask(select_distinct(runs, self._keys.unsorted, False), runs))
+        spans = self._keys.split_spans(rows)
+        return select_rows(
+            rows, find_mask(select_distinct(spans, self._keys.unsorted, False), spans)
+        )
 
 
 class GroupRows(Rows):
-    """One row for each run of `members`, each of which is a group."""
+    """One row for each span of `members`, each of which is a group."""
 
     def __init__(self, source: Rows, members: Rows, reductions: dict[Operand, Reduction]) -> None:
         super().__init__()
@@ -174,7 +176,7 @@ class GroupRows(Rows):
 
     @cached_property
     def length(self) -> int:
-        return self._members.count_runs()
+        return self._members.count_spans()
 
     @cached_property
     def starts(self) -> Vector:
@@ -242,10 +244,10 @@ class NumberedGroupRows(UnsortedGroupRows):
     """Each row has the number of its group, and is added to that group's result."""
 
     def __init__(
-        self, source: Rows, runs: Rows, key: Operand, reductions: dict[Operand, Reduction]
+        self, source: Rows, spans: Rows, key: Operand, reductions: dict[Operand, Reduction]
     ) -> None:
         codes = widen_vector(source.get_vector(key))
-        self._numbers, first_rows = kernels.number_groups(codes, runs.starts, key.encoding.size)
+        self._numbers, first_rows = kernels.number_groups(codes, spans.starts, key.encoding.size)
         super().__init__(source, first_rows, reductions)
 
     def _compute_result(self, reduction: Reduction) -> Vector:
@@ -255,19 +257,19 @@ class NumberedGroupRows(UnsortedGroupRows):
 
 
 class CodeGroupRows(UnsortedGroupRows):
-    """The rows of each code are grouped by run, and the results interleaved in row order."""
+    """The rows of each code are grouped by span, and the results interleaved in row order."""
 
     def __init__(
         self,
         source: Rows,
-        runs: Rows,
+        spans: Rows,
         tests: Sequence[Predicate],
         reductions: dict[Operand, Reduction],
     ) -> None:
         masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
         masks = masks or [source.get_vector(tests[0])]
-        self._code_rows = [kernels.scan_bits(mask, runs.starts, True) for mask in masks]
-        self._reducers = [Reducer(Regrouped(Subset(runs, mask))) for mask in masks]
+        self._code_rows = [kernels.scan_bits(mask, spans.starts, True) for mask in masks]
+        self._reducers = [Reducer(Regrouped(Subset(spans, mask))) for mask in masks]
         first_rows = reduce(partial(kernels.combine_bits, OR), self._code_rows)
         super().__init__(source, first_rows, reductions)
 
@@ -313,16 +315,16 @@ class KeyGroup(Operator):
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         rows = self._source.execute(block, candidates)
-        runs, keys = self._keys.split_runs(rows), self._keys.unsorted
+        spans, keys = self._keys.split_spans(rows), self._keys.unsorted
         if not keys:
-            return GroupRows(rows, runs, self._reductions)
+            return GroupRows(rows, spans, self._reductions)
         if self._code_tests:
-            return CodeGroupRows(rows, runs, self._code_tests, self._reductions)
+            return CodeGroupRows(rows, spans, self._code_tests, self._reductions)
         if self._is_numbered:
-            return NumberedGroupRows(rows, runs, keys[0], self._reductions)
-        ordered = sort_rows(runs, keys)
+            return NumberedGroupRows(rows, spans, keys[0], self._reductions)
+        ordered = sort_rows(spans, keys)
         assert ordered
-        starts = mark_key_changes(ordered, keys, runs.starts)
+        starts = mark_key_changes(ordered, keys, spans.starts)
         groups = GroupRows(rows, Regrouped(ordered, starts), self._reductions)
         # Each group's number, counted from 1, goes to the position of its first row.
         numbers = kernels.expand_vector(create_sequence(1, groups.length), starts, 0)
@@ -368,7 +370,7 @@ class PatientRows(GroupRows):
     def starts(self) -> Vector:
         return create_ones(self.length)
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         return self.length
 
     def find_groups(self, mask: Vector) -> Vector:

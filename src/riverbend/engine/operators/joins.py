@@ -16,7 +16,7 @@ from riverbend.engine.operators.matching import (
     SingleRightMatches,
     merge_ranges,
 )
-from riverbend.engine.operators.ranges import mark_run_starts
+from riverbend.engine.operators.ranges import mark_span_starts
 from riverbend.engine.operators.reductions import Reducer, Reduction, ReductionBinder
 from riverbend.engine.operators.rows import (
     Extended,
@@ -254,8 +254,8 @@ class LeftJoin(Join):
         matches = self.find_matches(left, right)
         pairs, is_match = matches.by_left_row, matches.matched
         if pairs.length > kernels.count_bits(is_match):
-            lengths = kernels.expand_vector(pairs.run_lengths, is_match, 1)
-            repeats, _ = mark_run_starts(lengths, left.count_runs())
+            lengths = kernels.expand_vector(pairs.span_lengths, is_match, 1)
+            repeats, _ = mark_span_starts(lengths, left.count_spans())
             left, is_match = Repeated(left, repeats), broadcast_vector(is_match, repeats)
 
         def load_column(column: Operand) -> Vector:

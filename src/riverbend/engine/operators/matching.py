@@ -50,7 +50,7 @@ class Matches:
 
     @cached_property
     def by_patient(self) -> Rows:
-        """The pairs, in the runs of patients."""
+        """The pairs, in the spans of patients."""
         raise NotImplementedError
 
     @cached_property
@@ -173,8 +173,8 @@ class PatientPairs(Rows):
     def groups(self) -> Vector:
         return self._left.groups
 
-    def count_runs(self) -> int:
-        return self._left.count_runs()
+    def count_spans(self) -> int:
+        return self._left.count_spans()
 
     def compute_vector(self, operand: Operand) -> Vector:
         return self._matches.by_left_row.get_vector(operand)

@@ -1,7 +1,7 @@
 """Ranks and distinct counts of overlapping ranges of rows, without listing the ranges' rows.
 
-Both descend a wavelet matrix, in one pass for each bit of the longest run's length. Each range is
-nonempty and lies within one run.
+Both descend a wavelet matrix, in one pass for each bit of the longest span's length. Each range is
+nonempty and lies within one span.
 """
 
 from collections.abc import Callable
@@ -27,7 +27,7 @@ def find_ranked_rows(
     rows: Rows, key: Operand, lows: Vector, highs: Vector, ranks: Vector
 ) -> Vector:
     """Return the index of the row of each range that a sort by key would put at its rank."""
-    permutation, firsts = _sort_runs(rows, key).permutation, _find_first_rows(rows)
+    permutation, firsts = _sort_spans(rows, key).permutation, _find_first_rows(rows)
     positions = kernels.scatter_values(create_sequence(0, rows.length), permutation)
     found, _ = _descend_matrix(
         add_vectors(positions, firsts, -1), lows, highs, lambda _, counts: match_less(ranks, counts)
@@ -39,11 +39,11 @@ def find_ranked_rows(
 
 def count_distinct_keys(rows: Rows, key: Operand, lows: Vector, highs: Vector) -> Vector:
     """Return the number of each range's rows whose previous equal row is before the range."""
-    ordered, origins = _sort_runs(rows, key), add_vectors(_find_first_rows(rows), -1)
+    ordered, origins = _sort_spans(rows, key), add_vectors(_find_first_rows(rows), -1)
     previous = add_vectors(
         kernels.slice_vector(ordered.permutation, -1, rows.length, 0), origins, -1
     )
-    # Rows are numbered from 1 within their run, and 0 stands for none.
+    # Rows are numbered from 1 within their span, and 0 stands for none.
     previous = kernels.blend_values(32, mark_key_changes(ordered, [key], rows.starts), 0, previous)
     limits = add_vectors(lows, kernels.gather_values(origins, lows), -1)
     _, counts = _descend_matrix(
@@ -56,12 +56,12 @@ def count_distinct_keys(rows: Rows, key: Operand, lows: Vector, highs: Vector) -
     return counts
 
 
-def _sort_runs(rows: Rows, key: Operand) -> Permuted:
+def _sort_spans(rows: Rows, key: Operand) -> Permuted:
     return sort_rows(rows, [key]) or Permuted(rows, create_sequence(0, rows.length))
 
 
 def _find_first_rows(rows: Rows) -> Vector:
-    return kernels.broadcast_runs(rows.offsets, rows.starts)
+    return kernels.broadcast_spans(rows.offsets, rows.starts)
 
 
 def _descend_matrix(

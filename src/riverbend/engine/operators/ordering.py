@@ -1,4 +1,4 @@
-"""Sorting within runs, and the cheaper searches that often replace it."""
+"""Sorting within spans, and the cheaper searches that often replace it."""
 
 import math
 from collections.abc import Sequence
@@ -105,7 +105,7 @@ def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Opera
 
 
 def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
-    """Return rows with each run stably sorted by keys, or None if there are no keys.
+    """Return rows with each span stably sorted by keys, or None if there are no keys.
 
     Rows that happen to be sorted are sorted too, or one patient would add her whole block's sort.
     """
@@ -114,23 +114,23 @@ def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
         codes = widen_vector(rows.get_vector(key))
         if permutation is not None:
             codes = kernels.gather_values(codes, permutation)
-        step = _reverse_runs(codes, rows) if key.is_reversed else None
-        step = step or kernels.sort_runs(codes, rows.starts)
+        step = _reverse_spans(codes, rows) if key.is_reversed else None
+        step = step or kernels.sort_spans(codes, rows.starts)
         permutation = step if permutation is None else kernels.gather_values(permutation, step)
     return None if permutation is None else Permuted(rows, permutation)
 
 
-def _reverse_runs(codes: Vector, rows: Rows) -> Vector | None:
-    """Return the permutation that sorts codes stably, if every run is descending."""
+def _reverse_spans(codes: Vector, rows: Rows) -> Vector | None:
+    """Return the permutation that sorts codes stably, if every span is descending."""
     if not kernels.is_sorted(codes, rows.starts, True):
         return None
     ties = Regrouped(rows, kernels.mark_changes(codes, rows.starts))
-    # Mirroring each group of equal codes, and then each run, restores the order within a group.
-    run_sums, tie_sums = (
-        kernels.broadcast_runs(add_vectors(item.offsets, item.limits), item.starts)
+    # Mirroring each group of equal codes, and then each span, restores the order within a group.
+    span_sums, tie_sums = (
+        kernels.broadcast_spans(add_vectors(item.offsets, item.limits), item.starts)
         for item in (rows, ties)
     )
-    targets = add_vectors(run_sums, tie_sums, -1, step=1)
+    targets = add_vectors(span_sums, tie_sums, -1, step=1)
     return kernels.scatter_values(create_sequence(0, codes.length), targets)
 
 
@@ -145,14 +145,14 @@ def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vec
     return starts
 
 
-def reduce_runs(operator: int, values: Vector, rows: Rows, bit_width: int = 0) -> Vector:
-    """Return the sum, minimum or maximum of values over each run, by default in their width."""
+def reduce_spans(operator: int, values: Vector, rows: Rows, bit_width: int = 0) -> Vector:
+    """Return the sum, minimum or maximum of values over each span, by default in their width."""
     width = bit_width or max(values.bit_width, 8)
-    return kernels.reduce_runs(operator, width, values, rows.starts, rows.ends)
+    return kernels.reduce_spans(operator, width, values, rows.starts, rows.ends)
 
 
 def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
-    """Return the row of each run that a stable sort by keys would put first."""
+    """Return the row of each span that a stable sort by keys would put first."""
     for index, key in enumerate(keys):
         if kernels.is_full(rows.starts):
             return rows
@@ -168,14 +168,14 @@ def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
 
 
 def select_least_ties(rows: Rows, key: Operand) -> Rows:
-    """Return all rows that have their run's least key."""
+    """Return all rows that have their span's least key."""
     codes = widen_vector(rows.get_vector(key))
-    least = kernels.broadcast_runs(reduce_runs(SCAN_MIN, codes, rows), rows.starts)
+    least = kernels.broadcast_spans(reduce_spans(SCAN_MIN, codes, rows), rows.starts)
     return select_rows(rows, match_equal(codes, least))
 
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
-    """Return the first of each run's last rows that are equal in keys."""
+    """Return the first of each span's last rows that are equal in keys."""
     if any(map(rows.is_unique, keys)):
         return rows.ends
     changes = mark_key_changes(rows, remove_determined_keys(keys), rows.starts)
@@ -193,9 +193,9 @@ def remove_determined_keys(keys: Sequence[Operand]) -> list[Operand]:
 
 
 def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Rows:
-    """Return the first row of each run with each value of keys, which pack_keys has packed."""
+    """Return the first row of each span with each value of keys, which pack_keys has packed."""
     changes = mark_key_changes(rows, keys, rows.starts)
-    if is_sorted or kernels.count_bits(changes) == rows.count_runs():
+    if is_sorted or kernels.count_bits(changes) == rows.count_spans():
         return select_rows(rows, changes)
     if len(keys) == 1 and 0 < len(keys[0].planes) <= 3 and not isinstance(rows, Permuted):
         return select_rows(rows, _mark_first_codes(rows, keys[0].planes))
@@ -207,7 +207,7 @@ def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Row
 
 
 def _mark_first_codes(rows: Rows, planes: Sequence[Operand]) -> Vector:
-    """Return each run's first row with each code of up to three planes."""
+    """Return each span's first row with each code of up to three planes."""
     bitmaps, code_count = ([*map(rows.get_vector, planes)] * 3)[:3], 2 ** len(planes)
     # The truth table of code 0, repeated over the kernel's three planes.
     truth_table = 255 // (2**code_count - 1)
@@ -222,7 +222,7 @@ def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
         # A row is new if it adds a bit to the running OR of one bit per code.
         table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
-        return kernels.mark_changes(kernels.scan_runs(SCAN_OR, bits, rows.starts), rows.starts)
+        return kernels.mark_changes(kernels.scan_spans(SCAN_OR, bits, rows.starts), rows.starts)
     if len(keys) == 1 and size <= MAX_STAMP_COUNT:
         return kernels.mark_distinct(widen_vector(rows.get_vector(keys[0])), rows.starts, size)
     ordered = sort_rows(rows, keys)

@@ -1,4 +1,4 @@
-"""A quantile of each run of rows, with DuckDB's arithmetic."""
+"""A quantile of each span of rows, with DuckDB's arithmetic."""
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -11,7 +11,7 @@ from riverbend.engine.scalars.formulas import Formula
 from riverbend.engine.scalars.operands import Operand, create_column
 from riverbend.engine.vectors import add_vectors, concatenate_vectors
 
-_RUN_LENGTH = create_column(get_integer_encoding(0, 2**31, False))
+_SPAN_LENGTH = create_column(get_integer_encoding(0, 2**31, False))
 
 
 class Quantile:
@@ -19,7 +19,7 @@ class Quantile:
 
     def __init__(self, argument: Operand, fraction: float, is_continuous: bool, scale: int) -> None:
         self._argument = argument
-        count, one, share = to_formula(_RUN_LENGTH), create_number(1), create_number(fraction)
+        count, one, share = to_formula(_SPAN_LENGTH), create_number(1), create_number(fraction)
         self._result: Formula | None = None
         # The values at the ranks, which are counted from 0.
         self._columns = [create_column(argument.encoding) for _ in range(1 + is_continuous)]
@@ -40,16 +40,16 @@ class Quantile:
         self._ranks = [Formula("encode_integer", item) for item in ranks]
 
     def compute_result(self, rows: Rows) -> Vector:
-        """Return the codes of the quantile of each run."""
+        """Return the codes of the quantile of each span."""
         indexes = [
-            add_vectors(item, rows.offsets) for item in self._compute_ranks(rows.run_lengths)
+            add_vectors(item, rows.offsets) for item in self._compute_ranks(rows.span_lengths)
         ]
         if ordered := sort_rows(rows, [self._argument]):
             indexes = [kernels.gather_values(ordered.permutation, item) for item in indexes]
-        return self._interpolate_rows(rows, indexes, rows.run_lengths)
+        return self._interpolate_rows(rows, indexes, rows.span_lengths)
 
     def reduce_ranges(self, rows: Rows, lows: Vector, highs: Vector) -> Vector:
-        """Return the codes of the quantile of each nonempty range, which lies within one run."""
+        """Return the codes of the quantile of each nonempty range, which lies within one span."""
         lengths = add_vectors(highs, lows, -1)
         queries = [(lows, highs, ranks) for ranks in self._compute_ranks(lengths)]
         found = find_ranked_rows(
@@ -69,5 +69,5 @@ class Quantile:
         values = [kernels.gather_values(rows.get_vector(self._argument), item) for item in indexes]
         if self._result is None:
             return values[0]
-        vectors = {_RUN_LENGTH: lengths, **dict(zip(self._columns, values, strict=True))}
+        vectors = {_SPAN_LENGTH: lengths, **dict(zip(self._columns, values, strict=True))}
         return self._result.compute_vector(lengths.length, vectors.__getitem__)

@@ -50,8 +50,8 @@ MAX_TESTED_PAIRS_PER_ROW = 8
 _COUNT_ENCODING = get_integer_encoding(0, 2**31, False)
 
 
-def mark_run_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
-    """Return the bitmap of starts and the offsets of runs with the given positive lengths."""
+def mark_span_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
+    """Return the bitmap of starts and the offsets of spans with the given positive lengths."""
     total = kernels.sum_values(lengths)
     if total > MAX_LISTED_PAIRS and patient_count > 1:
         raise BlockTooLargeError
@@ -60,14 +60,14 @@ def mark_run_starts(lengths: Vector, patient_count: int) -> tuple[Vector, Vector
 
 
 def list_ranges(lows: Vector, lengths: Vector, patient_count: int) -> tuple[Vector, Vector]:
-    """Return the starts of runs of positive lengths, and indexes that count up from lows."""
-    starts, offsets = mark_run_starts(lengths, patient_count)
-    shifts = kernels.broadcast_runs(add_vectors(lows, offsets, -1), starts)
+    """Return the starts of spans of positive lengths, and indexes that count up from lows."""
+    starts, offsets = mark_span_starts(lengths, patient_count)
+    shifts = kernels.broadcast_spans(add_vectors(lows, offsets, -1), starts)
     return starts, add_vectors(shifts, 0, step=1)
 
 
 class _Slice(Rows):
-    """Adjacent rows of source, each of which is a run."""
+    """Adjacent rows of source, each of which is a span."""
 
     def __init__(self, source: Rows, first: int, length: int) -> None:
         super().__init__()
@@ -150,10 +150,10 @@ class Ranges:
             first = end
 
     def list_pairs(self, conjuncts: tuple[Predicate, ...]) -> Rows:
-        """Return the pairs that satisfy conjuncts. The runs and groups are the left rows."""
+        """Return the pairs that satisfy conjuncts. The spans and groups are the left rows."""
         if self._is_small:
             return self._filter_pairs(conjuncts)
-        if self._left.count_runs() > 1:
+        if self._left.count_spans() > 1:
             raise BlockTooLargeError
         # The plan limits one patient's matching pairs, but not those that are tested.
         parts = []
@@ -175,7 +175,7 @@ class Ranges:
         return kernels.compress_vector(self.lows, mask), kernels.compress_vector(self.highs, mask)
 
     def compute_result(self, reduction: Reduction, is_cumulative: bool = False) -> Vector:
-        """Return reduction over each range. If is_cumulative, each starts where a run does."""
+        """Return reduction over each range. If is_cumulative, each starts where a span does."""
         if not reduction.tokens <= self._right_tokens:
             return self.reduce_pairs(reduction, reduction.conjuncts)
         ranges, right = self, filter_rows(self._right, reduction.conjuncts)
@@ -228,7 +228,7 @@ class Ranges:
         right, argument = self._right, reduction.argument
         if function == "count_distinct" and is_cumulative:
             is_new = find_mask(select_distinct(right, [argument], reduction.is_sorted), right)
-            counts = kernels.scan_runs(SCAN_SUM, convert_vector(is_new, 32), right.starts)
+            counts = kernels.scan_spans(SCAN_SUM, convert_vector(is_new, 32), right.starts)
             return kernels.gather_values(counts, add_vectors(highs, -1))
         if function == "count_distinct" and not self.has_few_pairs:
             return count_distinct_keys(right, argument, lows, highs)
@@ -247,17 +247,19 @@ class Ranges:
         if function not in ("min", "max"):
             return None
         if is_cumulative:
-            running = kernels.scan_runs(SCAN_OPERATORS[function], values, right.starts)
+            running = kernels.scan_spans(SCAN_OPERATORS[function], values, right.starts)
             return kernels.gather_values(running, add_vectors(highs, -1))
         return _find_extremes(np.minimum if function == "min" else np.maximum, values, lows, highs)
 
 
 def _find_extremes(choose: np.ufunc, values: Vector, lows: Vector, highs: Vector) -> Vector:
-    """Return the extreme of each nonempty range, from two spans whose length is a power of two."""
-    spans, firsts, ends = to_numpy(values), to_numpy(lows), to_numpy(highs)
-    lengths, results = ends - firsts, np.empty(len(firsts), spans.dtype)
+    """Return the extreme of each nonempty range, from two windows of a power-of-two length."""
+    extremes, firsts, ends = to_numpy(values), to_numpy(lows), to_numpy(highs)
+    lengths, results = ends - firsts, np.empty(len(firsts), extremes.dtype)
     for level in range(int(lengths.max(initial=0)).bit_length()):
-        indexes, span = np.flatnonzero(lengths >> level == 1), 1 << level
-        results[indexes] = choose(spans.take(firsts[indexes]), spans.take(ends[indexes] - span))
-        spans = choose(spans[:-span], spans[span:])
+        indexes, width = np.flatnonzero(lengths >> level == 1), 1 << level
+        results[indexes] = choose(
+            extremes.take(firsts[indexes]), extremes.take(ends[indexes] - width)
+        )
+        extremes = choose(extremes[:-width], extremes[width:])
     return from_numpy(results)

@@ -1,4 +1,4 @@
-"""Aggregate functions: their binding, and their values over runs of rows."""
+"""Aggregate functions: their binding, and their values over spans of rows."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.ordering import (
     OrderTerm,
     create_sort_keys,
-    reduce_runs,
+    reduce_spans,
     select_distinct,
     select_least,
 )
@@ -74,7 +74,7 @@ class Reduction:
     conjuncts: tuple[Predicate, ...]
     encoding: Encoding
     argument: Operand | None = None
-    # Whether the argument's codes never decrease over a run.
+    # Whether the argument's codes never decrease over a span.
     is_sorted: bool = False
     sort_keys: Sequence[Operand] = field(default_factory=list)
     quantile: Quantile | None = None
@@ -306,22 +306,22 @@ def read_addends(reduction: Reduction, rows: Rows) -> Vector:
 
 
 def reduce_rows(reduction: Reduction, rows: Rows) -> Vector:
-    """Return the result for each run of rows, all of which satisfy the reduction's conjuncts."""
+    """Return the result for each span of rows, all of which satisfy the reduction's conjuncts."""
     function, argument = reduction.function, reduction.argument
     if argument is None:
-        return rows.run_lengths
+        return rows.span_lengths
     if function == "count_distinct":
-        return select_distinct(rows, [argument], reduction.is_sorted).run_lengths
+        return select_distinct(rows, [argument], reduction.is_sorted).span_lengths
     if function == "first" or (function == "min" and reduction.is_sorted):
         return select_least(rows, reduction.sort_keys).get_vector(argument)
     if function == "last" or (function == "max" and reduction.is_sorted):
         return select_rows(rows, rows.ends).get_vector(argument)
     if function == "sum":
         addends = read_addends(reduction, rows)
-        totals = reduce_runs(SCAN_SUM, addends, rows, reduction.encoding.bit_width)
+        totals = reduce_spans(SCAN_SUM, addends, rows, reduction.encoding.bit_width)
         return add_constant(totals, -reduction.encoding.base, totals.bit_width)
     if function in ("min", "max"):
-        return reduce_runs(SCAN_OPERATORS[function], rows.get_vector(argument), rows)
+        return reduce_spans(SCAN_OPERATORS[function], rows.get_vector(argument), rows)
     assert reduction.quantile is not None
     return reduction.quantile.compute_result(rows)
 

@@ -52,4 +52,4 @@ class RowLimits:
 def _count_rows(rows: Rows, first: int) -> Values:
     """Return the number of rows of each patient of the block, from index `first` on."""
     groups = kernels.slice_vector(rows.groups, first, rows.groups.length - first, 0)
-    return to_numpy(kernels.expand_vector(rows.run_lengths, groups, 0)).astype(np.int64)
+    return to_numpy(kernels.expand_vector(rows.span_lengths, groups, 0)).astype(np.int64)

@@ -1,8 +1,8 @@
 """The rows of a relation within one block of patients. Everything is computed when first read.
 
-Rows are in row order, so each patient's rows are one run. `starts` marks each run's first row, and
-`groups` has a bit for each of the block's patients that is set if the patient has a run. For an
-aggregate, the runs and groups are those of its GROUP BY instead.
+Rows are in row order, so each patient's rows are one span. `starts` marks a span's first row, and
+`groups` has a bit for each of the block's patients that is set if the patient has a span. For an
+aggregate, the spans and groups are those of its GROUP BY instead.
 """
 
 from collections.abc import Callable, Sequence
@@ -73,7 +73,7 @@ class Rows:
 
     # Whether find_groups costs less than `groups`, which is so for the rows of a projection.
     finds_groups_directly = False
-    # False if a group can have several runs, in any order. `groups` then does not index the runs.
+    # False if a group can have several spans, in any order. `groups` then does not index the spans.
     is_in_row_order = True
     # Set if the other runs of a batch read the same object.
     sharing: Sharing | None = None
@@ -88,12 +88,12 @@ class Rows:
 
     @cached_property
     def starts(self) -> Vector:
-        """The first row of each run."""
+        """The first row of each span."""
         raise NotImplementedError
 
     @cached_property
     def groups(self) -> Vector:
-        """The groups that have a run."""
+        """The groups that have a span."""
         raise NotImplementedError
 
     @cached_property
@@ -103,31 +103,31 @@ class Rows:
 
     @cached_property
     def ends(self) -> Vector:
-        """The last row of each run."""
+        """The last row of each span."""
         return find_ends(self.starts)
 
     @cached_property
     def boundaries(self) -> Vector:
-        """The index of each run's first row, and then the number of rows."""
+        """The index of each span's first row, and then the number of rows."""
         return kernels.find_boundaries(self.starts)
 
     @cached_property
     def offsets(self) -> Vector:
-        """The index of each run's first row."""
+        """The index of each span's first row."""
         return kernels.slice_vector(self.boundaries, 0, self.boundaries.length - 1, 0)
 
     @cached_property
     def limits(self) -> Vector:
-        """The index past each run's last row."""
+        """The index past each span's last row."""
         return kernels.slice_vector(self.boundaries, 1, self.boundaries.length - 1, 0)
 
     @cached_property
-    def run_lengths(self) -> Vector:
-        """The number of rows in each run."""
+    def span_lengths(self) -> Vector:
+        """The number of rows in each span."""
         return add_vectors(self.limits, self.offsets, -1)
 
-    def count_runs(self) -> int:
-        """Return the number of runs."""
+    def count_spans(self) -> int:
+        """Return the number of spans."""
         return kernels.count_bits(self.starts)
 
     def get_vector(self, operand: Operand) -> Vector:
@@ -199,11 +199,11 @@ class Rows:
         is_cheaper = self.finds_groups_directly and "groups" not in self.__dict__
         return is_cheaper or not self.is_in_row_order
 
-    def select_groups(self, runs: Vector) -> Vector:
-        """Return the groups of the runs that are set in the bitmap `runs`."""
+    def select_groups(self, spans: Vector) -> Vector:
+        """Return the groups of the spans that are set in the bitmap `spans`."""
         if self.uses_direct_group_search():
-            return self.find_groups(kernels.expand_vector(runs, self.starts, 0))
-        return kernels.expand_vector(runs, self.groups, 0)
+            return self.find_groups(kernels.expand_vector(spans, self.starts, 0))
+        return kernels.expand_vector(spans, self.groups, 0)
 
 
 class Subset(Rows):
@@ -239,7 +239,7 @@ class Subset(Rows):
     def groups(self) -> Vector:
         return self.parent.find_groups(self.mask)
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         for name in ("starts", "groups"):
             if name in self.__dict__:
                 return kernels.count_bits(self.__dict__[name])
@@ -302,8 +302,8 @@ class GroupSubset(Subset):
 
     @cached_property
     def mask(self) -> Vector:
-        runs = kernels.compress_vector(self.groups, self.parent.groups)
-        return broadcast_vector(runs, self.parent.starts)
+        spans = kernels.compress_vector(self.groups, self.parent.groups)
+        return broadcast_vector(spans, self.parent.starts)
 
     @cached_property
     def starts(self) -> Vector:
@@ -329,8 +329,8 @@ class Wrapper(Rows):
     def groups(self) -> Vector:
         return self.inner.groups
 
-    def count_runs(self) -> int:
-        return self.inner.count_runs()
+    def count_spans(self) -> int:
+        return self.inner.count_spans()
 
     def is_unique(self, operand: Operand) -> bool:
         return self.inner.is_unique(operand)
@@ -363,13 +363,13 @@ class Compacted(Wrapper):
 
 
 class Regrouped(Wrapper):
-    """The rows of inner in other runs. By default the runs are unchanged, and each is a group."""
+    """The rows of inner in other spans. By default the spans are unchanged, and each is a group."""
 
     def __init__(
         self, inner: Rows, starts: Vector | None = None, groups: Vector | None = None
     ) -> None:
         super().__init__(inner)
-        self._has_own_runs = starts is not None
+        self._has_own_spans = starts is not None
         if starts is not None:
             self.starts = starts
         if groups is not None:
@@ -377,18 +377,20 @@ class Regrouped(Wrapper):
 
     @cached_property
     def groups(self) -> Vector:
-        return create_ones(self.count_runs())
+        return create_ones(self.count_spans())
 
     @cached_property
     def ends(self) -> Vector:
-        return find_ends(self.starts) if self._has_own_runs else self.inner.ends
+        return find_ends(self.starts) if self._has_own_spans else self.inner.ends
 
     @cached_property
     def boundaries(self) -> Vector:
-        return kernels.find_boundaries(self.starts) if self._has_own_runs else self.inner.boundaries
+        return (
+            kernels.find_boundaries(self.starts) if self._has_own_spans else self.inner.boundaries
+        )
 
-    def count_runs(self) -> int:
-        return kernels.count_bits(self.starts) if self._has_own_runs else self.inner.count_runs()
+    def count_spans(self) -> int:
+        return kernels.count_bits(self.starts) if self._has_own_spans else self.inner.count_spans()
 
     def match_stored(
         self, column: Operand, low: int, high: int, mask: Vector | int
@@ -431,7 +433,7 @@ class Extended(Wrapper):
 
 
 class Permuted(Wrapper):
-    """The rows of inner, reordered within each run."""
+    """The rows of inner, reordered within each span."""
 
     def __init__(self, inner: Rows, permutation: Vector) -> None:
         super().__init__(inner)
@@ -448,7 +450,7 @@ class Permuted(Wrapper):
 
 
 class Repeated(Rows):
-    """Row i of source, repeated over run i of `repeats`, in the runs of source."""
+    """Row i of source, repeated over span i of `repeats`, in the spans of source."""
 
     def __init__(self, source: Rows, repeats: Vector) -> None:
         super().__init__()

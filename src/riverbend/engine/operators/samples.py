@@ -141,7 +141,7 @@ class Sample:
         cell, totals = self._cells.number.operand, self._passes.patient_totals
         if cell is None:
             return [
-                (index, self._filter_patients(block, rows, total).count_runs())
+                (index, self._filter_patients(block, rows, total).count_spans())
                 for index, total in enumerate(totals)
             ], 0
         if self._source.max_row_count == 1:
@@ -201,13 +201,13 @@ class Sample:
         number, is_sorted = self._cells.number, self._source.is_sorted
         if is_sorted(cell) or not any(map(is_sorted, number.keys)):
             return select_distinct(rows, [cell], is_sorted(cell))
-        # Sorted keys, such as a year, cut the runs. Only the other digits can repeat within those.
+        # Sorted keys, such as a year, cut the spans. Only the other digits can repeat within those.
         sorted_keys = list(filter(is_sorted, number.keys))
         first_rows = mark_key_changes(rows, sorted_keys, rows.starts)
         others = CellNumber(number.planes, [key for key in number.keys if key not in sorted_keys])
         if others.operand:
-            runs = Regrouped(rows, first_rows)
-            first_rows = find_mask(select_distinct(runs, [others.operand], False), runs)
+            spans = Regrouped(rows, first_rows)
+            first_rows = find_mask(select_distinct(spans, [others.operand], False), spans)
         return select_rows(rows, first_rows)
 
     def collect_values(self) -> dict[int, Values]:
@@ -260,5 +260,5 @@ def _mark_rare_changes(rows: Rows, cell: Operand) -> Vector | None:
         return None
     starts = origin.starts
     changes = kernels.combine_bits(AND_NOT, mark_key_changes(origin, [cell], starts), starts)
-    is_rare = kernels.count_bits(changes) * _MIN_PATIENTS_PER_CHANGE <= origin.count_runs()
+    is_rare = kernels.count_bits(changes) * _MIN_PATIENTS_PER_CHANGE <= origin.count_spans()
     return changes if is_rare else None

@@ -141,7 +141,7 @@ class Scan(Operator):
             return filter_rows(block, conjuncts, mask)
         if mask is None and (not conjuncts or block.prefers_ranges(candidates)):
             return filter_rows(restrict_rows(block, candidates), conjuncts)
-        candidate_rows = broadcast_vector(block.select_runs(candidates), block.starts)
+        candidate_rows = broadcast_vector(block.select_spans(candidates), block.starts)
         mask = candidate_rows if mask is None else kernels.combine_bits(AND, mask, candidate_rows)
         return filter_rows(block, conjuncts, mask)
 

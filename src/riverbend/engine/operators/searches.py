@@ -111,9 +111,9 @@ class SearchMethod:
 
     def find_ranges(self, left: Rows, right: Rows) -> Ranges:
         """Return the range of each left row, all of whose patients have a right row."""
-        runs = kernels.compress_vector(left.groups, right.groups)
+        spans = kernels.compress_vector(left.groups, right.groups)
         lows, highs = (
-            kernels.broadcast_runs(kernels.compress_vector(ends, runs), left.starts)
+            kernels.broadcast_spans(kernels.compress_vector(ends, spans), left.starts)
             for ends in (right.offsets, right.limits)
         )
         ordered = sort_rows(right, self.sort_keys)

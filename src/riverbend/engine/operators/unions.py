@@ -45,7 +45,10 @@ class UnionRows(Rows):
     @cached_property
     def starts(self) -> Vector:
         patients = self._interleave(
-            [kernels.broadcast_runs(find_bits(item.groups), item.starts) for item in self._branches]
+            [
+                kernels.broadcast_spans(find_bits(item.groups), item.starts)
+                for item in self._branches
+            ]
         )
         return kernels.mark_changes(
             patients, kernels.slice_vector(create_ones(1), 0, self.length, 0)
@@ -62,7 +65,7 @@ class UnionRows(Rows):
                 keys = _interleave_pair(keys, other, masks[-1])
         return masks
 
-    def count_runs(self) -> int:
+    def count_spans(self) -> int:
         return kernels.count_bits(self.groups)
 
     def _read_branches(self, column: Operand) -> list[Vector]:
@@ -139,7 +142,7 @@ def _renumber_rows(rows: Rows, block: Block, table_index: int) -> Rows:
     def compute_row_numbers(_: Operand) -> Vector:
         table_offsets = block.get_table(table_index).read_patient_array("offsets")
         shifts = add_vectors(block.read_patient_array("offsets"), table_offsets, -1)
-        shifts = kernels.broadcast_runs(kernels.compress_vector(shifts, rows.groups), rows.starts)
+        shifts = kernels.broadcast_spans(kernels.compress_vector(shifts, rows.groups), rows.starts)
         return add_vectors(rows.get_vector(ROW), shifts)
 
     return Extended(rows, ROW.tokens, compute_row_numbers)

@@ -111,7 +111,7 @@ class Partitions:
 
     @cached_property
     def rows(self) -> Rows:
-        """The sorted rows, with each partition as a run."""
+        """The sorted rows, with each partition as a span."""
         rows = self._sorted or self._source
         return Regrouped(rows, mark_key_changes(rows, self._ordering.partition_keys, rows.starts))
 
@@ -126,11 +126,11 @@ class Partitions:
 
     @cached_property
     def _firsts(self) -> Vector:
-        return kernels.broadcast_runs(self.rows.offsets, self.rows.starts)
+        return kernels.broadcast_spans(self.rows.offsets, self.rows.starts)
 
     @cached_property
     def _limits(self) -> Vector:
-        return kernels.broadcast_runs(self.rows.limits, self.rows.starts)
+        return kernels.broadcast_spans(self.rows.limits, self.rows.starts)
 
     def restore_order(self, vector: Vector) -> Vector:
         """Return a vector in the order of the input."""
@@ -160,7 +160,7 @@ class Partitions:
 
     def _accumulate_values(self, values: Vector, bit_width: int) -> Vector:
         """Return the sum of values up to each row of a partition."""
-        return kernels.scan_runs(SCAN_SUM, convert_vector(values, bit_width), self.rows.starts)
+        return kernels.scan_spans(SCAN_SUM, convert_vector(values, bit_width), self.rows.starts)
 
     def _count_remaining(self) -> Vector:
         return add_vectors(self._limits, 0, step=-1)
@@ -168,7 +168,7 @@ class Partitions:
     def compute_ranks(self, bit_width: int) -> Vector:
         """Return the number of rows before each row's peers."""
         starts = self._peers.starts
-        return kernels.broadcast_runs(
+        return kernels.broadcast_spans(
             kernels.compress_vector(self.count_preceding(bit_width), starts), starts
         )
 
@@ -250,7 +250,7 @@ class Partitions:
         return kernels.blend_values(width, has_row, result, reduction.empty_code)
 
     def _scan_trailing(self, operator: int, values: Vector, start: int | None, end: int) -> Vector:
-        totals, width = kernels.scan_runs(operator, values, self.rows.starts), values.bit_width
+        totals, width = kernels.scan_spans(operator, values, self.rows.starts), values.bit_width
         result = self._shift_vector(totals, max(end, -_MAX_INDEX), width, 0)
         if start is None:
             return result
@@ -282,7 +282,9 @@ class Partitions:
             return add_vectors(self._limits, steps, -1)
         peers = self._peers
         if not offset:
-            return kernels.broadcast_runs(peers.limits if is_upper else peers.offsets, peers.starts)
+            return kernels.broadcast_spans(
+                peers.limits if is_upper else peers.offsets, peers.starts
+            )
         return self._search_frame_end(offset, is_upper)
 
     def _search_frame_end(self, offset: int, is_upper: bool) -> Vector:

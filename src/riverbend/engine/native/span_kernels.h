@@ -1,29 +1,29 @@
-/* Kernels over runs of unsigned integers of BITS bits. typed_kernels.h includes this file. */
+/* Kernels over spans of unsigned integers of BITS bits. typed_kernels.h includes this file. */
 
 /* Bit 0 of starts is set. */
 KERNEL void TYPED(broadcast)(void *output, const void *input, const u64 *starts, size_t length) {
-    ptrdiff_t run = -1;
+    ptrdiff_t span = -1;
     for (size_t first = 0; first < length; first += 64) {
         T *result = (T *)output + first;
         u64 bits = starts[first / 64];
 #ifdef AVX512
         FOR_EACH_REGISTER(lane) {
             u64 part = bits >> lane & ALL_LANES;
-            __m512i values = LOAD((const T *)input + run + (part & 1));
+            __m512i values = LOAD((const T *)input + span + (part & 1));
             STORE(result + lane,
                   SIMD(permutexvar)(TYPED(widen_bytes)(count_prefixes(part & ~1ull)), values));
-            run += POPCOUNT(part);
+            span += POPCOUNT(part);
         }
 #elif defined(AVX2)
         for (int index = 0; index < 64; index += 8, bits >>= 8) {
             TYPED(shuffle_eight)
-            (result + index, (const T *)input + run + (bits & 1), &earlier_bit_counts, bits >> 1);
-            run += POPCOUNT(bits & 255);
+            (result + index, (const T *)input + span + (bits & 1), &earlier_bit_counts, bits >> 1);
+            span += POPCOUNT(bits & 255);
         }
 #else
         for (int index = 0; index < 64; index++, bits >>= 1) {
-            run += bits & 1;
-            result[index] = ((const T *)input)[run];
+            span += bits & 1;
+            result[index] = ((const T *)input)[span];
         }
 #endif
     }
@@ -38,7 +38,7 @@ KERNEL __m512i TYPED(apply)(__m512i a, u64 mask, __m512i b, int operation) {
 }
 #endif
 
-/* total is the result so far of a run that starts before input. */
+/* total is the result so far of a span that starts before input. */
 KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *input,
                                                             const u64 *starts, size_t length,
                                                             int operation, T total) {
@@ -47,7 +47,7 @@ KERNEL __attribute__((always_inline)) void TYPED(scan_with)(T *output, const T *
     const u64 first_lanes = ~0ull / ALL_LANES;
     __m512i carry = SIMD(set1)(total);
     for (size_t first = 0; first < length; first += 64) {
-        /* Bit i of masks[step] says that element i - 2**step is in the same run and register. */
+        /* Bit i of masks[step] says that element i - 2**step is in the same span and register. */
         u64 masks[6], continues = ~starts[first / 64];
         masks[0] = continues & ~first_lanes;
         for (int step = 1; 1 << step < LANE_COUNT; step++)
@@ -117,7 +117,7 @@ KERNEL void TYPED(scan)(void *output, const void *input, const u64 *starts, size
     if (operation == SCAN_OR) TYPED(scan_with)(output, input, starts, length, SCAN_OR, total);
 }
 
-/* Writes the running sum of all elements, whatever their runs. */
+/* Writes the running sum of all elements, whatever their spans. */
 KERNEL void TYPED(sum_prefixes)(T *output, const T *input, size_t length, T total) {
 #if defined(AVX512)
     const __m512i lanes = TYPED(widen_bytes)(BYTE_INDEXES);
@@ -151,7 +151,7 @@ KERNEL void TYPED(sum_prefixes)(T *output, const T *input, size_t length, T tota
 #endif
 }
 
-/* Copies the values at the ends of runs, and returns how many. */
+/* Copies the values at the ends of spans, and returns how many. */
 KERNEL size_t TYPED(copy_ends)(T *output, const T *values, const u64 *ends, size_t length) {
     T *next = output;
 #pragma GCC unroll 2
@@ -170,7 +170,7 @@ KERNEL size_t TYPED(reduce)(void *output, const void *input, const u64 *starts, 
         *total = running[length - 1];
         return TYPED(copy_ends)(output, running, ends, length);
     }
-    /* A run's sum is the difference of the running sums at its end and at the end before. */
+    /* A span's sum is the difference of the running sums at its end and at the end before. */
     TYPED(sum_prefixes)(running, input, length, *total);
     size_t count = TYPED(copy_ends)(sums + 1, running, ends, length);
     sums[0] = 0;

@@ -1,4 +1,4 @@
-/* The functions of module.c that work within runs, such as each patient's rows. */
+/* The functions of module.c that work within spans, such as each patient's rows. */
 
 FUNCTION(scan_bits) {
     PARSE("BBn");
@@ -8,7 +8,7 @@ FUNCTION(scan_bits) {
     return (PyObject *)result;
 }
 
-FUNCTION(scan_runs) {
+FUNCTION(scan_spans) {
     PARSE("nVB");
     Argument input = arguments[1], starts = arguments[2];
     REQUIRE(arguments[0].number <= SCAN_OR && input.bit_width > 1 && has_first_start(starts));
@@ -18,7 +18,7 @@ FUNCTION(scan_runs) {
     return (PyObject *)result;
 }
 
-FUNCTION(reduce_runs) {
+FUNCTION(reduce_spans) {
     PARSE("nwVBB");
     Argument starts = arguments[3], ends = arguments[4];
     int width = arguments[1].number;
@@ -28,7 +28,7 @@ FUNCTION(reduce_runs) {
     Tile tile, sums;
     u64 total = 0;
     COMPUTE(count_set_bits(ends.vector), width, {
-        size_t run_count = 0;
+        size_t span_count = 0;
         FOR_EACH_TILE() {
             /* Most tiles of a sum that could need 64 bits fit lanes of 32. */
             int lane_width = may_be_narrow ? 32 : width;
@@ -36,17 +36,17 @@ FUNCTION(reduce_runs) {
             if (may_be_narrow && total + get_typed(32)->sum(input, size) > UINT32_MAX)
                 input = read_tile(arguments[2], first, size, lane_width = 64, &tile);
             size_t end_count = get_typed(lane_width)->reduce(
-                get_tile_output(result, run_count, lane_width, &sums), input,
+                get_tile_output(result, span_count, lane_width, &sums), input,
                 get_address(starts.data, first, 1), get_address(ends.data, first, 1), size,
                 operation, &total);
-            write_tile(result, run_count, end_count, lane_width, &sums);
-            run_count += end_count;
+            write_tile(result, span_count, end_count, lane_width, &sums);
+            span_count += end_count;
         }
     });
     return (PyObject *)result;
 }
 
-FUNCTION(broadcast_runs) {
+FUNCTION(broadcast_spans) {
     PARSE("vB");
     Argument input = arguments[0], starts = arguments[1];
     REQUIRE(input.bit_width > 1 && has_first_start(starts) &&
@@ -81,7 +81,7 @@ FUNCTION(is_sorted) {
     return PyBool_FromLong(result);
 }
 
-FUNCTION(sort_runs) {
+FUNCTION(sort_spans) {
     PARSE("VB");
     Argument keys = arguments[0];
     REQUIRE(keys.bit_width > 1 && has_first_start(arguments[1]));
