@@ -34,6 +34,8 @@ _PAIR_SQL = """
 _PROBE_SQL = "SELECT count(*) FROM visits WHERE visit_type = 'emergency'"
 _QUEUED_COPY_COUNT = 6
 _SHORT_DEADLINE_SECONDS = 0.08
+# A long job starts after 0.25 s, and the probe has to arrive during its scan.
+_PROBE_DELAY_SECONDS = 0.3
 
 
 def _write_datasets(directory: Path, row_count: int, patient_row_count: int) -> list[str]:
@@ -74,6 +76,7 @@ async def _compare_hospitals(cluster: LocalCluster, function: str, trial_count: 
                 for _ in range(_QUEUED_COPY_COUNT)
             )
         )
+        await asyncio.sleep(_PROBE_DELAY_SECONDS)
         seconds = await _measure_wait(client, probe_id, dataset)
         await asyncio.gather(*(client.wait_for_result(run.id) for run in runs))
         return seconds

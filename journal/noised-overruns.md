@@ -47,3 +47,21 @@ before. That is a few tens of milliseconds on hospitals that are not the bottlen
 The last row is the most that lanes which are only timers could gain, and the replay exposes its leak. A virtual schedule with more lanes than
 cores leaks too, by argument: an observer who sets every scan's cost near its slot makes the cores fall behind, by the patient's cost per run.
 A slot that decays, and separate slots for the first and the further runs of a batch, each changed padded time by under 3%.
+
+## On a running cluster
+
+`python -m benchmarks.answer_time --rows 5e5` compares two hospitals, here on a busy machine. Each line is one start, with 12 trials
+for the median and 36 for the mean.
+
+| Pairs; her rows | Wait without her; with her, ms | AUC | Probe's AUC |
+|---|---|--:|--:|
+| Median; 1,500 | 11,863; 11,863 | 0.52 | 0.24, but it ran before the scan |
+| Mean; 1,500 | 2,809; 2,809 | 0.47 | 0.51 |
+| Mean; 4,096 | 2,810; 2,808 | 0.28 | 0.71 |
+| | 3,950; 2,809 | 0.16 | Not finished |
+| | 4,126; 3,863 | 0.62 | Not finished |
+| Mean; 1, as a control | 2,808; 2,809 | 0.65 | 0.37 |
+| | 2,850; 3,624 | 0.74 | Not finished |
+
+The control strays about as far from 0.5, and the direction varies. One hospital overruns by chance and stays slower, or is 1 to 2 ms
+slower throughout, so the trials of a start are not independent. This comparison can show only a gross leak; the bound rests on the replay.
