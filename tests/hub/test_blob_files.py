@@ -4,7 +4,7 @@ import pytest
 
 from riverbend.deploy import backup
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.format import BlobBuilder, measure_intact_prefix
+from riverbend.hub.blobs.format import BlobBuilder, Extent, measure_intact_prefix
 
 
 @pytest.fixture
@@ -53,3 +53,11 @@ def test_a_backup_gets_the_chunks_of_its_last_pass_and_a_restore_keeps_later_one
     extents.append(append_item(files, b"third"))
     backup._install_blobs(tmp_path, tmp_path / "blobs", None)
     assert list(map(files.read_item, extents)) == [b"first", b"second", b"third"]
+
+
+def test_extent_past_the_end_of_a_blob_is_missing(tmp_path):
+    files, builder = BlobFiles(tmp_path), BlobBuilder(1)
+    extent = builder.add_item(b"content")
+    files.write_chunk(1, 0, builder.build_content())
+    assert files.read_item(extent) == b"content"
+    assert files.read_item(Extent(1, extent.offset, 2**61)) is None

@@ -222,7 +222,7 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             owner_calls.SetPolicy(bytes(16), dataset, {"budget": 10**12}),
             owner_calls.ListDebits(dataset, None, None, None, 10),
             tasks.RunTask(
-                0, tasks.ComputePartials(dataset, "0" * 64, [scenario.released_run], b"")
+                0, tasks.ComputePartials(dataset, "0" * 64, [scenario.released_run], bytes(32))
             ),
         ]:
             with pytest.raises(riverbend.PermissionDeniedError):
@@ -237,12 +237,14 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             asyncio.run(call_target(name, call))
 
 
-def compute_partials(scenario, runs, **fields):
+def compute_partials(scenario, runs, noise_secret=bytes(32), **fields):
     """Call a replica of the target as its leader would."""
     config = scenario.cluster.load_node_config(f"{TARGET}-1")
     (snapshot_path,) = config.snapshot_directory.glob("?" * 64)
     fields |= {"max_cpu_seconds": 30, "timeout_seconds": 30}
-    task = tasks.ComputePartials(f"{TARGET}/visits", snapshot_path.name, runs, bytes(32), **fields)
+    task = tasks.ComputePartials(
+        f"{TARGET}/visits", snapshot_path.name, runs, noise_secret, **fields
+    )
     call = tasks.RunTask(0, task)
 
     async def call_replica():
@@ -255,6 +257,11 @@ def compute_partials(scenario, runs, **fields):
 def read_value(candidate):
     (value,) = read_values(candidate.plaintext, candidate.commitment)
     return value
+
+
+def test_noise_secret_of_another_length_is_refused(scenario):
+    with pytest.raises(riverbend.InvalidRequestError, match="length"):
+        compute_partials(scenario, [scenario.released_run], noise_secret=b"")
 
 
 def test_each_run_of_a_batch_gets_its_own_partial_and_its_own_noise(scenario):

@@ -10,7 +10,7 @@ import msgspec
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
-from riverbend.owner.state.commands import Candidate
+from riverbend.owner.state.commands import Candidate, NoiseSecret
 from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Count, Name, Signed
@@ -88,7 +88,7 @@ class ComputePartials(Call[Computed], frozen=True):
     dataset: Name
     snapshot_id: SnapshotId
     runs: Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=MAX_BATCH_COUNT)]
-    noise_secret: bytes
+    noise_secret: NoiseSecret
     part_index: Count = 0
     part_count: Count = 1
     exact_parts: list[bytes] = []

@@ -14,6 +14,8 @@ from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 
+NoiseSecret = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+
 
 class RecordedCommand(Command, frozen=True):
     """A command that may append to the ledger."""
@@ -25,7 +27,7 @@ class PrepareSession(Command, frozen=True):
     """Fence the RecordOutcomes of earlier sessions, and adopt noise_secret unless there is one."""
 
     # Random. All of the hospital's noise derives from it.
-    noise_secret: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    noise_secret: NoiseSecret
 
 
 class StartChange(RecordedCommand, frozen=True):
