@@ -1,7 +1,8 @@
 """Whether a researcher's waits tell apart two hospitals that differ by one large patient.
 
 An AUC is the share of pairs of waits in which the hospital with the patient was slower. 0.5 means
-that the waits reveal nothing, and 0 or 1 that one wait suffices.
+that the waits reveal nothing, and 0 or 1 that one wait suffices. Each trial has its own statistic,
+since one random overrun lengthens all later waits for a statistic.
 """
 
 import argparse
@@ -10,7 +11,9 @@ import itertools
 import statistics
 import tempfile
 import time
+from collections.abc import Awaitable, Callable
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import pyarrow
@@ -29,7 +32,12 @@ _PAIR_SQL = """
         SELECT a.patient_id, {}(abs(a.age - b.age)) AS gap
         FROM visits a JOIN visits b ON a.patient_id = b.patient_id
         WHERE a.diagnosis_code = 'U99.9' AND b.diagnosis_code = 'U99.9' GROUP BY a.patient_id
-    ) WHERE gap > 1
+    ) WHERE gap > {}
+"""
+_LINEAR_SQL = """
+    SELECT count(*) FROM (
+        SELECT {}(total_cost) AS cost FROM visits WHERE diagnosis_code = 'U99.9' GROUP BY patient_id
+    ) WHERE cost > {}
 """
 _PROBE_SQL = "SELECT count(*) FROM visits WHERE visit_type = 'emergency'"
 _QUEUED_COPY_COUNT = 6
@@ -61,18 +69,18 @@ async def _measure_wait(
     return time.monotonic() - started_at if result.contributors else deadline_seconds
 
 
-async def _compare_hospitals(cluster: LocalCluster, function: str, trial_count: int) -> None:
+async def _compare_hospitals(cluster: LocalCluster, trial_queries: list[str]) -> None:
     fields = {"title": "Wait", "purpose": "Benchmark", "max_rows_per_patient": 1}
     requests = {
         ("", sql): fields | {"sql": sql, "epsilon": Decimal("1e-6")}
-        for sql in (_PAIR_SQL.format(function), _PROBE_SQL)
+        for sql in (*trial_queries, _PROBE_SQL)
     }
-    pair_id, probe_id = (item.request_id for item in await approve_requests(cluster, requests))
+    *trial_ids, probe_id = (item.request_id for item in await approve_requests(cluster, requests))
 
-    async def measure_probe(dataset: str) -> float:
+    async def measure_probe(request_id: str, dataset: str) -> float:
         runs = await asyncio.gather(
             *(
-                client.submit_run(pair_id, datasets=[dataset], deadline_seconds=300)
+                client.submit_run(request_id, datasets=[dataset], deadline_seconds=300)
                 for _ in range(_QUEUED_COPY_COUNT)
             )
         )
@@ -81,22 +89,19 @@ async def _compare_hospitals(cluster: LocalCluster, function: str, trial_count: 
         await asyncio.gather(*(client.wait_for_result(run.id) for run in runs))
         return seconds
 
-    observations = {
-        "wait": lambda dataset: _measure_wait(client, pair_id, dataset),
-        "deadline": lambda dataset: _measure_wait(
-            client, pair_id, dataset, _SHORT_DEADLINE_SECONDS
-        ),
-        "probe": measure_probe,
-    }
     async with connect_user(cluster, "rika") as client:
+        observations: dict[str, Callable[[str, str], Awaitable[float]]] = {
+            "wait": partial(_measure_wait, client),
+            "deadline": partial(_measure_wait, client, deadline_seconds=_SHORT_DEADLINE_SECONDS),
+            "probe": measure_probe,
+        }
         for name, observe in observations.items():
             trials = []
-            for index in range(trial_count + 1):
+            for index, request_id in enumerate(trial_ids):
                 # The hospital that is asked first alternates.
                 step = 1 if index % 2 else -1
-                trials.append(
-                    (await asyncio.gather(*map(observe, cluster.datasets[::step])))[::step]
-                )
+                waits = (observe(request_id, dataset) for dataset in cluster.datasets[::step])
+                trials.append((await asyncio.gather(*waits))[::step])
             smaller, larger = zip(*trials[1:], strict=True)
             auc = statistics.mean(
                 (a < b) + (a == b) / 2 for a, b in itertools.product(smaller, larger)
@@ -115,12 +120,15 @@ def main() -> None:
     parser.add_argument("--patient-rows", type=parse_count, default=1500)
     parser.add_argument("--function", choices=("avg", "median"), default="median")
     parser.add_argument("--trials", type=parse_count, default=12)
+    parser.add_argument("--linear", action="store_true", help="aggregate visits instead of pairs")
     arguments = parser.parse_args()
+    template = _LINEAR_SQL if arguments.linear else _PAIR_SQL
+    queries = [template.format(arguments.function, index) for index in range(arguments.trials + 1)]
     with tempfile.TemporaryDirectory() as directory:
         paths = _write_datasets(Path(directory), arguments.rows, arguments.patient_rows)
         settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
         with create_temporary_cluster(settings) as cluster, cluster.run():
-            asyncio.run(_compare_hospitals(cluster, arguments.function, arguments.trials))
+            asyncio.run(_compare_hospitals(cluster, queries))
 
 
 if __name__ == "__main__":

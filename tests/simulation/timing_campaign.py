@@ -154,6 +154,8 @@ def _run_attack(case, strategy, seed, has_patient, replayed_draws=None):
     for _ in range(_ROUND_COUNT):
         if slot.seconds < _MAX_SLOT_RATIO * slot.patient_seconds:
             _run_round(hospital, case, strategy, slot, probe_slot)
+    # A scan that is still running would have a draw on only one of the datasets.
+    hospital.run_for(1e5)
     return hospital
 
 
