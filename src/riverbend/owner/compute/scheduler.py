@@ -45,7 +45,7 @@ _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
 # The slower attempts of a job count as no overrun, so their noise is this many times wider.
 _SLOWER_ATTEMPT_NOISE_FACTOR = 4
 # A worker gets no job for this long after it has lost one, or finished one after its hedge.
-_LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 2.0
+_LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 1.0
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
 # programs may never yield the cores, so it also adds one per this much of its oldest run's wait.
 _BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 0.6, 1.0
