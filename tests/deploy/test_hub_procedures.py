@@ -1,4 +1,4 @@
-"""Follows docs/operations.md on the hub. The tests share one network, in order."""
+"""Follows docs/operations.md on the hub. The tests share one network."""
 
 import datetime
 import re
@@ -20,19 +20,26 @@ def network(tmp_path_factory):
         yield network
 
 
+@pytest.fixture(scope="module")
+def replaced_machine(network):
+    """The later procedures of the page name hub-4 instead of hub-3."""
+    with network.expect_no_failed_run():
+        network.control_service("hub-3", "stop")
+        network.run_operation("Replace a machine of the hub")
+
+
 def test_a_hub_replica_with_a_new_disk_fails_no_run(network):
     with network.expect_no_failed_run():
         network.run_operation("Replace a disk", AT_THE_HUB)
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_replacing_a_dead_hub_machine_fails_no_run(network):
-    with network.expect_no_failed_run():
-        network.control_service("hub-3", "stop")
-        network.run_operation("Replace a machine of the hub")
     assert list(network.get_group("admin")) == ["hub-1", "hub-2", "hub-4"]
     assert "failed" not in network.run_commands("hospital-01-1", "riverbend node check node.toml")
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_adding_and_removing_a_learner_fails_no_run(network):
     with network.expect_no_failed_run():
         output = network.run_operation("Add or remove a machine of the hub")
@@ -54,6 +61,7 @@ def test_replacing_a_hub_key_fails_no_run(network):
         network.run_operation("Replace a key", AT_THE_HUB)
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_vouching_recovers_the_hub_from_a_lagging_survivor(network):
     request_id = network.create_request(HOSPITALS)
     network.control_service("hub-1", "stop")
@@ -71,6 +79,7 @@ def test_vouching_recovers_the_hub_from_a_lagging_survivor(network):
     assert network.get_spent() == spent + EPSILON
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_a_restored_hub_gets_runs_decisions_and_receipts_again(network):
     network.run_script(DEPLOYMENT["Add a researcher"], {"rika": "researcher-0001"})
     request_id, pending = network.create_request(HOSPITALS), network.submit_request(HOSPITALS)

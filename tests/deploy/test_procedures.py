@@ -1,4 +1,4 @@
-"""Follows docs/deployment.md and then docs/operations.md. The tests share one network, in order."""
+"""Follows docs/deployment.md and then docs/operations.md. The tests share one network."""
 
 import datetime
 import re
@@ -22,11 +22,21 @@ from tests.deploy.network import (
 )
 from tests.deploy.waiting import wait_until
 
+REPLACE_BACKUP = {"riverbend node backup": "rm -f backup.tar; riverbend node backup"}
+
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     with deploy_network(Network(tmp_path_factory.mktemp("machines"))) as network:
         yield network
+
+
+@pytest.fixture(scope="module")
+def replaced_machine(network):
+    """The later procedures of the page name hospital-01-4 instead of hospital-01-3."""
+    with network.expect_no_failed_run():
+        network.control_service("hospital-01-3", "stop")
+        network.run_operation("Replace a machine")
 
 
 def test_deployment_ends_in_a_correct_run_through_the_proxy(network):
@@ -77,13 +87,12 @@ def test_replica_with_a_new_disk_fetches_the_dataset(network):
     assert "20,000 rows" in network.run_commands("hospital-01-2", "riverbend node check node.toml")
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_replacing_a_dead_machine_fails_no_run(network):
-    with network.expect_no_failed_run():
-        network.control_service("hospital-01-3", "stop")
-        network.run_operation("Replace a machine")
     assert list(network.get_group()) == ["hospital-01-1", "hospital-01-2", "hospital-01-4"]
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_vouching_recovers_a_lost_quorum_with_its_debits(network):
     spent = network.get_spent()
     for name in ("hospital-01-2", "hospital-01-4"):
@@ -98,10 +107,11 @@ def test_vouching_recovers_a_lost_quorum_with_its_debits(network):
     assert network.get_spent() == spent + EPSILON
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_restoring_every_replica_gives_back_no_budget_and_no_approval(network):
     revoked_request_id = network.create_request(["hospital-01"])
     with network.expect_no_failed_run():
-        network.run_operation("Back up")
+        network.run_operation("Back up", REPLACE_BACKUP)
     with network.connect("hospital-01-owner-1") as data_owner:
         data_owner.set_policy(DATASET, budget=9)
     assert network.run_request(revoked_request_id).state == "complete"
@@ -119,7 +129,9 @@ def test_restoring_every_replica_gives_back_no_budget_and_no_approval(network):
     assert (budget.spent, budget.limit) == (spent, 9)
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_rebooted_machines_are_restored_without_vouching(network):
+    network.run_operation("Back up", REPLACE_BACKUP)
     request_id, names = network.create_request(["hospital-01"]), list(network.get_group())
     assert network.run_request(request_id).state == "complete"
     spent = network.get_spent()
@@ -130,6 +142,7 @@ def test_rebooted_machines_are_restored_without_vouching(network):
     assert network.get_spent() == spent + EPSILON
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_rebooted_majority_waits_for_a_new_machine_with_the_lost_name(network):
     request_id, spent = network.create_request(["hospital-01"]), network.get_spent()
     network.reboot_machines("hospital-01-1", "hospital-01-2", "hospital-01-4")
@@ -197,6 +210,7 @@ def test_removed_researcher_is_refused_on_an_open_connection(network):
                 researcher.list_datasets()
 
 
+@pytest.mark.usefixtures("replaced_machine")
 def test_removed_data_owner_cannot_decide(network):
     replacements = {"owner-1": "owner-2", "hospital-01-3": "hospital-01-4"}
     network.run_script(DEPLOYMENT["Add a data owner"], replacements)
