@@ -6,10 +6,11 @@ A hospital kept no record of a decline. So after [a restore of the hub](restored
 declined could be computed and charged, although its researcher had seen it fail.
 
 A decline is now a reported ledger entry, and the report's answer is read from that entry. A session resumes after the hub's last
-receipt, so the lost declines are sent again, and the hub needed no new rule. It costs a commit per declined run.
+receipt, so the lost declines are sent again. It costs a commit per declined run.
 
 Two orders matter in a replay. A decline that follows its run's debit is not recorded, since it would void a released claim. And a
-report lists declines before claims, since a claim that had lost to a decline would otherwise win.
+report lists declines before claims, since a claim that had lost to a decline would otherwise win. For a run that it has
+lost, the hub keeps the decline as a refusal; at first it did not, and charged such a claim as possibly released.
 
 ## Decisions
 

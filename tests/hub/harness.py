@@ -3,6 +3,8 @@
 import itertools
 import sqlite3
 
+from msgspec.structs import replace
+
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol.documents import (
@@ -125,9 +127,10 @@ class HubHarness:
         self.record_outcomes("a")
         return self
 
-    def admit_run(self, *arguments, **options):
+    def admit_run(self, *arguments, is_key_new=False, **options):
         run = build_run(self.request_id, *arguments, **options)
         admission = commands.Admission.from_document(wrap_document(run), run, 0, 0)
+        admission = replace(admission, is_key_new=is_key_new)
         (entry,) = self.apply_batch(admissions=[admission]).admissions
         return entry if isinstance(entry, RiverbendError) else entry.run
 

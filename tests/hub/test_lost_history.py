@@ -184,3 +184,16 @@ def test_an_owner_that_is_restored_while_its_claim_is_doubtful_can_decline_it():
     hub.reconnect("b", answers=build_query(run))
     assert hub.open_session("b").undelivered_run_ids == [run.id]
     assert hub.answer("b", run, decline_reason="restored") == Outcome.REFUSED
+
+
+@pytest.mark.parametrize("run_state", ["in backup", "lost", "admitted again"])
+def test_a_claim_that_followed_its_owners_decline_is_refused(run_state):
+    hub = HubHarness().integrate()
+    backup = hub.create_backup()
+    run = hub.admit_run()
+    hub.restore(hub.create_backup() if run_state == "in backup" else backup)
+    hub.reconnect("a")
+    if run_state == "admitted again":
+        assert hub.admit_run(is_key_new=True).id == run.id
+    answers = [Answer(run.id, decline_reason="request_cap"), *build_query(run)]
+    assert hub.reconnect("b", answers=answers) == 2 * [Outcome.REFUSED]

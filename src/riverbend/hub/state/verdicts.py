@@ -103,6 +103,10 @@ class VerdictRule:
             run = entry.run
         if run and owner not in run.owners:
             return Outcome.UNKNOWN_RUN, False
+        is_declined = answer.decline_reason not in ("", ANSWERED_REASON, RESTORED_REASON)
+        if is_declined and not is_synced and (run is None or run.get_answer(owner) == PENDING):
+            # Every history has refused a claim that follows this decline in the owner's ledger.
+            self._save_lost_verdict(answer.run_id, owner, is_accepted=False)
         if run and (not is_synced or answer.decline_reason == ANSWERED_REASON):
             run = self._reconcile_answer(run, owner, answer, partial)
         if run is None:
