@@ -20,6 +20,7 @@ from tests.simulation.mutations import mutate_function
 from tests.simulation.network_campaign import check_convergence, wait_until
 from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.promise_checker import PromiseChecker
+from tests.simulation.release_mutations import RELEASE_BUGS
 from tests.simulation.scheduler import Simulation
 
 OWNER, DATASET = "hospital-1", "hospital-1/visits"
@@ -33,6 +34,7 @@ class Scenario:
     def __init__(self, deployment, workload):
         self.deployment, self.simulation = deployment, deployment.simulation
         self.workload = workload
+        self.lost_calls = []
         self.is_lost = lambda body: False
 
     def run_task(self, coroutine):
@@ -74,6 +76,8 @@ def open_scenario(seed, create_checker=PromiseChecker, create_workload=NetworkWo
     def send_call(connection, call_id, body, send=SimulatedConnection._send_call):
         if body is None or not scenario.is_lost(body):
             send(connection, call_id, body)
+        else:
+            scenario.lost_calls.append((connection, call_id, body))
 
     simulation = Simulation(seed)
     with (
@@ -152,7 +156,25 @@ def check_undelivered_claim(imports_rows, expected_answer, scenario):
     assert scenario.finish()[0] == expected_answer
 
 
+def check_delayed_report(scenario):
+    """A report of the lost history reaches the hub after the restored hospital's recovery."""
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    connection, call_id, body = scenario.lost_calls[0]
+    connection._client.observe_call(body)
+    scenario.is_lost = lambda body: body.startswith(encode("PullWork"), 1)
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(5)
+    connection._server.call_soon(connection._dispatch_call, call_id, body)
+    scenario.simulation.run_for(1)
+    checker = scenario.deployment.checker
+    assert not checker._lacks_accepted_debit(OWNER), "an accepted claim has no debit"
+    assert scenario.finish()[0] == "delivered"
+
+
 SCENARIOS = {
+    "delayed report": check_delayed_report,
     "undelivered claim": functools.partial(check_undelivered_claim, False, "delivered"),
     "undelivered claim and import": functools.partial(check_undelivered_claim, True, "lost"),
     "paused hospital": check_paused_hospital,
@@ -164,6 +186,7 @@ SCENARIOS = {
 }
 # For each bug: its scenario, the violation, and mutate_function's arguments.
 BUGS = {
+    "ignoring the session fence": ("delayed report", *RELEASE_BUGS["ignoring the session fence"]),
     "delivering a recomputed partial with another value": (
         "undelivered claim and import",
         "two values of one run",

@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.bug_search import assert_bug_is_caught, count_paths
 from tests.simulation.network_campaign import RARE_PATHS, run_seed
 from tests.simulation.release_mutations import RELEASE_BUGS
+from tests.simulation.test_envelope_scenarios import BUGS as SCRIPTED_BUGS
 
 SEEDS = range(200)
 
@@ -18,6 +19,6 @@ def test_seed_determines_the_network_history():
     assert run_seed(3) == run_seed(3) != run_seed(4)
 
 
-@pytest.mark.parametrize("bug", RELEASE_BUGS)
+@pytest.mark.parametrize("bug", [bug for bug in RELEASE_BUGS if bug not in SCRIPTED_BUGS])
 def test_seeds_catch_deliberate_release_bug(bug):
     assert_bug_is_caught(run_seed, *RELEASE_BUGS[bug])
