@@ -15,7 +15,8 @@ to `owner`, `hub`, `consensus`, `transport`, `privacy`, `aggregator` and `client
 memory limits. It did not read the new C kernels, most operators, or the changes to `query` and the commands, and it ran no
 new differential statements. It found no wrong result and no leak, and [three other defects](#defects-outside-sql).
 
-A [fourth review](#the-fourth-review), by a model, followed the next speed work while it was written.
+A [fourth review](design-review-of-the-engine.md), by a model, followed the next speed work while it was written.
+A [fifth](design-review-of-0.2.md) preceded release 0.2.
 
 ## Wrong results
 
