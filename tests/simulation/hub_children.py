@@ -22,6 +22,9 @@ class FakeBlobFiles:
     def prepare_directory(self):
         pass
 
+    def finish_interrupted_writes(self):
+        pass
+
     def list_sizes(self):
         return {blob_id: len(content) for blob_id, content in self._blobs.items()}
 

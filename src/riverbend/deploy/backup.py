@@ -10,15 +10,21 @@ import os
 import shutil
 import tarfile
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from riverbend.consensus.core import get_epoch
+from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
-from riverbend.system.configuration import NodeConfig
+from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.format import measure_intact_prefix
+from riverbend.hub.state.machine import HubState
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -32,6 +38,8 @@ _DESCRIPTION_NAME = "backup.json"
 _FILE_PATTERNS = ("manifest", "state-[0-9]*.sqlite", "state-[0-9]*.sqlite-wal", "log-*.segment")
 _BLOB_PATTERN = "*.blob"
 _COPY_ATTEMPT_COUNT = 5
+# A running voter fetches a chunk that it has missed within two maintenance passes.
+_REPAIR_POLL_COUNT, _REPAIR_POLL_SECONDS = 30, 0.1
 
 
 class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,6 +52,16 @@ class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
     last_index: int
     # By file name. A replica would take a damaged last record for a torn write and drop it.
     sha256: dict[str, str]
+
+
+class _ReferencedBlob(NamedTuple):
+    id: int
+    byte_count: int
+    erased_offsets: set[int]
+
+    def is_intact(self, content: bytes) -> bool:
+        """Return whether content has every referenced item."""
+        return measure_intact_prefix(self.id, content, self.erased_offsets) >= self.byte_count
 
 
 def is_node_running(config: NodeConfig) -> bool:
@@ -71,23 +89,30 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
             copy.mkdir(mode=0o700)
             # The log may reference blobs that are archived and deleted, or extended, meanwhile.
             _copy_blobs(config.blob_directory, copy)
+            is_copied = _copy_files(source, copy)
+            _copy_blobs(config.blob_directory, copy)
             # A checkpoint or a compaction during the copy makes it fail here, and it is repeated.
-            last_index = _verify_copy(copy) if _copy_files(source, copy) else None
-            if last_index is not None:
-                _copy_blobs(config.blob_directory, copy)
-                description = BackupDescription(
-                    name=config.name,
-                    group=config.group,
-                    created_at=datetime.datetime.now(datetime.UTC).replace(microsecond=0),
-                    last_index=last_index,
-                    sha256=_hash_files(copy),
+            if not is_copied or (verified := _verify_copy(config, copy)) is None:
+                problem = f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification"
+                continue
+            last_index, blobs = verified
+            if missing_count := _complete_blobs(config.blob_directory, copy, blobs):
+                problem = (
+                    f"{config.name} lacks {missing_count} blobs that its log references, "
+                    "and fetches missing or damaged ones after a start"
                 )
-                (copy / _DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
-                _write_archive(copy, backup_path)
-                return description
-    raise UnavailableError(
-        f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification; back up another replica"
-    )
+                continue
+            description = BackupDescription(
+                name=config.name,
+                group=config.group,
+                created_at=datetime.datetime.now(datetime.UTC).replace(microsecond=0),
+                last_index=last_index,
+                sha256=_hash_files(copy),
+            )
+            (copy / _DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
+            _write_archive(copy, backup_path)
+            return description
+    raise UnavailableError(f"{problem}; back up another replica")
 
 
 def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescription, Path | None]:
@@ -134,6 +159,24 @@ def _copy_blobs(source: Path, destination: Path) -> None:
                 shutil.copyfile(path, copy)
 
 
+def _complete_blobs(source: Path, destination: Path, blobs: list[_ReferencedBlob]) -> int:
+    """Recopy the incomplete blobs as the node repairs them. Return how many stay incomplete."""
+    originals, copies = BlobFiles(source), BlobFiles(destination)
+    missing = {
+        blob.id: blob for blob in blobs if not blob.is_intact(copies.read_blob(blob.id) or b"")
+    }
+    for _ in range(_REPAIR_POLL_COUNT):
+        for blob in list(missing.values()):
+            if not blob.is_intact(content := originals.read_blob(blob.id) or b""):
+                break
+            copies.repair_blob(blob.id, content)
+            del missing[blob.id]
+        if not missing:
+            break
+        time.sleep(_REPAIR_POLL_SECONDS)
+    return len(missing)
+
+
 def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | None) -> None:
     """Add the blobs of source. The replaced state keeps links to the blobs that it references."""
     for path in blob_directory.glob(_BLOB_PATTERN):
@@ -162,14 +205,43 @@ def _copy_files(source: Path, destination: Path) -> bool:
     return True
 
 
-def _verify_copy(directory: Path) -> int | None:
-    """Open the files as a starting replica does. Return the last log index, or None if damaged."""
+def _verify_copy(config: NodeConfig, directory: Path) -> tuple[int, list[_ReferencedBlob]] | None:
+    """Return the last log index and the required blobs, or None if the files are damaged."""
     if not (directory / "manifest").exists():
         return None
     storage = Storage(directory, Witness(directory.parent, "backup", "backup"))
     with contextlib.closing(storage):
         stored = storage.load()
-        return None if stored.is_damaged else stored.log.last_index
+        if stored.is_damaged:
+            return None
+        stored.log.adopt_snapshot(stored.snapshot)
+        members = stored.log.memberships[-1].members
+        is_learner = any(member.name == config.name and member.is_learner for member in members)
+        has_all_blobs = config.group == HUB_GROUP and not is_learner
+        blobs = _list_referenced_blobs(storage, stored) if has_all_blobs else []
+        return stored.log.last_index, blobs
+
+
+def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_ReferencedBlob]:
+    """Apply the hub's whole log, in a transaction that closing storage discards."""
+    storage.state.open_database()
+    storage.state.begin_transaction()
+    state = HubState()
+    state.open(storage.state.database)
+    log = stored.log
+    for index in range(stored.snapshot.position.index + 1, log.last_index + 1):
+        entry = log.get_entry(index)
+        if get_epoch(entry.term) != get_epoch(log.get_position(index - 1).term):
+            state.begin_epoch()
+        if entry.command is not None:
+            state.apply(index, entry.command)
+    blobs = {
+        blob_id: _ReferencedBlob(blob_id, byte_count, set())
+        for blob_id, byte_count, _ in state.blobs.list_blobs("")
+    }
+    for extent in state.blobs.list_erasures():
+        blobs[extent.blob_id].erased_offsets.add(extent.offset)
+    return list(blobs.values())
 
 
 def _hash_files(directory: Path) -> dict[str, str]:

@@ -8,8 +8,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
-from riverbend.hub.blobs.format import ITEM_HEADER, Extent, unpack_item
-from riverbend.system.files import sync_path
+from riverbend.hub.blobs.format import HEADER, ITEM_HEADER, Extent, unpack_item
+from riverbend.system.files import sync_path, try_lock_file
 
 _SUFFIX, _TEMPORARY_SUFFIX = ".blob", ".tmp"
 
@@ -26,10 +26,22 @@ class BlobFiles:
     def prepare_directory(self) -> None:
         """Create the directory, and delete the files of interrupted writes."""
         self._directory.mkdir(mode=0o700, exist_ok=True)
+        self.finish_interrupted_writes()
         for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
             path.unlink(missing_ok=True)
         sync_path(self._directory)
         sync_path(self._directory.parent)
+
+    def finish_interrupted_writes(self) -> None:
+        """Sync the blobs that killed processes were writing, and delete their temporary files."""
+        for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                # The writer of an empty file may be about to lock it.
+                if file.read(1) and try_lock_file(file.fileno()):
+                    with contextlib.suppress(FileNotFoundError):
+                        sync_path(path.with_name(path.name.partition(".")[0] + _SUFFIX))
+                    sync_path(self._directory)
+                    path.unlink()
 
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each stored blob, by id."""
@@ -67,7 +79,8 @@ class BlobFiles:
         """Durably make content the start of a blob. Chunks that were appended meanwhile stay."""
         if not os.path.exists(self._get_path(blob_id)) and self._create_blob(blob_id, content):
             return
-        with self._change_blob(blob_id) as file:
+        # If this process is killed before the sync, only the temporary file shows that one is due.
+        with self._write_temporary_file(blob_id, HEADER), self._change_blob(blob_id) as file:
             file.seek(0)
             file.write(content)
 
@@ -76,21 +89,28 @@ class BlobFiles:
         with self._change_blob(blob_id) as file:
             file.truncate(min(file.tell(), byte_count))
 
+    @contextlib.contextmanager
+    def _write_temporary_file(self, blob_id: int, content: bytes) -> Iterator[tuple[int, str]]:
+        """Yield the descriptor and path of a locked, unsynced file, and delete it afterwards."""
+        descriptor, path = tempfile.mkstemp(_TEMPORARY_SUFFIX, f"{blob_id:016x}.", self._directory)
+        with open(descriptor, "wb") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                file.write(content)
+                file.flush()
+                yield descriptor, path
+            finally:
+                Path(path).unlink(missing_ok=True)
+
     def _create_blob(self, blob_id: int, content: bytes) -> bool:
         """Return False if a copy exists, which then stays with its erasures."""
         is_created = False
-        descriptor, temporary_path = tempfile.mkstemp(_TEMPORARY_SUFFIX, dir=self._directory)
-        try:
-            with open(descriptor, "wb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(descriptor)
+        with self._write_temporary_file(blob_id, content) as (descriptor, temporary_path):
+            os.fsync(descriptor)
             with contextlib.suppress(FileExistsError):
                 os.link(temporary_path, self._get_path(blob_id))
                 is_created = True
-        finally:
-            Path(temporary_path).unlink(missing_ok=True)
-        sync_path(self._directory)
+            sync_path(self._directory)
         return is_created
 
     def read_blob(self, blob_id: int) -> bytes | None:

@@ -62,7 +62,7 @@ class StoreMaintenance:
             await asyncio.sleep(PASS_INTERVAL_SECONDS)
 
     async def _run_pass(self) -> None:
-        stored_sizes = await asyncio.to_thread(self._files.list_sizes)
+        stored_sizes = await asyncio.to_thread(self._list_stored_sizes)
         previous_sizes = self._sizes
         await self._load_listing()
         # A new chunk's write is probably still on its way here.
@@ -83,6 +83,10 @@ class StoreMaintenance:
         while self._listing.is_archive_due and asyncio.get_running_loop().time() < end_time:
             if not await write_archive(self._link, self._store):
                 break
+
+    def _list_stored_sizes(self) -> dict[int, int]:
+        self._files.finish_interrupted_writes()
+        return self._files.list_sizes()
 
     async def _load_listing(self) -> None:
         self._listing = await self._link.call(messages.ListBlobs())

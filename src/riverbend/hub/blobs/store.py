@@ -62,6 +62,8 @@ class _OpenCopy:
 
     incarnation: int
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    # After a failed sync, a later one can succeed without making the earlier chunks durable.
+    has_failed: bool = False
 
 
 class PeerStore:
@@ -272,9 +274,12 @@ class BlobStore:
             return 0
         try:
             async with copy.lock:
+                if copy.has_failed:
+                    raise UnavailableError(f"{name} has failed to write blob {call.blob_id:016x}")
                 arguments = (call.blob_id, call.offset, call.content)
                 is_written = await asyncio.to_thread(self.files.write_chunk, *arguments)
         except OSError as error:
+            copy.has_failed = True
             self._on_disk_failure(error)
             raise UnavailableError(f"{name} cannot write a blob: {error}") from None
         return incarnation if is_written else 0

@@ -103,7 +103,8 @@ class BlobTable:
         if reference_count or blob.start_offset:
             self._store.execute(
                 "INSERT INTO blobs VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE"
-                " SET byte_count = ?2, reference_count = reference_count + ?4",
+                " SET byte_count = ?2, reference_count = reference_count + ?4, store_names ="
+                " CASE WHEN instr(store_names, ?3) THEN store_names ELSE store_names || ?3 END",
                 (blob.id, blob.byte_count, f"/{'/'.join(blob.store_names)}/", reference_count),
             )
             for extent in erasures:
