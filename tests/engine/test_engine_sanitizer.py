@@ -38,10 +38,10 @@ def test_kernels_under_sanitizers(tmp_path):
     flags = "-std=gnu11 -O1 -g1 -shared -fPIC -fno-strict-aliasing"
     flags += " -fsanitize=address,undefined -fno-sanitize-recover"
     sources = sorted(ROOT.glob("src/riverbend/engine/native/*.c"))
-    subprocess.run(
-        ["gcc", *flags.split(), f"-I{sysconfig.get_path('include')}", *sources, "-o", library],
-        check=True,
-    )
+    gcc = ["gcc", *flags.split(), f"-I{sysconfig.get_path('include')}"]
+    compilers = [subprocess.Popen([*gcc, "-c", source], cwd=tmp_path) for source in sources]
+    assert [compiler.wait() for compiler in compilers] == [0] * len(sources)
+    subprocess.run([*gcc, *sorted(tmp_path.glob("*.o")), "-o", library], check=True)
     environment = os.environ | {
         # AddressSanitizer needs the C++ library at start-up to intercept its exceptions.
         "LD_PRELOAD": f"{find_library('libasan.so')} {find_library('libstdc++.so.6')}",

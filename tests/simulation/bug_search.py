@@ -2,11 +2,11 @@
 
 import contextlib
 import functools
-import multiprocessing
 import os
 import re
 from collections import Counter
 
+from tests.simulation.campaign import map_seeds
 from tests.simulation.mutations import mutate_function
 
 # The search ends at the first seed that exposes the bug.
@@ -16,8 +16,8 @@ PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
 
 def count_paths(run_seed, seeds):
     """Return the path counts of all seeds, or raise the error of one."""
-    with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
-        return sum(pool.imap(run_seed, seeds), Counter())
+    with map_seeds(run_seed, seeds, PROCESS_COUNT) as path_counts:
+        return sum(path_counts, Counter())
 
 
 def _describe_violation(run_seed, seed):
@@ -31,9 +31,8 @@ def _describe_violation(run_seed, seed):
 
 def _find_violation(run_seed, pattern):
     """Return the notes of the first error that matches pattern. A bug may break other promises."""
-    # Forked processes inherit the mutations.
-    with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
-        violations = pool.imap(functools.partial(_describe_violation, run_seed), BUG_SEEDS)
+    describe_violation = functools.partial(_describe_violation, run_seed)
+    with map_seeds(describe_violation, BUG_SEEDS, PROCESS_COUNT) as violations:
         for message, notes in filter(None, violations):
             if re.search(pattern, message):
                 return notes

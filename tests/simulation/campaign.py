@@ -1,10 +1,26 @@
 """The command line of a campaign over many seeds."""
 
 import argparse
+import contextlib
+import gc
 import multiprocessing
 import sys
 from collections import Counter
 from functools import partial
+
+
+def _run_without_collection(run_seed, seed):
+    """Collecting garbage only between seeds saves a fifth of their CPU time."""
+    gc.disable()
+    gc.collect()
+    return run_seed(seed)
+
+
+@contextlib.contextmanager
+def map_seeds(run_seed, seeds, process_count):
+    """Yield an iterator of the seeds' results. The forked processes inherit any mutations."""
+    with multiprocessing.get_context("fork").Pool(process_count, gc.freeze) as pool:
+        yield pool.imap(partial(_run_without_collection, run_seed), seeds)
 
 
 def _try_seed(run_seed, seed):
@@ -23,8 +39,7 @@ def run_campaign(description, run_seed, rare_paths):
     parser.add_argument("--process-count", type=int, default=4)
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    with multiprocessing.Pool(arguments.process_count) as pool:
-        results = pool.imap_unordered(partial(_try_seed, run_seed), seeds, chunksize=5)
+    with map_seeds(partial(_try_seed, run_seed), seeds, arguments.process_count) as results:
         path_counts = sum(results, Counter())
     for path in (*rare_paths, "failed seeds"):
         print(f"{path_counts[path]:12,} {path}")

@@ -1,9 +1,8 @@
 """Random histories of one group. consensus_campaign runs longer campaigns."""
 
-from collections import Counter
-
 import pytest
 
+from tests.simulation.bug_search import count_paths
 from tests.simulation.consensus_campaign import RARE_PATHS, run_seed
 from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
 from tests.simulation.test_consensus_scenarios import SCENARIOS_BY_BUG
@@ -14,7 +13,7 @@ UNSCRIPTED_BUGS = sorted(CONSENSUS_BUGS.keys() - SCENARIOS_BY_BUG.keys())
 
 
 def test_seeds_violate_nothing_and_reach_every_rare_path():
-    path_counts = sum(map(run_seed, SEEDS), Counter())
+    path_counts = count_paths(run_seed, SEEDS)
     assert [path for path in RARE_PATHS if not path_counts[path]] == []
 
 
