@@ -10,6 +10,7 @@ from unittest import mock
 import msgspec
 import pytest
 import uvloop
+from OpenSSL import SSL
 
 from riverbend import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.deploy.addresses import choose_addresses
@@ -128,6 +129,24 @@ def test_a_server_of_another_group_or_authority_is_refused(issue, tmp_path):
     for server in (issue("hospital-01-1", "owner", "hospital-01"), foreign_node):
         with pytest.raises(UnavailableError):
             asyncio.run(dial(server))
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
+def test_the_tls_context_is_created_while_connecting_and_its_error_fails_the_dial(issue, run_loop):
+    user = issue("rika", "researcher", "consortium")
+    (address,) = choose_addresses(1)
+
+    def create_context(*_):
+        listener.accept()[0].close()
+        raise SSL.Error([("", "", "unreadable CA")])
+
+    with (
+        sockets.bind_socket(address) as listener,
+        mock.patch("riverbend.transport.identity.create_context", create_context),
+        pytest.raises(UnavailableError, match="TLS: unreadable CA"),
+    ):
+        listener.settimeout(5)
+        run_loop(sockets.dial(address, user, "hub"))
 
 
 def test_a_dial_cancelled_as_its_handshake_completes_raises_nothing_later(issue, monkeypatch):

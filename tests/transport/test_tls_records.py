@@ -37,19 +37,23 @@ class Receiver(asyncio.Protocol):
 
 
 class StreamPair:
-    """A client and a server after their handshake."""
+    """A client and a server, connected in memory."""
 
     def __init__(self, credentials):
         self.receiver = Receiver()
         self.client_socket, self.server_socket = MemorySocket(), MemorySocket()
-        self.client = TlsStream(credentials.tls_context, Receiver(), False, 60)
-        self.server = TlsStream(credentials.tls_context, self.receiver, True, 60)
+        self.client = TlsStream(lambda: credentials.tls_context, Receiver(), False, 60)
+        self.server = TlsStream(lambda: credentials.tls_context, self.receiver, True, 60)
+
+    async def complete_handshake(self):
+        await asyncio.sleep(0)
         self.client.connection_made(self.client_socket)
         self.server.connection_made(self.server_socket)
         while not self.server.handshake.done():
             self.server.data_received(self.client_socket.take_output())
             self.client.data_received(self.server_socket.take_output())
             self.client.write(b"")
+        return self
 
     def encrypt_data(self, data):
         self.client.write(data)
@@ -63,7 +67,7 @@ def credentials(tmp_path):
 
 
 async def check_transfer(credentials, byte_counts, chunk_size):
-    pair = StreamPair(credentials)
+    pair = await StreamPair(credentials).complete_handshake()
     for byte_count in byte_counts:
         data = os.urandom(byte_count)
         ciphertext = pair.encrypt_data(data)
@@ -97,7 +101,7 @@ def measure_heap_bytes():
 @pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="requires glibc 2.33")
 def test_a_connection_keeps_no_buffer_of_the_size_of_its_largest_message(credentials):
     async def measure_retained_bytes():
-        pair = StreamPair(credentials)
+        pair = await StreamPair(credentials).complete_handshake()
         initial_bytes = measure_heap_bytes()
         pair.server.data_received(pair.encrypt_data(bytes(2**23)))
         assert len(pair.receiver.data) == 2**23
@@ -109,7 +113,7 @@ def test_a_connection_keeps_no_buffer_of_the_size_of_its_largest_message(credent
 
 def test_a_modified_record_closes_the_stream_after_the_earlier_records(credentials):
     async def transfer_data():
-        pair = StreamPair(credentials)
+        pair = await StreamPair(credentials).complete_handshake()
         first, second, third = map(pair.encrypt_data, (b"first", b"second", b"third"))
         pair.server.data_received(first + second[:-1] + bytes([second[-1] ^ 1]) + third)
         assert pair.receiver.data == b"first"

@@ -62,7 +62,7 @@ class _AcceptedStream(TlsStream):
     def __init__(
         self, credentials: Credentials, connection: Connection, queue: _HandshakeQueue
     ) -> None:
-        super().__init__(credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
+        super().__init__(lambda: credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
         self._queue: _HandshakeQueue | None = queue
         self._first_bytes = b""
 
@@ -125,7 +125,11 @@ async def dial(
     loop = asyncio.get_running_loop()
     connection = Connection()
     stream = TlsStream(
-        credentials.tls_context, connection, False, CONNECT_TIMEOUT_SECONDS, choose_condition
+        lambda: credentials.tls_context,
+        connection,
+        False,
+        CONNECT_TIMEOUT_SECONDS,
+        choose_condition,
     )
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):

@@ -84,18 +84,14 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
 
     def __init__(
         self,
-        context: SSL.Context,
+        get_context: Callable[[], SSL.Context],
         inner: asyncio.Protocol,
         is_server: bool,
         timeout_seconds: float,
         choose_condition: ConditionChooser | None = None,
     ) -> None:
         super().__init__()
-        self._tls = SSL.Connection(context)
-        if is_server:
-            self._tls.set_accept_state()
-        else:
-            self._tls.set_connect_state()
+        self._tls: SSL.Connection
         self._inner = inner
         self._choose_condition = choose_condition
         self.is_conditional = False
@@ -104,9 +100,25 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self._error: ConnectionError | None = None
         self._timeout_seconds = timeout_seconds
         self.handshake: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        if is_server:
+            self._tls = SSL.Connection(get_context())
+            self._tls.set_accept_state()
+        else:
+            # A new client's context takes milliseconds to create, while the socket connects.
+            self.handshake.get_loop().call_soon(self._prepare_client, get_context)
+
+    def _prepare_client(self, get_context: Callable[[], SSL.Context]) -> None:
+        try:
+            self._tls = SSL.Connection(get_context())
+            self._tls.set_connect_state()
+        except SSL.Error as error:
+            self._error = _describe_error(error)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
+        if self._error:
+            self.abort()
+            return
         timer = asyncio.get_running_loop().call_later(self._timeout_seconds, self.abort)
 
         def finish_handshake(handshake: "asyncio.Future[None]") -> None:
