@@ -1,5 +1,7 @@
 """A session's stream of reports. The hub applies them in the order of their numbers."""
 
+import asyncio
+import contextlib
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -13,13 +15,16 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.release import build_claim
 from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.system.errors import UnavailableError
-from riverbend.system.retries import retry_while_unavailable
 
 _MAX_PARTIAL_BYTES = 2 * 2**20
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
 # A report's envelopes are repeated for this long at most. Then their runs are checked again.
 _ENVELOPE_TIMEOUT_SECONDS = 2.0
+# A report also waits for the hub's disks, so its window is about twice that of pulls. A reply that
+# takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
+_OVERLOAD_SECONDS = 0.15
+_RETRY_SECONDS = 0.05
 
 
 @dataclass
@@ -38,7 +43,9 @@ class ReportStream:
     _query_times: dict[int, float] = field(default_factory=dict)
     # Whether an attempt has failed, for the number of each outstanding report.
     _has_failed: dict[int, bool] = field(default_factory=dict)
-    _number = _confirmed_number = 0
+    # By the same numbers. Set if the previous report was sent or answered since the last attempt.
+    _retry_events: dict[int, asyncio.Event] = field(default_factory=dict)
+    _number = _confirmed_number = _extra_window_size = 0
     # The numbers of the last reports that changed the allowance, and the inputs ids.
     _allowance_number = _inputs_number = 0
 
@@ -54,8 +61,9 @@ class ReportStream:
                 await self._queue.needs_report.wait()
 
     def _has_capacity(self) -> bool:
+        window_size = self._link.window_size + self._extra_window_size
         # The hub would refuse a new report that overtakes a repeated one.
-        return len(self._has_failed) < self._link.window_size and not any(self._has_failed.values())
+        return len(self._has_failed) < window_size and not any(self._has_failed.values())
 
     def _start_report(self) -> bool:
         """Start delivering the next report, unless it would be empty."""
@@ -111,8 +119,9 @@ class ReportStream:
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
         fence = self._state.outcome_fence
-        outcomes = await retry_while_unavailable(lambda: self._send_report(report, claims))
-        del self._has_failed[report.number]
+        outcomes = await self._repeat_report(report, claims)
+        del self._has_failed[report.number], self._retry_events[report.number]
+        self._allow_retry(report.number + 1)
         self._confirmed_number = max(self._confirmed_number, report.number)
         self._receipted_position = max(self._receipted_position, report.receipt_position)
         self._claimed_positions.difference_update(claims)
@@ -125,6 +134,23 @@ class ReportStream:
                 is_urgent |= verdict != Outcome.ACCEPTED or not claim.partial
         self._queue.add_verdicts(verdicts, report.receipt_position, fence, is_urgent)
         self._queue.resume_work()
+
+    async def _repeat_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
+        """Retry right after the previous report. Separate timers would keep a wrong order."""
+        retry_event = self._retry_events[report.number] = asyncio.Event()
+        while True:
+            retry_event.clear()
+            self._allow_retry(report.number + 1)
+            with contextlib.suppress(UnavailableError):
+                return await self._send_report(report, claims)
+            self._has_failed[report.number] = True
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_RETRY_SECONDS):
+                    await retry_event.wait()
+
+    def _allow_retry(self, number: int) -> None:
+        if retry_event := self._retry_events.get(number):
+            retry_event.set()
 
     async def _send_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
         """Make one attempt, in which a query replaces each envelope that has expired."""
@@ -143,12 +169,10 @@ class ReportStream:
         call = replace(report, answers=[*report.answers, *claims.values()])
         timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if sent_positions else CALL_TIMEOUT_SECONDS
         sent_at = self._link.get_time()
-        try:
-            outcomes = await self._link.client.call(call, timeout_seconds)
-        except UnavailableError:
-            self._has_failed[report.number] = True
-            raise
+        outcomes = await self._link.client.call(call, timeout_seconds)
         self._link.record_answer(sent_at)
+        is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
+        self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1
         return outcomes[len(report.answers) :]
 
     def _interpret_outcome(self, debit: Debit, outcome: Outcome) -> Outcome | None:

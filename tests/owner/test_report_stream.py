@@ -1,0 +1,90 @@
+"""The window of outstanding reports, and the order of their retries."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from riverbend.owner.leader import reports
+from riverbend.owner.leader.hub_link import HubLink
+from riverbend.protocol.hub_calls import Report
+from riverbend.system.errors import OverloadedError
+
+
+class ScriptedHub:
+    """Leaves each attempt unanswered until the test completes replies[number]."""
+
+    def __init__(self):
+        self.now = 0.0
+        self.replies = {}
+        self._numbers = []
+
+    def call(self, report, timeout_seconds):
+        self._numbers.append(report.number)
+        self.replies[report.number] = asyncio.Future()
+        return self.replies[report.number]
+
+    def refuse_report(self, number):
+        self.replies[number].set_exception(OverloadedError("an earlier report is not applied"))
+
+    async def take_numbers(self):
+        """Let the stream become idle, and return the reports that it sent since the last call."""
+        for _ in range(50):
+            await asyncio.sleep(0)
+        numbers, self._numbers = self._numbers, []
+        return numbers
+
+
+@contextlib.asynccontextmanager
+async def open_stream(window_size):
+    """Yield the hub of a stream that always has something to report, and never retries by time."""
+    hub = ScriptedHub()
+    link = HubLink(hub)
+    link.window_size, link.get_time = window_size, lambda: hub.now
+    link.tasks = SimpleNamespace(create_task=asyncio.create_task)
+    state = SimpleNamespace(debits=SimpleNamespace(outbox={}), outcome_fence=0)
+    needs_report = asyncio.Event()
+    queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set)
+    receipts = mock.Mock(position=0, changes_allowance=False)
+    receipts.build_report = lambda session, number: Report(
+        session, number=number, verdicts={"run": True}
+    )
+    with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
+        stream = reports.ReportStream(state, link, 1, queue, receipts)
+        task = asyncio.create_task(stream.send_reports())
+        assert await hub.take_numbers() == list(range(1, window_size + 1))
+        yield hub
+        task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("window_size", "reply_seconds", "expected_numbers"),
+    [(3, 0.08, [4, 5, 6]), (3, 0.5, [4]), (1, 0.08, [2])],
+)
+def test_only_a_distant_hub_that_replies_quickly_gets_more_reports_than_pulls(
+    window_size, reply_seconds, expected_numbers
+):
+    async def answer_first_report():
+        async with open_stream(window_size) as hub:
+            hub.now = reply_seconds
+            hub.replies[1].set_result([])
+            return await hub.take_numbers()
+
+    assert asyncio.run(answer_first_report()) == expected_numbers
+
+
+def test_refused_reports_are_repeated_in_order_once_their_predecessor_is_answered():
+    async def refuse_reports():
+        async with open_stream(4) as hub:
+            for number in (4, 2, 3):
+                hub.refuse_report(number)
+                assert await hub.take_numbers() == []
+            hub.replies[1].set_result([])
+            assert await hub.take_numbers() == [2, 3, 4]
+            for number in (2, 3, 4):
+                hub.refuse_report(number)
+            assert await hub.take_numbers() == []
+
+    asyncio.run(refuse_reports())
