@@ -7,7 +7,7 @@ import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.operators import sharing
+from riverbend.engine.operators import scans, sharing
 from riverbend.engine.reference import executor as reference
 from tests.engine.cases import write_synthetic_rows
 from tests.query.harness import compile_sql
@@ -46,7 +46,7 @@ def test_runs_with_equal_parameters_are_computed_once(snapshot):
         (
             "set_bits",
             """SELECT sum(length_of_stay) FROM visits
-            WHERE left(diagnosis_code, 3) IN ('I50', 'J44') AND age >= $age""",
+            WHERE left(diagnosis_code, 3) IN ('I50', 'J44') AND total_cost >= $age""",
         ),
         (
             "search_ranges",
@@ -98,3 +98,42 @@ def test_vectors_above_the_size_limit_are_not_kept(snapshot, monkeypatch):
     shared_count = count_calls("match_planes", plan, snapshot, batch)
     monkeypatch.setattr(sharing, "MAX_KEPT_BYTES", 0)
     assert count_calls("match_planes", plan, snapshot, batch) == 2 * shared_count > 0
+
+
+def test_runs_that_filter_index_entries_share_a_copy_only_in_a_large_batch(snapshot):
+    sql = """SELECT sum(length_of_stay) FROM visits
+        WHERE left(diagnosis_code, 3) IN ('I50', 'J44') AND age >= $age"""
+    plan = compile_sql(sql, 2, parameters={"age": AGE})
+    reader_count = scans.MIN_FILTERING_READER_COUNT
+    batch = [{"age": 40 + index} for index in range(2 * reader_count)]
+    single_count = count_calls("set_bits", plan, snapshot, batch[:1])
+    assert count_calls("set_bits", plan, snapshot, batch) == reader_count * single_count > 0
+
+
+@pytest.mark.parametrize(
+    ("kernel_names", "sql"),
+    [
+        (["match_tree", "match_range"], "SELECT avg(age) FROM visits WHERE {}"),
+        (
+            ["match_set", "gather_values"],
+            """SELECT left(diagnosis_code, 1) AS k, count(*) AS n FROM visits WHERE {}
+            GROUP BY 1 ORDER BY n LIMIT 1""",
+        ),
+    ],
+    ids=["clamping at both ends", "rows without a cell"],
+)
+def test_further_runs_do_not_repeat_a_cutoff_test(kernel_names, sql, snapshot):
+    statuses = ["home", "transfer", "died", "other"]
+    plan = compile_sql(
+        sql.format("discharge_status <> $status"),
+        parameters={"status": {"type": "text", "values": statuses}},
+        **(
+            {"keys": {"k": ["E", "I", "J"]}} if "GROUP BY" in sql else {"bounds": {"age": [20, 70]}}
+        ),
+    )
+    batch = [{"status": status} for status in statuses]
+    expected, call_count = (
+        sum(count_calls(name, plan, snapshot, runs) for name in kernel_names)
+        for runs in (batch[:2], batch)
+    )
+    assert call_count == expected > 0

@@ -8,13 +8,20 @@ from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
 from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.row_limits import RowLimits
-from riverbend.engine.operators.rows import Subset, filter_rows, find_mask
+from riverbend.engine.operators.rows import (
+    Rows,
+    Subset,
+    filter_origin,
+    filter_rows,
+    find_mask,
+    find_origin,
+)
 from riverbend.engine.operators.samples import Sample
 from riverbend.engine.operators.storage import Storage
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import draw_serial_number, list_conjuncts
-from riverbend.engine.vectors import invert_bits
+from riverbend.engine.vectors import AND_NOT
 from riverbend.query import plan
 
 
@@ -54,14 +61,9 @@ class Aggregation:
     def add_block(self, block: Block) -> None:
         """Add the contributions of the patients in block, or raise an error and add nothing."""
         patients = self._row_limits.find_admitted_patients(block) if self._row_limits else None
-        all_rows = rows = self.source.execute(block, patients)
-        if self._aggregation.counts_without_cell:
-            rows = filter_rows(all_rows, self._cell_conjuncts)
-        without_cell_count = 0
-        if rows is not all_rows:
-            without_cell_count = Subset(
-                all_rows, invert_bits(find_mask(rows, all_rows))
-            ).count_spans()
+        rows, without_cell_count = self.source.execute(block, patients), 0
+        if self._aggregation.counts_without_cell and self._cell_conjuncts:
+            rows, without_cell_count = self._select_rows_with_cell(rows)
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
         outcomes = [sample.evaluate_block(block, rows) for sample in self._samples]
         for sample, outcome in zip(self._samples, outcomes, strict=True):
@@ -69,6 +71,18 @@ class Aggregation:
         self._without_cell_count += without_cell_count
         if patients is not None:
             self._left_out_count += block.patient_count - kernels.count_bits(patients)
+
+    def _select_rows_with_cell(self, rows: Rows) -> tuple[Rows, int]:
+        """Return those of rows that have a cell, and the number of patients with any other row."""
+        ancestor = find_origin(rows)
+        if ancestor.sharing:
+            selected = filter_origin(rows, self._cell_conjuncts)
+        else:
+            ancestor, selected = rows, filter_rows(rows, self._cell_conjuncts)
+        if selected is rows:
+            return rows, 0
+        masks = find_mask(rows, ancestor), find_mask(selected, ancestor)
+        return selected, Subset(ancestor, kernels.combine_bits(AND_NOT, *masks)).count_spans()
 
     def collect_values(self) -> list[Values]:
         """Return each component's values, in the order of the release."""

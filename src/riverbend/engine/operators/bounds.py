@@ -9,14 +9,13 @@ from riverbend.engine.operators.ordering import mark_key_changes, sort_rows
 from riverbend.engine.operators.rows import (
     Rows,
     Subset,
-    filter_rows,
     find_mask,
     find_origin,
     is_sparse,
     restrict_rows,
 )
-from riverbend.engine.scalars.operands import Operand, Predicate, match_any, merge_tokens
-from riverbend.engine.vectors import AND_NOT, find_bits, invert_bits, scatter_vector
+from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
+from riverbend.engine.vectors import AND, AND_NOT, find_bits, invert_bits, scatter_vector
 
 
 def find_kept_rows(block: Block, rows: Rows, limit: int) -> tuple[Vector | None, int]:
@@ -77,17 +76,16 @@ def count_bounded_rows(rows: Rows, limit: int) -> tuple[int, int]:
     return kernels.count_bits(last_rows), kernels.count_bits(long_spans)
 
 
-def count_matching_patients(rows: Rows, tests: Sequence[Predicate]) -> int:
-    """Return how many patients have a row that satisfies any of tests, which few rows do."""
-    sources, test = [item.source for item in tests], match_any(tests)
+def count_matching_patients(rows: Rows, test: Predicate, sources: Sequence[Operand | None]) -> int:
+    """Return how many patients have one of the few rows that satisfy test, which reads sources."""
     if isinstance(rows, MergedPartitions):
         rows = rows.read_unordered(rows, sources)
     origin = find_origin(rows)
     if not all(map(origin.is_stored, sources)):
         return Subset(rows, test.narrow(rows, 0)).count_spans()
     mask = find_mask(rows, origin)
-    if origin.sharing and len(tests) == 1:
-        matches = find_mask(filter_rows(origin, tests, mask), origin)
+    if origin.is_shared(test):
+        matches = kernels.combine_bits(AND, mask, origin.get_vector(test))
     elif any(_is_costly(origin, item) for item in sources if item) and is_sparse(mask):
         # The values are copied out, so that adding them up does not read the column again.
         matches = find_mask(Subset(rows, test.narrow(rows, 0)), origin)

@@ -36,7 +36,7 @@ from riverbend.engine.operators.rows import (
 from riverbend.engine.operators.totals import Addends, PassResult, Total
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import NEVER, Operand, Predicate, list_conjuncts
+from riverbend.engine.scalars.operands import NEVER, Operand, Predicate, list_conjuncts, match_any
 from riverbend.engine.vectors import AND, AND_NOT, invert_bits
 from riverbend.model.expressions import Operation
 from riverbend.query import plan
@@ -65,7 +65,7 @@ class Sample:
         self._cells = cells
         self._source = source
         self._conjuncts = list_conjuncts([binder.bind_condition(sample.condition)])
-        self._cutoff_tests = [_bind_alternatives(binder, test) for test in sample.cutoff_tests]
+        self._cutoff_tests = [_bind_cutoff_test(binder, test) for test in sample.cutoff_tests]
         contributions = (aggregation.contributions[index] for index in sample.component_indexes)
         inputs = (part for item in contributions for part in (item.condition, item.value))
         self._outputs, self._passes = binder.reuse_binding(
@@ -86,7 +86,10 @@ class Sample:
         if self._conjuncts:
             rows = filter_origin(rows, self._conjuncts)
         # The tests come first, so that the passes can use the values that they have read.
-        counts = [count_matching_patients(rows, item) if item else 0 for item in self._cutoff_tests]
+        counts = [
+            count_matching_patients(rows, test, sources) if sources else 0
+            for test, sources in self._cutoff_tests
+        ]
         additions: list[Addition] = []
         excess_counts = {"groups": 0, "rows": 0}
         if self._passes.patient_totals:
@@ -233,14 +236,21 @@ class Sample:
         return results
 
 
-def _bind_alternatives(binder: Binder, test: plan.CutoffTest) -> list[Predicate]:
-    """Bind each end of a range separately. With NULL's code, their union would not be a range."""
+def _bind_cutoff_test(
+    binder: Binder, test: plan.CutoffTest
+) -> tuple[Predicate, list[Operand | None]]:
+    """Return the condition of test, and the source of each of its alternatives.
+
+    Each end of a range is bound separately. With NULL's code, their union would not be a range.
+    """
     if test.cause not in ("clamping", "rounding"):
-        return []
+        return NEVER, []
     parts = [test.condition]
     if isinstance(test.condition, Operation) and test.condition.operator == "or":
         parts = [*test.condition.arguments]
-    return [item for item in map(binder.bind_condition, parts) if item is not NEVER]
+    alternatives = [item for item in map(binder.bind_condition, parts) if item is not NEVER]
+    condition = binder.reuse_binding(match_any, alternatives, partial(match_any, alternatives))
+    return condition, [item.source for item in alternatives]
 
 
 def _mark_rare_changes(rows: Rows, cell: Operand) -> Vector | None:

@@ -1,6 +1,7 @@
 """Reads the stored rows that satisfy a filter, through the projection that holds fewest."""
 
 import math
+import weakref
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -40,17 +41,19 @@ from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
+# A run that filters a projection's entries merges fewer of them, so it takes this many such runs
+# to gain from one shared copy of all (journal/scan-cost-in-batches.md).
+MIN_FILTERING_READER_COUNT = 6
 # The assumed selectivity of a predicate that no projection answers.
 _UNKNOWN_SELECTIVITY = 0.9
 
 
 class Access(NamedTuple):
-    """The partitions of one projection that hold all rows that satisfy `predicate`."""
+    """The partitions of one projection that hold all rows that satisfy a predicate."""
 
     share: float
     prefix: str
     partitions: list[int]
-    predicate: Predicate
     # Whether the partitions hold no other rows.
     is_exact: bool
     # Whether it is one partition with any dictionary.
@@ -71,17 +74,26 @@ class Scan(Operator):
         )
         self._storage = storage
         self._table_index = table_index
+        # Clones share it, so a predicate that several runs have is looked up in the index once.
+        self._accesses = weakref.WeakKeyDictionary[Predicate, Access | None]()
+        self._indexed_tokens = merge_tokens(
+            item for item in columns if item.stored_name in storage.projections
+        )
         self._plan_access(())
 
     def _plan_access(self, conjuncts: Sequence[Predicate]) -> None:
         self._conjuncts = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
-        accesses = filter(None, map(self._find_access, self._conjuncts))
-        self._access = access = min(accesses, key=lambda item: item.share, default=None)
-        self._residual = [
-            item
-            for item in self._conjuncts
-            if not (access and access.is_exact and item is access.predicate)
-        ]
+        access, self._indexed_conjunct = None, None
+        for conjunct in self._conjuncts:
+            if conjunct.tokens <= self._indexed_tokens:
+                if conjunct not in self._accesses:
+                    self._accesses[conjunct] = self._find_access(conjunct)
+                option = self._accesses[conjunct]
+                if option and (access is None or option.share < access.share):
+                    access, self._indexed_conjunct = option, conjunct
+        self._access = access
+        answered = self._indexed_conjunct if access and access.is_exact else None
+        self._residual = [item for item in self._conjuncts if item is not answered]
         share = access.share if access else float(NEVER not in self._conjuncts)
         self.cost = share * self._storage.row_share
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
@@ -100,9 +112,10 @@ class Scan(Operator):
 
     def find_indexed_filter(self, predicates: Sequence[Predicate]) -> Operator | None:
         scan = super().find_indexed_filter(predicates)
-        access = scan._access if isinstance(scan, Scan) else None
+        if not isinstance(scan, Scan) or not scan._access or scan._access.is_single:
+            return scan
         # Testing bit planes costs less than merging their partitions.
-        source = access.predicate.source if access and not access.is_single else None
+        source = scan._indexed_conjunct and scan._indexed_conjunct.source
         return None if source and source.planes else scan
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
@@ -111,12 +124,14 @@ class Scan(Operator):
         if sharing and access and not access.is_single and candidates is None:
             # Runs that select the same merged partitions copy their rows out once.
             shared = [item for item in conjuncts if sharing.is_shared(item.serial_number)]
-            key = access.predicate, *shared
-            if sharing.count_readers(key) > 1:
+            unshared = [item for item in conjuncts if item not in shared]
+            is_projected = any(block.is_projected(access.prefix, item.source) for item in unshared)
+            key = self._indexed_conjunct, *shared
+            if sharing.count_readers(key) >= (MIN_FILTERING_READER_COUNT if is_projected else 2):
                 rows = sharing.reuse_result(
                     key, lambda: Compacted(self._read_rows(block, shared, None))
                 )
-                return filter_rows(rows, [item for item in conjuncts if item not in shared])
+                return filter_rows(rows, unshared)
         return self._read_rows(block, conjuncts, candidates)
 
     def _read_rows(
@@ -192,7 +207,7 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     # NULL and the values that the index omits are in no partition.
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
-    return Access(share, index.prefix, partitions, predicate, is_exact, is_single)
+    return Access(share, index.prefix, partitions, is_exact, is_single)
 
 
 class _IndexedValues(Rows):
@@ -229,7 +244,7 @@ def _find_integer_access(
     share = sum(map(index.shares.__getitem__, partitions))
     if empty in partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
-    return Access(share, index.prefix, partitions or [empty], predicate, True, is_single)
+    return Access(share, index.prefix, partitions or [empty], True, is_single)
 
 
 def _list_keys(facts: TextFacts, index: Index) -> set[str]:
