@@ -7,6 +7,18 @@ The figures are CPU time per run on 48 million rows, with the AVX2 kernels, on a
 each of four cores, with equal parameters and results. One statistic's ratio has an error of about 10%. All statistics were profiled, so
 none is unseen.
 
+## Result
+
+The table gives the mean time relative to 903692f. Differences of up to 3% are within the noise. The OMOP data had 16 million rows.
+
+| Runs in a batch | Examples | Holdout | OMOP examples | OMOP holdout |
+|--:|--:|--:|--:|--:|
+| 1 | 0.98 | 0.99 | 0.99 | 1.00 |
+| 4 | 1.00 | 0.99 | 0.98 | 0.98 |
+| 16 | 0.95 | 0.98 | 0.98 | 1.03 |
+
+Single runs of 0.1's examples still take 1.10 times as long as in 0.1, on 40 million rows. No burst was measured.
+
 ## Each change's own gain
 
 | Change | Measured on | Before, ms | After, ms |
