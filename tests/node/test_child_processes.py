@@ -1,5 +1,6 @@
 """What the processes of a running node share."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -7,6 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from riverbend.deploy.authority import CertificateAuthority, write_certificate
+from riverbend.transport.identity import Credentials, load_certificate, read_identity
+from riverbend.transport.sockets import dial
 from tests.deploy.waiting import wait_until
 
 NODE_NAMES = ["hub-1", "hospital-01-1"]
@@ -21,6 +25,29 @@ def list_child_pids(node_pid):
             if is_in_group and Path(f"/proc/{pid}/cmdline").read_bytes():
                 pids.append(pid)
     return pids
+
+
+def renew_certificate(cluster, name):
+    """Replace a node's certificate file, and return the new identity."""
+    path = Path(cluster.load_node_config(name).certificate)
+    authority = CertificateAuthority(cluster.directory / "authority")
+    write_certificate(path, authority.renew_certificate(load_certificate(path), 100))
+    return read_identity(load_certificate(path))
+
+
+def test_gateway_presents_a_renewed_certificate_after_sighup(cluster):
+    config, node_pid = cluster.load_node_config("hub-2"), cluster.get_pid("hub-2")
+
+    async def fetch_identity():
+        connection = await dial(config.get_own_member().address, Credentials(config), "hub")
+        connection.close()
+        return connection.peer
+
+    child_pids, expected = list_child_pids(node_pid), renew_certificate(cluster, "hub-2")
+    assert asyncio.run(fetch_identity()) != expected
+    os.kill(node_pid, signal.SIGHUP)
+    wait_until(lambda: asyncio.run(fetch_identity()) == expected)
+    assert list_child_pids(node_pid) == child_pids
 
 
 @pytest.mark.parametrize("name", NODE_NAMES)

@@ -13,16 +13,18 @@ from msgspec.structs import replace
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.model.request_file import load_request_draft
+from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import supervisor, tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import read_values
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.configuration import Profile, load_config
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.system.processes import ForkServer
 from riverbend.transport.identity import Credentials
+from tests.node.test_child_processes import renew_certificate
 
 DATASET, NODE = "hospital-01/visits", "hospital-01-1"
 REQUEST = {
@@ -74,7 +76,7 @@ class Study:
         )
 
     async def run_task(self, workers, task, worker_index=0):
-        reply = await workers.call_worker(worker_index, self.code.authorize_task(task))
+        reply = await workers.call_worker(worker_index, task)
         return task.decode_reply(reply)
 
     async def compute_values(self, workers, task, worker_index=0):
@@ -91,8 +93,8 @@ class Study:
 
     @contextlib.asynccontextmanager
     async def run_workers(self, worker_count):
-        fork_server = ForkServer("riverbend.owner.compute.worker", self.config_path)
-        workers = supervisor.WorkerSupervisor(fork_server, worker_count)
+        template = ChildTemplate(ForkServer("riverbend.owner.compute.worker", self.config_path))
+        workers = supervisor.WorkerSupervisor(template, self.code, worker_count)
         loops = [asyncio.create_task(workers.supervise_worker(n)) for n in range(worker_count)]
         try:
             await wait_until(lambda: len(workers._connections) == worker_count)
@@ -100,7 +102,7 @@ class Study:
         finally:
             for loop in loops:
                 loop.cancel()
-            workers.stop()
+            template.stop()
         await wait_until(lambda: not self.list_processes())
 
 
@@ -113,6 +115,27 @@ async def wait_until(condition):
     async with asyncio.timeout(60):
         while not condition():
             await asyncio.sleep(0.02)
+
+
+def test_worker_signs_with_a_reloaded_certificate(study):
+    task = study.build_task()
+    verifier = Credentials(study._cluster.load_node_config(NODE)).verifier
+
+    async def identify_signer(workers):
+        [candidate] = (await study.run_task(workers, task)).candidates
+        return verifier.verify("partial", decode(candidate.partial, Signed))
+
+    async def check():
+        async with study.run_workers(1) as workers, asyncio.timeout(60):
+            original, pids = await identify_signer(workers), study.list_processes()
+            expected = renew_certificate(study._cluster, NODE)
+            assert await identify_signer(workers) == original != expected
+            workers._template.reload_certificate()
+            while await identify_signer(workers) != expected:
+                pass
+            assert study.list_processes() == pids
+
+    asyncio.run(check())
 
 
 def merge_tasks(first, second):

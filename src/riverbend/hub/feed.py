@@ -67,11 +67,6 @@ class FeedPublisher:
         """Forget a child that has exited."""
         del self._children[child]
 
-    def close_children(self) -> None:
-        """End every child."""
-        for child in list(self._children):
-            child.close()
-
     def send_message(self, message: messages.NodeMessage) -> None:
         """Send message to every child."""
         body = encode(message)

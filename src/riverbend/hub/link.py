@@ -30,7 +30,6 @@ class ReplicaLink:
 
     def __init__(self, connection: Connection, credentials: Credentials) -> None:
         self.handlers: dict[type, list[Callable[[Any], None]]] = {
-            messages.ReloadCertificate: [lambda _: credentials.reload()],
             messages.SetRevocations: [self._set_revocations],
             messages.StoreMap: [],
             messages.SetOutage: [],

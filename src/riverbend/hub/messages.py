@@ -33,10 +33,6 @@ class _NodeMessage(msgspec.Struct, tag=True, array_like=True):
     pass
 
 
-class ReloadCertificate(_NodeMessage):
-    """Read the certificate files again."""
-
-
 class SetRevocations(_NodeMessage):
     """Refuse these certificates."""
 
@@ -105,7 +101,7 @@ class AnnounceProgress(_NodeMessage):
 
 
 Setting = SetRevocations | StoreMap | SetOutage
-NodeMessage = ReloadCertificate | Setting | Feed | AnnounceProgress
+NodeMessage = Setting | Feed | AnnounceProgress
 
 
 class FoundRun(msgspec.Struct, array_like=True, gc=False):

@@ -48,7 +48,7 @@ class HubNode(Node):
 
     def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = state = HubState()
-        super().__init__(config, state)
+        super().__init__(config, state, ChildTemplate(fork_server))
         replica, commit = self.replica, self.commit_command
         self._loop = asyncio.get_running_loop()
         self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
@@ -68,7 +68,6 @@ class HubNode(Node):
         )
         request_api = RequestApi(replica, state, commit, self.commit_revocations)
         request_api.register_calls(self.service)
-        self._template = ChildTemplate(fork_server)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
         self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")
@@ -88,21 +87,9 @@ class HubNode(Node):
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         default_count = min(max(count_cores() - 1, 1), _MAX_DEFAULT_GATEWAY_COUNT)
         listeners = [[listener]] * (self.config.worker_count or default_count)
-        self._child_tasks = [
-            self.start_task(self._supervise_child(item)) for item in [*listeners, []]
-        ]
+        for child_listeners in [*listeners, []]:
+            self.start_task(self._supervise_child(child_listeners))
         self.start_task(self._follow_commits())
-
-    def stop_serving(self) -> None:
-        """End the children, which closes every client's connection."""
-        for task in self._child_tasks:
-            task.cancel()
-        self._feed.close_children()
-        self._template.stop()
-
-    def reload_children(self) -> None:
-        """Make the children read their certificate again."""
-        self._feed.send_message(messages.ReloadCertificate())
 
     def handle_applied(self) -> None:
         """Feed the children, once for all the commands that were applied together."""

@@ -11,6 +11,7 @@ from typing import Any, Concatenate, ParamSpec, Protocol
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine
+from riverbend.node.children import ChildTemplate
 from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, Store, StoreRevocations
@@ -61,7 +62,7 @@ async def record_command(
 class Node(abc.ABC):
     """One replica with its API."""
 
-    def __init__(self, config: NodeConfig, state: NodeState) -> None:
+    def __init__(self, config: NodeConfig, state: NodeState, template: ChildTemplate) -> None:
         self.config = config
         self.credentials = Credentials(config)
         identity = self.credentials.identity
@@ -74,6 +75,7 @@ class Node(abc.ABC):
         self.replica = Replica(config, self.credentials, state)
         self.service = Service(self.credentials)
         self._state = state
+        self._template = template
         self._has_caught_up = False
         self._tasks: set[asyncio.Task[Any]] = set()
         self._exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
@@ -87,17 +89,20 @@ class Node(abc.ABC):
     async def start_serving(self) -> None:
         """Start the listeners and children. The replica has started."""
 
-    @abc.abstractmethod
     def stop_serving(self) -> None:
-        """End the children."""
-
-    @abc.abstractmethod
-    def reload_children(self) -> None:
-        """Make the children read their certificate again."""
+        """End the calls, the background tasks and the children. The replica still runs."""
+        self.service.stop()
+        for task in self._tasks:
+            task.cancel()
+        self._template.stop()
 
     def handle_applied(self) -> None:
         """React to a batch of applied commands."""
         self.credentials.adopt_revocations(self._state.store.revocations)
+
+    def handle_reloaded(self) -> None:
+        """React to a reloaded certificate."""
+        self._template.reload_certificate()
 
     def get_hub_silence_seconds(self) -> float | None:
         """Return NodeStatus.hub_silence_seconds."""
@@ -172,7 +177,7 @@ class Node(abc.ABC):
         except RiverbendError as error:
             _logger.error("kept the old certificate", extra={"reason": str(error)})
         else:
-            self.reload_children()
+            self.handle_reloaded()
             _logger.info("reloaded the certificate")
 
     async def run_until_stopped(self) -> int:
@@ -194,7 +199,6 @@ class Node(abc.ABC):
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})
         exit_code = await self._exit_code
-        self.service.stop()
         self.stop_serving()
         await self.replica.stop()
         return exit_code

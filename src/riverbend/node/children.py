@@ -1,8 +1,10 @@
 """A node's connections to its child processes: query workers and gateways.
 
-A child exits when its connection closes, so none outlives its node.
+A child exits when its connection closes, so none outlives its node. Like its node, it reloads the
+certificate on SIGHUP.
 """
 
+import asyncio
 import contextlib
 import gc
 import logging
@@ -53,24 +55,37 @@ class ChildTemplate:
 
     def kill_child(self, connection: Connection) -> None:
         """End a child that no longer reads its connection."""
-        if not connection.is_closed:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self._process_ids[connection], signal.SIGKILL)
-            connection.close()
+        self._send_signal(connection, signal.SIGKILL)
+        connection.close()
+
+    def reload_certificate(self) -> None:
+        """Make every child read the certificate again."""
+        for connection in self._process_ids:
+            self._send_signal(connection, signal.SIGHUP)
 
     def stop(self) -> None:
-        """End the template process."""
+        """End the children and the template process."""
+        for connection in self._process_ids:
+            connection.close()
         self._server.stop()
+
+    def _send_signal(self, connection: Connection, signal_number: int) -> None:
+        if not connection.is_closed:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._process_ids[connection], signal_number)
 
 
 def run_template(set_up_child: ChildSetup) -> NoReturn:
     """Fork children of the node whose configuration file is the process's argument."""
 
-    def set_up(connection: Connection) -> None:
-        connection.on_close = lambda _: os._exit(0)
-        set_up_child(config, credentials, connection, streams[1:])
-
     async def serve() -> None:
+        def set_up(connection: Connection) -> None:
+            connection.on_close = lambda _: os._exit(0)
+            set_up_child(config, credentials, connection, streams[1:])
+
+        # The handler is installed before the files are read, so that no renewal is missed.
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, lambda: credentials.reload())
+        credentials: Credentials = Credentials(config)
         await attach_socket(streams[0], set_up)
         await release_memory_when_idle()
 
@@ -81,7 +96,6 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
     Credentials(config)
     streams = serve_forks()
     try:
-        credentials = Credentials(config)
         uvloop.run(serve())
     except BaseException:
         _logger.exception("a child process failed")

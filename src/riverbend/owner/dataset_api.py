@@ -14,7 +14,6 @@ from riverbend.node.base import record_command
 from riverbend.node.service import Service
 from riverbend.owner.api import check_own_dataset
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
@@ -33,7 +32,6 @@ class DatasetApi:
     _replica: Replica
     _snapshots: SnapshotStore
     _peers: Peers
-    _approved_code: ApprovedCode
     _workers: WorkerSupervisor
 
     def register_calls(self, service: Service) -> None:
@@ -77,12 +75,12 @@ class DatasetApi:
         if snapshot_id and not self._snapshots.has_snapshot(snapshot_id):
             raise UnavailableError(f"{self._name} lacks snapshot {snapshot_id}")
         try:
-            assignment = self._approved_code.authorize_task(task)
+            reply = self._workers.call_worker(call.worker_index, task)
         except ConflictError:
             # This replica may not yet have applied the integration.
             await self._replica.read_barrier()
-            assignment = self._approved_code.authorize_task(task)
-        return msgspec.Raw(await self._workers.call_worker(call.worker_index, assignment))
+            reply = self._workers.call_worker(call.worker_index, task)
+        return msgspec.Raw(await reply)
 
     async def _get_peer_status(
         self, _caller: Identity, _call: tasks.GetPeerStatus

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from riverbend.consensus.witness import Witness
 from riverbend.node.base import Node
+from riverbend.node.children import ChildTemplate
 from riverbend.node.service import limit_connection
 from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
@@ -46,11 +47,11 @@ class OwnerNode(Node):
 
     def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = OwnerState()
-        super().__init__(config, self.state)
+        super().__init__(config, self.state, ChildTemplate(fork_server))
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
-        self.workers = WorkerSupervisor(fork_server, config.worker_count or count_cores())
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
+        self.workers = WorkerSupervisor(self._template, code, config.worker_count or count_cores())
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
         defer_command = self.debit_queue.defer_command
@@ -60,11 +61,10 @@ class OwnerNode(Node):
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
-        api = DatasetApi(config.name, self.replica, self.snapshots, self.peers, code, self.workers)
+        api = DatasetApi(config.name, self.replica, self.snapshots, self.peers, self.workers)
         api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
-        self._worker_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
         self.replica.on_role_change = self._handle_role_change
         self.replica.on_restored = self.handle_applied
@@ -80,10 +80,8 @@ class OwnerNode(Node):
         self.debit_queue.sender.load_predecessors()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         self._server = await listen(listener, self.credentials, self._accept_connection)
-        self._worker_tasks = [
+        for index in range(self.workers.worker_count):
             self.start_task(self.workers.supervise_worker(index))
-            for index in range(self.workers.worker_count)
-        ]
         self.start_task(self._maintain_snapshots())
         self.start_task(self._remove_replaced_snapshots())
         self.start_task(self.debit_queue.commit_batches())
@@ -91,16 +89,14 @@ class OwnerNode(Node):
         self._handle_role_change()
 
     def stop_serving(self) -> None:
-        """Stop listening, and end the workers and the hub session."""
+        """Also stop listening, and start no further hub session."""
         self._server.close()
         self.replica.on_role_change = lambda: None
-        for task in (*self._worker_tasks, *self._leader_tasks):
-            task.cancel()
-        self.workers.stop()
+        super().stop_serving()
 
-    def reload_children(self) -> None:
-        """Make the workers, and the next connection to the hub, use the new certificate."""
-        self.workers.reload_certificate()
+    def handle_reloaded(self) -> None:
+        """Also reconnect to the hub and the peers, with the new certificate."""
+        super().handle_reloaded()
         self.hub.close()
         for peer in self.peers.list_peers():
             peer.endpoint.close()

@@ -23,6 +23,7 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
 
 # The name under which work that no run has asked for shares the workers.
@@ -207,13 +208,9 @@ class ComputeDriver:
                 case StoreOverrun(slot) if key := self._slot_keys.get(slot):
                     fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
                     self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
-                case Release(work, outcome) if (
-                    work in self._futures and not self._futures[work].done()
-                ):
-                    if isinstance(outcome, RiverbendError):
-                        self._futures[work].set_exception(outcome)
-                    else:
-                        self._futures[work].set_result(outcome)
+                case Release(work, outcome) if work in self._futures:
+                    error = outcome if isinstance(outcome, RiverbendError) else None
+                    complete_future(self._futures[work], outcome, error)
         if (wake_time := self._scheduler.wake_time) < math.inf:
             # The loop's clock counts whole milliseconds.
             self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
@@ -225,8 +222,7 @@ class ComputeDriver:
                 body = encode(tasks.RunTask(worker_index, attempt.task))
                 reply = self._peers.send_call(replica, body)
             else:
-                assignment = self._code.authorize_task(attempt.task)
-                reply = self._workers.call_worker(worker_index, assignment)
+                reply = self._workers.call_worker(worker_index, attempt.task)
         except RiverbendError as error:
             reply = self._loop.create_future()
             reply.set_exception(error)

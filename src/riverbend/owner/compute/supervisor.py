@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
-from riverbend.system.processes import ForkServer
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -21,10 +21,11 @@ _PLANNING_SECONDS = 5.0
 class WorkerSupervisor:
     """on_change is called when a worker has started or exited."""
 
-    def __init__(self, fork_server: ForkServer, worker_count: int) -> None:
+    def __init__(self, template: ChildTemplate, code: ApprovedCode, worker_count: int) -> None:
         self.worker_count = worker_count
         self.on_change: Callable[[], None] = lambda: None
-        self._template = ChildTemplate(fork_server)
+        self._template = template
+        self._code = code
         self._connections: dict[int, Connection] = {}
 
     def is_ready(self) -> bool:
@@ -35,32 +36,19 @@ class WorkerSupervisor:
         """Keep one worker running, until cancelled."""
         while True:
             connection = self._connections[worker_index] = await self._template.start_child()
-            try:
-                self.on_change()
-                await connection.wait_until_closed()
-            finally:
-                self._connections.pop(worker_index).close()
+            self.on_change()
+            await connection.wait_until_closed()
+            del self._connections[worker_index]
             self.on_change()
             _logger.error("a worker exited; starting another")
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
-    def stop(self) -> None:
-        """End the template. Each worker ends when its supervise_worker is cancelled."""
-        self._template.stop()
-
-    def reload_certificate(self) -> None:
-        """Make every worker read the certificate again."""
-        for connection in self._connections.values():
-            connection.send(encode(tasks.ReloadCertificate()))
-
-    def call_worker(
-        self, worker_index: int, assignment: tasks.Assignment
-    ) -> "asyncio.Future[bytes]":
-        """Return the future of the encoded reply. A lost worker gives UnavailableError."""
+    def call_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
+        """Authorize task, and return its encoded reply. A lost worker gives UnavailableError."""
+        assignment = self._code.authorize_task(task)
         connection = self._connections.get(worker_index)
         if connection is None:
             raise UnavailableError(f"worker {worker_index} is not running")
-        task = assignment.task
         cpu_seconds = (
             task.max_cpu_seconds if isinstance(task, tasks.ComputePartials) else _PLANNING_SECONDS
         )

@@ -117,15 +117,11 @@ class RunTask(Call[msgspec.Raw], frozen=True):
     task: Task
 
 
-class Assignment(msgspec.Struct, frozen=True, tag=True, array_like=True):
+class Assignment(msgspec.Struct, frozen=True, array_like=True):
     """From a node to its worker: a task, with the encoded Code from the node's own ledger."""
 
     task: Task
     code: bytes
-
-
-class ReloadCertificate(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    """From a node to its worker: read the node's certificate again."""
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

@@ -18,7 +18,6 @@ from numpy.typing import NDArray
 
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.version import ENGINE_VERSION
-from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
@@ -27,7 +26,7 @@ from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, comp
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.protocol.documents import RunDocument, extract_signed_part
-from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.system.configuration import NodeConfig
@@ -111,12 +110,9 @@ class _Worker:
         node.on_message = self._handle_message
 
     def _handle_message(self, node: Connection, call_id: int, body: bytes) -> None:
-        message = decode_union(body, tasks.Assignment | tasks.ReloadCertificate)
-        if isinstance(message, tasks.ReloadCertificate):
-            self._credentials.reload()
-            return
+        assignment = decode(body, tasks.Assignment)
         try:
-            node.reply(call_id, encode(self._run_task(message.task, message.code)))
+            node.reply(call_id, encode(self._run_task(assignment.task, assignment.code)))
         except RiverbendError as error:
             node.reply_error(call_id, error)
         except Exception as error:
@@ -153,11 +149,8 @@ class _Worker:
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
-        times = (
-            cpu_seconds,
-            wall_seconds,
-            max(read_core_wait_seconds() - self._core_wait_seconds, 0),
-        )
+        wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
+        times = cpu_seconds, wall_seconds, wait_seconds
         if not exact_values:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)
@@ -168,11 +161,13 @@ class _Worker:
         # Parts from other software may add up to other exact values, which need other noise.
         is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
         engine_version = ENGINE_VERSION if is_repeatable else os.urandom(len(ENGINE_VERSION))
-        inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
-        candidates = [
-            self._create_candidate(release, run, values, *inputs)
-            for run, values in zip(runs, exact_values, strict=True)
-        ]
+        candidates = []
+        for run, values in zip(runs, exact_values, strict=True):
+            key, salt = derive_randomness(
+                task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
+            )
+            noised_values = add_noise(release, values, run.document.epsilon, key)
+            candidates.append(self._seal_candidate(run, noised_values, salt, engine_version))
         return tasks.Computed(candidates, b"", *times)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
@@ -185,17 +180,9 @@ class _Worker:
         parameters = decode_parameters(code.statistic.parameters, run.parameters)
         return _CheckedRun(signed.payload, run, signer.serial_number, parameters)
 
-    def _create_candidate(
-        self,
-        release: ReleaseSpec,
-        run: _CheckedRun,
-        exact_values: NDArray[np.int64],
-        noise_secret: bytes,
-        row_digest: bytes,
-        engine_version: bytes,
+    def _seal_candidate(
+        self, run: _CheckedRun, noised_values: list[int], salt: bytes, engine_version: bytes
     ) -> Candidate:
-        key, salt = derive_randomness(noise_secret, row_digest, engine_version, run.payload)
-        noised_values = add_noise(release, exact_values, run.document.epsilon, key)
         document, plaintext = seal_values(
             noised_values, salt, run.payload, run.document.partial_key, self._config.group
         )

@@ -1,7 +1,6 @@
 """Fetching, verifying and committing the requests that the hub has integrated."""
 
 import asyncio
-import collections
 import logging
 from dataclasses import dataclass, field
 
@@ -29,7 +28,7 @@ class Integrator:
     _link: HubLink
     _compute: ComputeDriver
     _tasks: dict[tuple[str, str], asyncio.Task[bool | None]] = field(default_factory=dict)
-    _prefetched_ids: collections.deque[str] = field(default_factory=collections.deque)
+    _prefetch_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def integrate_request(
         self, request_id: str, dataset: str, researcher: str
@@ -41,22 +40,15 @@ class Integrator:
             self._tasks[key].add_done_callback(lambda _: self._tasks.pop(key))
         return await asyncio.shield(self._tasks[key])
 
-    def prefetch_integrations(self, outcomes: list[OutcomeEntry]) -> None:
+    async def prefetch_integrations(self, outcomes: list[OutcomeEntry]) -> None:
         """Integrate requests ahead of their first run, one at a time, while no run waits."""
-        request_ids = [entry.subject_id for entry in outcomes if entry.outcome == "integrated"]
-        if request_ids and not self._prefetched_ids:
-            self._link.tasks.create_task(self._integrate_in_background())
-        self._prefetched_ids += request_ids
-
-    async def _integrate_in_background(self) -> None:
-        while self._prefetched_ids:
-            request_id = self._prefetched_ids[0]
-            await self._compute.wait_until_idle()
-            for dataset in list(self._state.governance.datasets):
-                record = self._state.governance.requests[request_id, dataset]
-                if record.approval_position and not record.integration_position:
-                    await self.integrate_request(request_id, dataset, BACKGROUND_RESEARCHER)
-            self._prefetched_ids.popleft()
+        for request_id in (entry.subject_id for entry in outcomes if entry.outcome == "integrated"):
+            async with self._prefetch_lock:
+                await self._compute.wait_until_idle()
+                for dataset in list(self._state.governance.datasets):
+                    record = self._state.governance.requests[request_id, dataset]
+                    if record.approval_position and not record.integration_position:
+                        await self.integrate_request(request_id, dataset, BACKGROUND_RESEARCHER)
 
     async def _try_integration(self, request_id: str, dataset: str, researcher: str) -> bool | None:
         if not self._state.governance.requests[request_id, dataset].approval_position:

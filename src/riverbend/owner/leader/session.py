@@ -129,7 +129,7 @@ class HubSession:
         for open_run in work.runs:
             self._runs.add_run(open_run, answered_at)
         if work.outcomes:
-            self._integrator.prefetch_integrations(work.outcomes)
+            self._link.tasks.create_task(self._integrator.prefetch_integrations(work.outcomes))
             self._link.tasks.create_task(self._record_outcomes(work.outcomes))
         self._queue.resume_work()
 
