@@ -10,7 +10,7 @@ a hold waited 27 to 49 ms before its commit.
 The owners' traces from [separate machines](comparison-on-separate-machines.md) showed two things:
 
 - **The report window was often full.** It equalled the pull window, which follows the network's round trip: 6 or 7 calls. A report
-  also waits for the hub's disks. At five busy hospitals, 31 to 57% of the reports were the sixth or seventh outstanding. No hold is
+  also waits for the hub's disks. At five busy hospitals, 31 to 58% of the reports were the sixth or seventh outstanding. No hold is
   proposed while the window is full, so some of the supposed wait for the escrow allowance was a wait for the window.
 - **Adding a scan's parts is cheap.** Of 109 split scans that ran alone, the median spent 5.0 ms outside its longest part's CPU
   time, 6.7 ms in padding, and 2.8 ms in the task that adds the parts. That task stays.
