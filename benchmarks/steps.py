@@ -202,7 +202,7 @@ def merge_shards(arguments: argparse.Namespace) -> int:
         latencies.setdefault(int(path.stem), []).extend(
             outcome.latency_seconds if outcome.state == "complete" else math.inf
             for outcome in msgspec.json.decode(path.read_bytes(), type=list[Outcome])
-            if outcome.run.is_ordinary
+            if outcome.run.is_ordinary and outcome.run.statistic not in arguments.omit
         )
     for number, values in sorted(latencies.items()):
         print(f"burst {number}: {len(values)} runs, {describe_durations(values)}")
@@ -275,6 +275,9 @@ def _build_parser() -> argparse.ArgumentParser:
     add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
     add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
     add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")
+    commands["merge"].add_argument(
+        "--omit", nargs="+", default=[], metavar="STATISTIC", help="do not count the runs of these"
+    )
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
     return parser

@@ -44,3 +44,39 @@ the slowest 5% of each burst, at the hospital that answered last, with `benchmar
   limits a hospital to under 400 runs per second.
 - The guess that a lost hospital leader costs an election was wrong. A killed leader's successor had a hub session after 0.10 to 0.16 s, and a paused one's after 0.34 s.
   The slowest runs then queued for 1.1 s at f442037, and 3.8 s at bdc28d6, because a third of the workers were gone with the leader.
+
+## The unseen statistics
+
+A model wrote `benchmarks/unseen` from the SQL reference, without reading the engine. Before commit 903692f the files were only compiled, by both releases, and none
+was changed. [Performance](../docs/performance.md#one-machine-per-node) has the figures.
+
+- The holdout had given 0.57 to 0.69 s at 8f6d1b3, and predicted a clear gain. On the unseen set the median improved by a quarter, but the tail did not reliably.
+- One of the 40, a self-controlled risk interval study, takes 3 to 13 s where 0.1 took under 0.9 s. It takes 6 to 8 s alone, and a burst on 200,000 rows also took 8 s, so the
+  cause is the padding of pair plans rather than the scan. With exactly 1% of the runs it stays out of the p99, and with 2% it is the p99. The other runs of those bursts are slower too.
+- 0.1 became faster with each start, from 0.95 to 0.76 s. The cause is unknown. The hub alone was being measured on other machines meanwhile, which may share hosts with these.
+
+## Thousand
+
+| Commit | The hub alone on 8 machines, p99 in s | On 3 | With 3,000 hospital nodes |
+|---|---|---|---|
+| d8d1466 | 10.2, with 8 statistics | 15.6 | 15 to 16 s without added delay; 6 runs refused although they fitted |
+| 8f6d1b3, two of the load machines | 13.8, 14.4 | 18.5, 29.7 | |
+| 79d1760 | 13.0, 13.9; 3 runs refused | 16.1, 17.7 | |
+| 903692f | 12.1, 11.2 | 14.5, 31.3 | 18.9 s with 30 ms between sites; none refused |
+
+Each row had other machines, so no gain or loss is shown. On 8 machines every replica's thread was 86 to 99% busy, and the gateways under 55%. On 3, clients held 1.7 connections
+per run. Both runs with hospitals replaced some workers as silent, 40 and 5; the 40 were replaced while 97 nodes per machine verified 1,000 approvals per request.
+
+## Campaigns at a811980
+
+| Campaign | Result |
+|---|---|
+| Network simulation, seeds 0 to 99,999 | Three failures: 73018 and 83612, "a read exceeds the budget"; 98706, "a restore undid the reduction of a budget". Every rare path was reached. |
+| Neighbours, seeds 1144 to 1179: 21,336 cases | No failure |
+| [A history under Burst](../docs/fault-testing.md#another-deployment) | No violation. One hospital replica missed the update, and ran 903692f. |
+
+## What went wrong
+
+- The first full-size history was void. The tap's line had been added to each `node.toml` without a sync, so the power loss emptied those files and 20 hospitals never returned.
+- Two series of faults were lost, because the load missed a fixed start time. `--statistics '[!v]*'` had not excluded the pair plan, since patterns also match categories.
+  That left one burst per fault, and no machine time for Growth with real hospitals.

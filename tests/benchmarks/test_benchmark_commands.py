@@ -76,6 +76,7 @@ def test_shards_divide_a_burst(directory, tmp_path):
     assert sum(int(re.search(r"(\d+) complete", output)[1]) for output in outputs) == 10
     assert len({re.search(r"at Unix time \S+", output)[0] for output in outputs}) == 1
     assert ": 10 runs, p50 " in run_benchmark(f"steps merge {tmp_path}").splitlines()[-1]
+    assert ": 7 runs, p50 " in run_benchmark(f"steps merge {tmp_path} --omit readmission_rate")
 
 
 def test_scheduled_fault_restarts_the_largest_hospital(directory):
