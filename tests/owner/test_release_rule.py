@@ -232,6 +232,21 @@ def test_receipted_debit_supersedes_a_restored_debit_with_another_value(owner, e
     assert list_debits(owner) == [("run", "settled", b"plaintext-released")]
 
 
+@pytest.mark.parametrize("accountants", [("basic", "zcdp"), ("zcdp", "basic")])
+def test_receipted_debit_supersedes_an_equal_value_under_another_accountant(owner, accountants):
+    owner.set_policy(accountant=accountants[0])
+    restored = owner.copy()
+    restored.request_id = owner.request_id
+    position = owner.state.ledger.position
+    owner.set_policy(accountant=accountants[1])
+    assert restored.hold("run") == owner.hold("run") == "held"
+    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    restored.apply(commands.RecoverRecords, records)
+    restored.answer_claims()
+    budget, expected = restored.get_budget(), owner.get_budget()
+    assert (budget.policy, budget.spent) == (expected.policy, expected.spent)
+
+
 @pytest.mark.parametrize("epsilon", [UNIT // 10, 2 * UNIT], ids=["escrow", "strict"])
 def test_restored_debit_without_a_receipt_is_not_released_beyond_the_budget(owner, epsilon):
     owner.set_policy(budget=epsilon, escrow_allowance=UNIT // 10)

@@ -91,6 +91,7 @@ class PromiseChecker:
         self._plaintexts = {}
         # Commitments by (run id, owner).
         self._receipted_values, self._released_values = {}, {}
+        self._receipted_charges = {}
         self._follower_pull_times = collections.defaultdict(set)
         self._max_clock_times = collections.defaultdict(float)
 
@@ -204,6 +205,7 @@ class PromiseChecker:
             self._receipted_hashes.add(hashlib.sha256(encoded_record).digest())
             entry = decode(encoded_record, ledger.LedgerRecord).entry
             if isinstance(entry, ledger.HoldEntry):
+                self._receipted_charges.setdefault((entry.run_id, owner), (entry.year, entry.cost))
                 first = self._receipted_values.setdefault((entry.run_id, owner), entry.commitment)
                 assert first == entry.commitment, "receipts carry two values for one run"
 
@@ -369,8 +371,12 @@ class PromiseChecker:
     def _check_supersession(self, owner, hold):
         self._path_counts["debit superseded"] += 1
         commitment = self._receipted_values.get((hold.run_id, owner), hold.commitment)
-        assert commitment != hold.commitment, "a debit was superseded without a receipted one"
-        assert hold.commitment not in self._sent_commitments, "a superseded value was sent"
+        if commitment == hold.commitment:
+            charge = hold.year, hold.cost
+            is_equal = self._receipted_charges.get((hold.run_id, owner), charge) == charge
+            assert not is_equal, "a debit was superseded without a receipted one"
+        else:
+            assert hold.commitment not in self._sent_commitments, "a superseded value was sent"
 
     def _check_hold(self, owner, hold):
         """Check a new debit against what no restore may undo."""

@@ -373,7 +373,7 @@ class LedgerRules:
             record.is_recovered
             and isinstance(entry, ledger.HoldEntry)
             and entry.run_id == run_id
-            and entry.commitment != superseded.commitment,
+            and not entry.has_equal_charge(superseded),
             f"no recovered debit with another commitment follows the supersession of run {run_id}",
         )
 

@@ -181,6 +181,10 @@ class HoldEntry(_Entry, frozen=True):
     snapshot_id: Name
     commitment: bytes
 
+    def has_equal_charge(self, other: "HoldEntry") -> bool:
+        """Tell whether both debits charge the same cost to the same year, for the same value."""
+        return (self.commitment, self.year, self.cost) == (other.commitment, other.year, other.cost)
+
 
 class ZcdpHoldEntry(HoldEntry, frozen=True):
     """A debit whose cost is the sum of the squares of its components' epsilons."""

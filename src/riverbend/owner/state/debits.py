@@ -134,14 +134,17 @@ class Debits:
         self._store.execute("UPDATE debits SET state = ? WHERE position = ?", (state, position))
 
     def supersede_debit(self, receipted: HoldEntry) -> None:
-        """Remove a held debit of receipted's run that has another value. The caller adds receipted.
+        """Remove a held debit of receipted's run that differs from it. The caller adds receipted.
 
         A backup can hold an uncommitted Hold that the lost history replaced, and the restored group
         commits it. Its value must not be sent, and no receipt may carry it to a later recovery.
         """
         query = "SELECT position FROM debits WHERE run_id = ?"
         debit = self.outbox.get(self._store.fetch_value(query, receipted.run_id))
-        if debit is None or debit.is_settled or debit.entry.commitment == receipted.commitment:
+        if debit is None or debit.is_settled or debit.entry.has_equal_charge(receipted):
+            return
+        # Holds of release 0.1, which have no inputs_id, must replay as they first applied.
+        if not debit.inputs_id and debit.entry.commitment == receipted.commitment:
             return
         self.void_debit(self.outbox.pop(debit.position))
         self._store.execute("DELETE FROM debits WHERE position = ?", (debit.position,))
