@@ -1,0 +1,152 @@
+# Design journal
+
+Each entry records a problem, the options with their measurements, and the decision. Figures are from the time of the
+entry; [performance](../docs/performance.md) has the current ones.
+
+## Privacy and answers
+
+- [Composition](composition.md)
+- [Bias that a result did not show](cut-off-counts.md)
+- [No fact about the dataset in one patient's evaluation](engine-neighbours.md)
+- [A failure that revealed one patient](failure-as-a-leak.md)
+- [Noise intervals](intervals.md)
+- [The rows that count against a join limit](join-limit.md)
+- [A bound on a run's memory](memory-bound.md)
+- [Noise](noise.md)
+- [Padding by noised overruns](noised-overruns.md)
+- [Aggregates of the cells that noise selects](noised-selection.md)
+- [Overflow is refused from the public ranges](overflow-check.md)
+- [A limit on one patient's pairs](pair-limit.md)
+- [Bins for skewed values](quantile-bins.md)
+- [Repeatable noise](repeatable-noise.md)
+- [The sampler's cost for few values](sampler-cost.md)
+- [Which aggregates share a sample](shared-samples.md)
+- [Moving to zCDP in the middle of a year](zcdp-move.md)
+
+## Release and restores
+
+- [Audit exports](audit.md)
+- [Claims in flight during a restore](claims-in-flight.md)
+- [What a possibly restored hospital may compute and show](earlier-runs.md)
+- [Escrow or strict release as the default](escrow-or-strict.md)
+- [Declines and decisions that a restored hub has lost](lost-declines-and-decisions.md)
+- [Runs that a restored hub has lost](lost-runs.md)
+- [Verdicts that a restored hub has lost](lost-verdicts.md)
+- [Caps for named researchers](named-caps.md)
+- [The release protocol](release-protocol.md)
+- [Charges after a restore of a whole hospital](restored-charges.md)
+- [A hub that loses its log](restored-hub.md)
+- [What a restore may undo](restores.md)
+- [Envelopes that never left](unsent-envelopes.md)
+
+## Consensus and transport
+
+- [Limits in bytes on what a server buffers](buffer-limits.md)
+- [Consensus: the fixed cost of a commit](consensus-commit-cost.md)
+- [Consensus storage: snapshots without copies](consensus-storage.md)
+- [Consensus: the core, recovery and failure detection](consensus.md)
+- [Deleting deferred applies and the private TLS handles](deferred-applies-and-tls-handles.md)
+- [Failover from a silent machine](failover.md)
+- [The cost of a wake-up in a replica](keepalives.md)
+- [One handshake per new client](one-handshake.md)
+- [Revocation at clients](revocation-list.md)
+- [Round trips between a submission and its result](round-trips.md)
+- [Why a 2 s fsync deposed the leader](slow-syncs.md)
+- [TLS](tls.md)
+
+## The hub
+
+- [Blobs that grow](appended-blobs.md)
+- [The hub's batch period](hub-batching.md)
+- [The hub's followers, verification and admissions](hub-followers.md)
+- [Scaling the hub out](hub-scale-out.md)
+- [Refusing runs under overload](overload.md)
+- [Scale: one hub, with gateways](scale.md)
+
+## SQL and the engine
+
+- [Derived tables](derived-tables.md)
+- [The worst constructs of the dialect](engine-cliffs.md)
+- [The engine's second pass: the cost in a burst](engine-cost-in-a-burst.md)
+- [Executing plans](engine-execution.md)
+- [Kernels and operators within patients](engine-kernels.md)
+- [Snapshot layout, and the order of a patient's rows](engine-layout.md)
+- [Cliffs, shared work and less C](engine-less-work.md)
+- [Reading half the bytes](engine-narrow-columns.md)
+- [The engine's third pass: the end of the pipeline, and the interpreter](engine-pipeline-end.md)
+- [The cost of a scan, fourth pass](engine-scan-cost.md)
+- [Joins without pairs](engine-searched-joins.md)
+- [The cost of a scan, fifth pass](scan-cost-in-batches.md)
+- [The cost of several tables](several-tables-cost.md)
+- [Sharing a scan](shared-scans.md)
+- [What the runs of a batch share](sharing-in-batches.md)
+- [SQL over several tables](sql-over-several-tables.md)
+- [From SQL to a checked plan](sql-plan.md)
+- [The DuckDB reference executor](sql-reference.md)
+
+## Import and storage
+
+- [Exports with two readings](import-ambiguity.md)
+- [An import on every core](import-speed.md)
+- [Import and the snapshot writer](import.md)
+- [Storing a dataset of several tables](several-tables-storage.md)
+- [Synthetic data](synthetic-data.md)
+
+## Hospital nodes
+
+- [Every node below 100 MB at full size](allocator.md)
+- [Batches on one machine](batches-on-one-machine.md)
+- [The control plane](control-plane.md)
+- [What each deleted mechanism of 0.1 gained](deletions.md)
+- [A replica was healthy too early](early-health.md)
+- [Command times, idle memory and a month of history](footprint.md)
+- [The return of a restarted hospital](hospital-restart.md)
+- [What a partial costs a hospital's replicas](owner-commits.md)
+- [The size of the hospital's code](owner-size.md)
+- [Wake-ups of the owner's replicas](owner-wake-ups.md)
+- [One scheduler, with padded slots](scheduler.md)
+- [The order of work in bursts of many mixes](worker-order.md)
+- [Workers that share cores](worker-time-slices.md)
+- [Workers](workers.md)
+
+## Interfaces and deployment
+
+- [Backups](backups.md)
+- [A command's imports](command-imports.md)
+- [Commands on large inputs](commands-large-inputs.md)
+- [Importing NumPy in a child process](commands-numpy-fork.md)
+- [The time of a command](commands.md)
+- [A console that states outcomes and costs](console-outcomes.md)
+- [The console](console.md)
+- [Certificates and backups](deployment-certificates-and-backups.md)
+- [The local cluster and the command line](deployment-local-cluster.md)
+- [Caveats in exports](export-caveats.md)
+- [Views below the client](views-layer.md)
+
+## Reviews and checks
+
+- [A review of appended blobs](appended-blobs-review.md)
+- [Design review before 0.2](design-review-of-0.2.md)
+- [Design review of the engine](design-review-of-the-engine.md)
+- [Design review](design-review.md)
+- [Checking the promises on real processes](fault-checks.md)
+- [First use](first-use.md)
+- [Fuzzers](fuzzers.md)
+- [Histories under Burst](histories-under-burst.md)
+- [Histories under Mixed](histories-under-mixed.md)
+- [Independent checks](independent-checks.md)
+- [Testing the manuals](manual-tests.md)
+- [Simulating the whole network](network-simulation.md)
+- [Review of answers, from the imported file to the export](review-of-answers.md)
+- [Review of privacy](review-of-privacy.md)
+- [An independent check of the promises](review-of-promises.md)
+- [Second review of privacy](second-review-of-privacy.md)
+
+## Benchmarks
+
+- [The baselines, and how the benchmarks measure](baseline.md)
+- [The traffic of Burst](burst-workload.md)
+- [Comparing with 0.1 on separate machines](comparison-on-separate-machines.md)
+- [Measuring on separate machines](deployment-at-scale.md)
+- [The waits of a run between sites](run-phases.md)
+- [Why the gains of Burst did not generalize](unseen-burst.md)
