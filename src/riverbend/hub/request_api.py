@@ -68,7 +68,7 @@ class RequestApi:
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
         register(hub_calls.ListUndeliveredRuns, ["owner"], self._list_undelivered_runs)
-        register(hub_calls.PublishRevocations, ["admin"], self._publish_revocations)
+        register(hub_calls.PublishRevocations, ["admin", "owner"], self._publish_revocations)
         register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
 
     async def _find_request(self, caller: Identity, request_id: str) -> int:
@@ -172,11 +172,12 @@ class RequestApi:
         return [decode(self._state.runs.unfinished[run_id].signed, Signed) for run_id in run_ids]
 
     async def _publish_revocations(
-        self, _caller: Identity, call: hub_calls.PublishRevocations
+        self, caller: Identity, call: hub_calls.PublishRevocations
     ) -> None:
         await self._commit_revocations(call.revocation_list)
-        # By then every gateway of a connected replica has the list, or checks its feed first.
-        await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
+        if caller.role == "admin":
+            # By then every gateway of a connected replica has the list, or checks its feed first.
+            await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
 
     async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
         await self._read_barrier()

@@ -203,7 +203,7 @@ class ListDatasets(Call[list[DatasetStatus]], frozen=True):
 
 
 class PublishRevocations(Call[None], frozen=True):
-    """Distribute a PEM certificate revocation list."""
+    """Distribute a PEM certificate revocation list. An owner returns its own before a sync."""
 
     revocation_list: bytes
 
@@ -354,3 +354,8 @@ class Report(Call[list[Outcome]], frozen=True):
     verdicts: dict[Name, bool] = {}
     # True if the session has now told every record and every debit that awaits the hub.
     is_complete: bool = False
+    # The ledger position of each of outcomes, which orders them among endorsements.
+    outcome_positions: list[Count] = []
+    # Until is_complete, in a session that needs a sync: the request id of each debit in the
+    # receipt, by run id. A run that the hub has lost still counts toward max_runs.
+    request_ids: dict[Name, Name] = {}
