@@ -39,6 +39,8 @@ class ReceiptBuilder:
     changes_allowance = False
     # Whether a user's call waits for the hub to confirm one of its records.
     is_awaited = False
+    # Whether the hub may have lost runs, and has not been told every record since.
+    needs_sync = False
 
     def build_report(self, session: int, number: int) -> Report:
         """Return what is new since the last call. Its answers are only declines."""
@@ -57,11 +59,16 @@ class ReceiptBuilder:
         for self.position, record in rows:
             records.append(record)
             byte_count += len(record)
-            if self.position not in state.debits.outbox:
-                self._add_entry(report, decode(record, ledger.LedgerRecord).entry)
+            debit = state.debits.outbox.get(self.position)
+            entry = debit.entry if debit else decode(record, ledger.LedgerRecord).entry
+            if not debit:
+                self._add_entry(report, entry)
+            if self.needs_sync and isinstance(entry, ledger.HoldEntry):
+                report.request_ids[entry.run_id] = entry.request_id
             if byte_count > _MAX_RECORD_BYTES or self.changes_allowance:
                 break
         self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
+        self.needs_sync &= self.is_truncated
         if not records:
             return None
         # New ids must not reach the hub before the entry that binds earlier runs to the old ones.
@@ -93,6 +100,7 @@ class ReceiptBuilder:
                 report.endorsements.append(self._sign("endorsement", encode(endorsement)))
             case ledger.OutcomeEntry():
                 report.outcomes.append(entry)
+                report.outcome_positions.append(self.position)
             case ledger.DeclineEntry():
                 report.answers.append(Answer(entry.run_id, entry.reason))
             case ledger.HoldEntry():

@@ -183,6 +183,8 @@ class ReportStream:
         if awaits_envelope and self._link.is_hub_fresh():
             # The delivery of an accepted claim has no deadline.
             self._link.expiry_times[debit.entry.run_id] = self._link.get_time() + FRESHNESS_SECONDS
+        if outcome == Outcome.UNDECIDED:
+            self._link.expiry_times.pop(debit.entry.run_id, None)
         # An OPEN verdict is committed only to take over another process's envelope.
         is_own = debit.sender in (self._queue.sender.id, ANY_SENDER)
         if outcome == Outcome.UNDECIDED or (outcome == Outcome.OPEN and is_own):

@@ -79,6 +79,10 @@ class HubSession:
         if session.needs_sync:
             claimed_ids = [debit.entry.run_id for debit in state.debits.outbox.values()]
             receipts.watched_run_ids = session.open_run_ids + run_ids + claimed_ids
+            receipts.needs_sync = True
+            if (revocations := state.store.revocations).number:
+                with contextlib.suppress(RiverbendError):
+                    await link.call_hub(hub_calls.PublishRevocations(revocations.encoded))
         # Restores of both the hub and this hospital have lost these debits.
         if lost_ids := [run_id for run_id in run_ids if not state.debits.find_state(run_id)]:
             reason = hub_calls.RESTORED_REASON
