@@ -49,6 +49,7 @@ class StoreMap(_NodeMessage):
     incarnation: int
     # Changes whenever the state may have released a blob, which can then not be extended.
     generation: int
+    learner_names: frozenset[str] = frozenset()
 
 
 class SetOutage(_NodeMessage):

@@ -153,8 +153,9 @@ class HubNode(Node):
         addresses = {member.name: str(member.address) for member in members}
         voter_count = sum(not member.is_learner for member in members)
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
+        learner_names = frozenset(member.name for member in members if member.is_learner)
         store_map = messages.StoreMap(
-            addresses, voter_count, incarnation, self.state.blobs.generation
+            addresses, voter_count, incarnation, self.state.blobs.generation, learner_names
         )
         self._feed.publish_setting(store_map)
         is_opening = self._opening and not self._opening.done()
@@ -206,11 +207,10 @@ class HubNode(Node):
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
-        remaining = [member for member in self.replica.members if member.name != call.name]
-        copy_count = sum(not member.is_learner for member in remaining) // 2 + 1
+        names = [m.name for m in self.replica.members if m.name != call.name and not m.is_learner]
         if self._maintenance_child is None:
             raise UnavailableError(f"{self.config.name} is starting")
-        check = messages.CheckRemoval([member.name for member in remaining], copy_count)
+        check = messages.CheckRemoval(names, len(names) // 2 + 1)
         await self._maintenance_child.call(encode(check))
         await super()._remove_member(caller, call)
 
