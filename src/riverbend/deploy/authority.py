@@ -9,11 +9,14 @@ An authority is a directory:
 """
 
 import datetime
+import fcntl
+import functools
 import math
 import re
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Self
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
 from cryptography import x509
@@ -39,6 +42,8 @@ _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
 # Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 _BACKDATING = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -136,6 +141,22 @@ def create_signing_request(subject: Subject, output_directory: Path) -> Path:
     return request_path
 
 
+def _hold_lock(
+    method: Callable[Concatenate["CertificateAuthority", _Parameters], _Result],
+) -> Callable[Concatenate["CertificateAuthority", _Parameters], _Result]:
+    """Serialize a method that reads and then rewrites the directory, across processes."""
+
+    def call_method(
+        self: "CertificateAuthority", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
+    ) -> _Result:
+        with self.certificate_path.open("rb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            return method(self, *args, **kwargs)
+
+    functools.update_wrapper(call_method, method)
+    return call_method
+
+
 class CertificateAuthority:
     """Signs, renews and revokes the certificates of one consortium."""
 
@@ -171,6 +192,7 @@ class CertificateAuthority:
         authority._write_revocation_list(0, [])
         return authority
 
+    @_hold_lock
     def issue_identity(
         self, name: str, role: str, group: str, output_directory: Path
     ) -> IdentityFiles:
@@ -189,6 +211,7 @@ class CertificateAuthority:
             private_key=str(output_directory / f"{name}.key"),
         )
 
+    @_hold_lock
     def sign_request(
         self,
         request: x509.CertificateSigningRequest,
@@ -207,14 +230,18 @@ class CertificateAuthority:
             raise ConflictError(
                 f"name {subject.name!r} is already issued as {issued[0].subject.rfc4514_string()}"
             )
-        if issued and issued[-1].public_key() != public_key and not allow_new_key:
+        is_other_key = issued and _get_newest_certificate(issued).public_key() != public_key
+        if is_other_key and not allow_new_key:
             raise ConflictError(
                 f"name {subject.name!r} is already issued with another key; "
                 "pass --new-key if the same member is replacing it"
             )
         self._check_key_is_not_revoked(subject.name, public_key)
+        if is_other_key and any(item.public_key() == public_key for item in issued):
+            raise ConflictError(f"this key of {subject.name!r} was replaced; request a new one")
         return self._issue_certificate(subject, public_key, validity_days)
 
+    @_hold_lock
     def renew_certificate(
         self, certificate: x509.Certificate, validity_days: int = DEFAULT_VALIDITY_DAYS
     ) -> x509.Certificate:
@@ -225,10 +252,11 @@ class CertificateAuthority:
         self._check_key_is_not_revoked(subject.name, public_key)
         return self._issue_certificate(subject, public_key, validity_days)
 
+    @_hold_lock
     def revoke_certificates(self, *names: str, keep_newest_key: bool = False) -> int:
         """Revoke the members' certificates, renewals included, and return how many were added.
 
-        keep_newest_key spares the certificates of the latest key, to complete a key rotation.
+        keep_newest_key spares the certificates of the newest key, to complete a key rotation.
         """
         revocation_list = self._load_revocation_list()
         # X.509 times are whole seconds. Rounding down would disown the runs just before this call.
@@ -239,11 +267,12 @@ class CertificateAuthority:
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
+            newest_key = _get_newest_certificate(issued).public_key()
             additions += [
                 x509.RevokedCertificateBuilder(certificate.serial_number, revocation_date).build()
                 for certificate in issued
                 if not _is_revoked(certificate, revocation_list)
-                and not (keep_newest_key and certificate.public_key() == issued[-1].public_key())
+                and not (keep_newest_key and certificate.public_key() == newest_key)
             ]
         if additions:
             time.sleep(max(revocation_time - time.time(), 0))
@@ -262,7 +291,7 @@ class CertificateAuthority:
         """Return each member's newest certificate, in name order, and whether it is revoked."""
         revocation_list = self._load_revocation_list()
         names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
-        certificates = [self.list_certificates(name)[-1] for name in names]
+        certificates = [_get_newest_certificate(self.list_certificates(name)) for name in names]
         return [(item, _is_revoked(item, revocation_list)) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
@@ -296,17 +325,16 @@ class CertificateAuthority:
             .sign(self._private_key, None)
         )
         # Only a recorded certificate can be revoked, so the record must be durable first.
-        with self._get_record_path(subject.name).open("ab") as record:
-            record.write(certificate.public_bytes(_PEM))
-        sync_path(self._get_record_path(subject.name))
-        sync_path(self.directory / "issued")
+        issued = [*self.list_certificates(subject.name), certificate]
+        record = b"".join(item.public_bytes(_PEM) for item in issued)
+        replace_file(self._get_record_path(subject.name), record)
         return certificate
 
     def _load_revocation_list(self) -> x509.CertificateRevocationList:
         return x509.load_pem_x509_crl(read_file(self.revocation_list_path))
 
     def _write_revocation_list(self, number: int, entries: list[x509.RevokedCertificate]) -> None:
-        # The number orders the lists. None expires, because the authority is offline.
+        # No list expires, because the authority is offline.
         revocation_list = (
             x509.CertificateRevocationListBuilder(revoked_certificates=entries)
             .issuer_name(self._certificate.subject)
@@ -317,6 +345,12 @@ class CertificateAuthority:
             .sign(self._private_key, None)
         )
         replace_file(self.revocation_list_path, revocation_list.public_bytes(_PEM))
+
+
+def _get_newest_certificate(issued: list[x509.Certificate]) -> x509.Certificate:
+    """Return the last certificate of the newest key. A renewal does not make its key newer."""
+    keys = [certificate.public_key() for certificate in issued]
+    return max(reversed(issued), key=lambda certificate: keys.index(certificate.public_key()))
 
 
 def _is_revoked(

@@ -8,6 +8,7 @@ keeps a signature for one kind of document from being valid for another, or for 
 import fcntl
 import functools
 import logging
+import re
 import time
 from pathlib import Path
 from typing import Literal, get_args
@@ -51,6 +52,7 @@ _CERTIFICATE_ERRORS = (
     UnsupportedAlgorithm,
     x509.InvalidVersion,
 )
+_LIST_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----")
 _logger = logging.getLogger(__name__)
 
 
@@ -91,11 +93,29 @@ def read_identity(certificate: x509.Certificate) -> Identity:
 
 
 class RevocationList(msgspec.Struct, frozen=True):
-    """A verified certificate revocation list. A higher number supersedes a lower one."""
+    """The union of verified certificate revocation lists, whose PEM blocks are in encoded.
+
+    number counts the revoked certificates, so it grows with every revocation. The authority's own
+    CRL number, which format_version 1 has there, repeats after its directory is restored.
+    """
 
     number: int = 0
     serial_numbers: frozenset[str] = frozenset()
     encoded: bytes = b""
+    format_version: int = 1
+
+    def merge(self, other: "RevocationList") -> "RevocationList":
+        """Return the revocations of both, without the blocks that other makes redundant."""
+        serial_numbers = self.serial_numbers | other.serial_numbers
+        encoded = self.encoded
+        if serial_numbers != self.serial_numbers:
+            blocks = [
+                block
+                for block in _LIST_PATTERN.findall(self.encoded)
+                if not _read_serial_numbers(x509.load_pem_x509_crl(block)) <= other.serial_numbers
+            ]
+            encoded = b"\n".join([*blocks, other.encoded])
+        return RevocationList(len(serial_numbers), serial_numbers, encoded, format_version=2)
 
     def check_identity(self, identity: Identity) -> None:
         """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
@@ -108,9 +128,16 @@ class RevocationList(msgspec.Struct, frozen=True):
         """Return the Unix time at which the identity's certificate was revoked, if it was."""
         if identity.serial_number not in self.serial_numbers:
             return None
-        entries = x509.load_pem_x509_crl(self.encoded)
-        entry = entries.get_revoked_certificate_by_serial_number(int(identity.serial_number, 16))
-        return entry.revocation_date_utc.timestamp() if entry else None
+        serial_number = int(identity.serial_number, 16)
+        entries = (
+            x509.load_pem_x509_crl(block).get_revoked_certificate_by_serial_number(serial_number)
+            for block in _LIST_PATTERN.findall(self.encoded)
+        )
+        return min((item.revocation_date_utc.timestamp() for item in entries if item), default=None)
+
+
+def _read_serial_numbers(crl: x509.CertificateRevocationList) -> frozenset[str]:
+    return frozenset(f"{entry.serial_number:x}" for entry in crl)
 
 
 def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> None:
@@ -150,23 +177,28 @@ class Verifier:
         return signer
 
     def load_revocation_list(self, pem: bytes) -> RevocationList:
-        """Verify and parse a PEM certificate revocation list."""
+        """Verify one or more PEM certificate revocation lists, and return their union."""
+        if not (blocks := _LIST_PATTERN.findall(pem)):
+            raise InvalidRequestError("malformed revocation list: it has no X509 CRL block")
+        lists = map(self._load_revocation_block, blocks)
+        return functools.reduce(RevocationList.merge, lists, RevocationList())
+
+    def _load_revocation_block(self, pem: bytes) -> RevocationList:
         ca_key = self._ca_certificate.public_key()
         try:
             crl = x509.load_pem_x509_crl(pem)
-            number = crl.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
-        except (*_CERTIFICATE_ERRORS, x509.ExtensionNotFound) as error:
+        except _CERTIFICATE_ERRORS as error:
             raise InvalidRequestError(f"malformed revocation list: {error}") from None
         if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
             raise PermissionDeniedError("the consortium CA did not sign the revocation list")
-        return RevocationList(number, frozenset(f"{item.serial_number:x}" for item in crl), pem)
+        return RevocationList(serial_numbers=_read_serial_numbers(crl), encoded=pem + b"\n")
 
 
 class Credentials:
     """A member's key and certificate, and what it trusts.
 
-    The newest revocation list that it has seen is kept in a node's data directory, or beside a
-    user's certificate.
+    Every revocation that it has seen is kept in a node's data directory, or beside a user's
+    certificate.
     """
 
     def __init__(self, files: IdentityFiles) -> None:
@@ -185,16 +217,17 @@ class Credentials:
         return self._revocations
 
     def adopt_revocations(self, revocations: RevocationList) -> None:
-        """Enforce and store a verified list, if it is newer than the current one."""
-        if revocations.number <= self._revocations.number:
+        """Enforce and store a verified list in addition to the current one."""
+        if revocations.serial_numbers <= self._revocations.serial_numbers:
             return
-        self._revocations = revocations
+        self._revocations = self._revocations.merge(revocations)
         try:
             with open(self._files.certificate, "rb") as lock_file:
                 # Another process of this member may be storing a newer list.
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
-                if revocations.number > self._read_revocations().number:
-                    replace_file(self._revocation_path, revocations.encoded)
+                stored = self._read_revocations()
+                if (merged := stored.merge(self._revocations)).number > stored.number:
+                    replace_file(self._revocation_path, merged.encoded)
         except OSError as error:
             _logger.warning("cannot store %s: %s", self._revocation_path, error.strerror)
 
