@@ -1,8 +1,10 @@
 """Runs one Replica, and executes the JSON commands that a test writes to its standard input."""
 
 import asyncio
+import contextlib
 import errno
 import json
+import math
 import os
 import resource
 import signal
@@ -62,6 +64,22 @@ class Commands:
     async def get_rows(self):
         await self.replica.read_barrier(60)
         return self.store.get_rows()
+
+    async def scan_values(self):
+        """Read every value, and survive any exception as a node's call handler does."""
+        try:
+            return sum(
+                len(row[0]) for row in self.store.database.execute("SELECT value FROM items")
+            )
+        except Exception as error:
+            return repr(error)
+
+    async def execute_statement(self, statement):
+        with contextlib.suppress(Exception):
+            self.store.database.execute(statement)
+
+    async def disable_checkpoints(self):
+        snapshots.CHECKPOINT_APPLY_SECONDS = snapshots.CHECKPOINT_IDLE_SECONDS = math.inf
 
     async def add_member(self, member):
         await self.replica.add_member(Member(**member))

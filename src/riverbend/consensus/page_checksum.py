@@ -4,10 +4,14 @@ The checksum is the sum of every page's CRC-32, weighted by page number. A page 
 nothing, like a page beyond the end of the file.
 """
 
+import itertools
 import os
 import struct
 import zlib
+from array import array
 from dataclasses import dataclass
+
+from riverbend.consensus.files import DamagedStorageError
 
 PAGE_BYTES = 4096
 CHECKSUM_MODULUS = 2**64
@@ -35,29 +39,77 @@ def read_last_commit(wal_index_descriptor: int) -> WalCommit:
     return WalCommit(*_WAL_INDEX_HEADER.unpack(header))
 
 
-def _weigh_page(page_number: int, page: bytes | memoryview) -> int:
-    return (zlib.crc32(page) ^ _ZERO_PAGE_CRC) * (2 * page_number + 1)
+def compute_page_checksum(page: bytes | memoryview) -> int:
+    """Return the 32-bit checksum of one page, which is 0 for a page of zeros."""
+    return zlib.crc32(page) ^ _ZERO_PAGE_CRC
 
 
-def compute_checksum(descriptor: int) -> int:
-    """Read a whole database file and return its checksum."""
+def _weigh_page(page_number: int, page_checksum: int) -> int:
+    return page_checksum * (2 * page_number + 1)
+
+
+def read_page_checksums(descriptor: int) -> "array[int]":
+    """Read a whole database file and return the checksum of each page."""
     if hasattr(os, "posix_fadvise"):
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_SEQUENTIAL)
-    checksum = offset = 0
+    checksums, offset = array("I"), 0
     while block := memoryview(os.pread(descriptor, _BLOCK_PAGE_COUNT * PAGE_BYTES, offset)):
         for start in range(0, len(block), PAGE_BYTES):
-            page_number = (offset + start) // PAGE_BYTES + 1
-            checksum += _weigh_page(page_number, block[start : start + PAGE_BYTES])
+            checksums.append(compute_page_checksum(block[start : start + PAGE_BYTES]))
         offset += len(block)
-    return checksum % CHECKSUM_MODULUS
+    return checksums
+
+
+def compute_checksum(page_checksums: "array[int]") -> int:
+    """Return the checksum of the database file whose pages have page_checksums."""
+    return sum(itertools.starmap(_weigh_page, enumerate(page_checksums, 1))) % CHECKSUM_MODULUS
+
+
+class WalChecksums:
+    """The page number and page checksum of each frame, as SQLite wrote it.
+
+    The checksums in the frames do not suffice: SQLite verifies them only in a recovery, and a
+    commit recomputes them from what it reads back.
+    """
+
+    def __init__(self) -> None:
+        self._page_numbers, self._page_checksums = array("I"), array("I")
+
+    def record_write(self, data: bytes, offset: int) -> None:
+        """Record a write, which is the file's header, a frame's header or a frame's page."""
+        if offset < _WAL_HEADER_BYTES:
+            return
+        index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
+        assert (start, len(data)) in ((0, _FRAME_HEADER.size), (_FRAME_HEADER.size, PAGE_BYTES))
+        values = self._page_checksums if start else self._page_numbers
+        values.extend([0] * (index + 1 - len(values)))
+        values[index] = compute_page_checksum(data) if start else _FRAME_HEADER.unpack(data)[0]
+
+    def verify_read(self, data: bytes | memoryview, offset: int) -> None:
+        """Raise DamagedStorageError if data is a frame or a page that differs from its write."""
+        if len(data) < PAGE_BYTES:
+            return
+        index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
+        page_number = self._page_numbers[index] if start else _FRAME_HEADER.unpack_from(data)[0]
+        if (page_number, compute_page_checksum(data[-PAGE_BYTES:])) != self.get_frame(index):
+            raise DamagedStorageError(f"frame {index + 1} of the state database's WAL is damaged")
+
+    def get_frame(self, index: int) -> tuple[int, int]:
+        """Return the page number and page checksum of the frame at index, counted from 0."""
+        return self._page_numbers[index], self._page_checksums[index]
 
 
 def compute_checksum_change(
-    database_descriptor: int, wal_descriptor: int, previous: WalCommit, commit: WalCommit
+    database_descriptor: int,
+    wal_descriptor: int,
+    wal_checksums: WalChecksums,
+    previous: WalCommit,
+    commit: WalCommit,
 ) -> int:
     """Return what a checkpoint of the frames after previous, through commit, adds to the checksum.
 
-    Damage to an old page carries over into the sum, so the next verification still finds it.
+    A damaged frame raises DamagedStorageError. Damage to an old page carries over into the sum, so
+    the next verification still finds it.
     """
     first_frame = previous.frame_count if previous.salt == commit.salt else 0
     weights: dict[int, int] = {}
@@ -65,16 +117,16 @@ def compute_checksum_change(
     for block_frame in range(first_frame, commit.frame_count, _BLOCK_PAGE_COUNT):
         size = min(_BLOCK_PAGE_COUNT, commit.frame_count - block_frame) * _FRAME_BYTES
         offset = _WAL_HEADER_BYTES + block_frame * _FRAME_BYTES
-        block = memoryview(os.pread(wal_descriptor, size, offset))
+        block = memoryview(os.pread(wal_descriptor, size, offset).ljust(size, b"\0"))
         for start in range(0, size, _FRAME_BYTES):
-            [page_number] = _FRAME_HEADER.unpack_from(block, start)
+            wal_checksums.verify_read(block[start : start + _FRAME_BYTES], offset + start)
+            page_number, checksum = wal_checksums.get_frame(block_frame + start // _FRAME_BYTES)
             # A rolled-back savepoint can leave a frame beyond the end, which SQLite does not copy.
             if page_number <= commit.page_count:
-                page = block[start + _FRAME_HEADER.size : start + _FRAME_BYTES]
-                weights[page_number] = _weigh_page(page_number, page)
+                weights[page_number] = _weigh_page(page_number, checksum)
     change = sum(weights.values())
     old_page_count = os.fstat(database_descriptor).st_size // PAGE_BYTES
     for page_number in sorted(number for number in weights if number <= old_page_count):
         old_page = os.pread(database_descriptor, PAGE_BYTES, (page_number - 1) * PAGE_BYTES)
-        change -= _weigh_page(page_number, old_page)
+        change -= _weigh_page(page_number, compute_page_checksum(old_page))
     return change

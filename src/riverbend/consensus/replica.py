@@ -5,12 +5,13 @@ import contextlib
 import logging
 import os
 import random
-import sqlite3
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
+
+import apsw
 
 from riverbend.consensus import messages
 from riverbend.consensus.log_writer import LogWriter
@@ -47,7 +48,7 @@ class Replica:
     up to one heartbeat late, which halves their CPU time. Their own proposals and reads do not
     wait, nor does a follower with a subscriber. See journal/consensus-commit-cost.md.
 
-    A storage failure or an exception from the state machine ends the process.
+    A storage failure, also in a query of the state, or an exception from apply ends the process.
     """
 
     _loop: asyncio.AbstractEventLoop
@@ -104,7 +105,11 @@ class Replica:
                 random.Random().random,
             )
             self._snapshots = SnapshotManager(
-                self._storage, self._node, self._state_machine, self._schedule_flush
+                self._storage,
+                self._node,
+                self._state_machine,
+                self._schedule_flush,
+                self._exit_process,
             )
             self._snapshots.open_state()
             await self._snapshots.save_schema()
@@ -259,7 +264,7 @@ class Replica:
 
     def _discard_witness(self, error: BaseException) -> None:
         """After a failed write, the page cache may hold records that the disk lacks."""
-        if isinstance(error, OSError | sqlite3.OperationalError):
+        if isinstance(error, OSError | apsw.IOError | apsw.FullError):
             self._storage.witness.delete()
 
     def _exit_process(self, error: Exception) -> NoReturn:

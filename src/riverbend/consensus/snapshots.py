@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from riverbend.consensus.database import FailureHandler
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import PeerNetwork, SnapshotRequest, wait_for_reply
 from riverbend.consensus.state_machine import StateMachine, WriteBackState
@@ -42,7 +43,10 @@ class _SnapshotChunk(msgspec.Struct, array_like=True):
 
 
 class SnapshotManager:
-    """Owns the state database. on_progress is called when the driver has new work."""
+    """Owns the state database.
+
+    on_progress is called when the driver has new work, and on_failure when the state is invalid.
+    """
 
     def __init__(
         self,
@@ -50,12 +54,14 @@ class SnapshotManager:
         node: ConsensusNode,
         state_machine: StateMachine,
         on_progress: Callable[[], None],
+        on_failure: FailureHandler,
     ) -> None:
         self._storage = storage
         self._state = storage.state
         self._node = node
         self._state_machine = state_machine
         self._on_progress = on_progress
+        self._on_failure = on_failure
         # Held while the database file is being read, changed or replaced.
         self.file_lock = asyncio.Lock()
         self._is_apply_suspended = False
@@ -66,7 +72,7 @@ class SnapshotManager:
 
     def open_state(self) -> None:
         """Connect to the current database file, and hand the connection to the state machine."""
-        self._state.open_database()
+        self._state.open_database(self._on_failure)
         self._state_machine.open(self._state.database)
 
     async def save_schema(self) -> None:

@@ -1,7 +1,40 @@
 """The interface between the replicated log and the application."""
 
-import sqlite3
-from typing import Protocol, runtime_checkable
+from collections.abc import Iterable, Iterator
+from typing import Any, Protocol, runtime_checkable
+
+
+class Cursor(Protocol):
+    """The part of a DB-API cursor that a state machine may use."""
+
+    @property
+    def rowcount(self) -> int:
+        """The number of changed rows. It is valid until the connection's next statement."""
+
+    @property
+    def lastrowid(self) -> int | None:
+        """The id of the inserted row. It is valid until the connection's next statement."""
+
+    def __iter__(self) -> Iterator[Any]: ...
+
+    def fetchone(self) -> Any:
+        """Return the next row, or None."""
+
+    def fetchall(self) -> list[Any]:
+        """Return the remaining rows."""
+
+    def close(self) -> None:
+        """End the statement."""
+
+
+class Database(Protocol):
+    """The part of an SQLite connection that a state machine may use."""
+
+    def execute(self, statement: str, parameters: Any = ..., /) -> Cursor:
+        """Execute one statement."""
+
+    def executemany(self, statement: str, parameter_rows: Iterable[Any], /) -> Cursor:
+        """Execute one statement for each of parameter_rows."""
 
 
 class StateMachine(Protocol):
@@ -9,10 +42,10 @@ class StateMachine(Protocol):
 
     The replica owns the transaction, which stays open across many commands. Applied state is
     therefore visible only through the connection passed to open, and only apply may write to it.
-    Savepoints are allowed; COMMIT, ROLLBACK and executescript are not, except in open.
+    Savepoints are allowed; COMMIT and ROLLBACK are not.
     """
 
-    def open(self, database: sqlite3.Connection) -> None:
+    def open(self, database: Any) -> None:
         """Create missing tables and rebuild in-memory caches.
 
         Called at start, and again with a new connection after a snapshot has been installed.

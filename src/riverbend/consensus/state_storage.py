@@ -8,14 +8,17 @@ file. So the file either matches the manifest, or does so once the WAL has been 
 
 import contextlib
 import os
-import sqlite3
 import struct
 import time
+from array import array
 from pathlib import Path
+from typing import NoReturn
 
+import apsw
 import msgspec
 
 from riverbend.consensus import files
+from riverbend.consensus.database import FailureHandler, VerifyingVfs
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.page_checksum import (
     CHECKSUM_MODULUS,
@@ -24,6 +27,7 @@ from riverbend.consensus.page_checksum import (
     compute_checksum,
     compute_checksum_change,
     read_last_commit,
+    read_page_checksums,
 )
 from riverbend.consensus.records import SnapshotInfo
 from riverbend.system.files import replace_file, sync_path
@@ -36,26 +40,22 @@ _CACHE_KIBIBYTES = 2 * 1024
 _CHECKPOINT_RETRY_SECONDS = 0.1
 
 
-def _read_snapshot_info(database: sqlite3.Connection) -> SnapshotInfo:
-    [(encoded,)] = database.execute("SELECT info FROM consensus_snapshot").fetchall()
+def _read_snapshot_info(database: apsw.Connection) -> SnapshotInfo:
+    encoded = database.execute("SELECT info FROM consensus_snapshot").get
     return msgspec.msgpack.decode(encoded, type=SnapshotInfo)
 
 
-def _compute_file_checksum(path: Path) -> int:
-    with path.open("rb") as stream:
-        return compute_checksum(stream.fileno())
+def _raise_error(error: Exception) -> NoReturn:
+    raise error
 
 
-def _copy_wal_into_file(path: Path) -> None:
-    """Run SQLite's checkpoint on a connection of the calling thread.
-
-    SQLite before 3.51.3 can corrupt a database if the WAL restarts while a checkpoint begins. It
-    restarts only when it is fully copied, which it never is when this function is called.
-    """
-    with contextlib.closing(sqlite3.connect(path)) as database:
+def _copy_wal_into_file(path: Path, vfs_name: str | None = None) -> None:
+    """Run SQLite's checkpoint on a connection of the calling thread."""
+    flags = apsw.SQLITE_OPEN_READWRITE
+    with contextlib.closing(apsw.Connection(str(path), flags, vfs_name)) as database:
         database.execute("PRAGMA synchronous = FULL")
         while True:
-            result = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+            result = database.execute("PRAGMA wal_checkpoint(PASSIVE)").get
             is_busy, frame_count, copied_frame_count = result
             if not is_busy and frame_count == copied_frame_count:
                 return
@@ -68,7 +68,8 @@ class StateStorage:
     The methods marked as blocking may run in another thread, one at a time.
     """
 
-    database: sqlite3.Connection
+    database: apsw.Connection
+    _vfs: VerifyingVfs
 
     def __init__(self, directory: Path) -> None:
         self.snapshot = SnapshotInfo()
@@ -77,6 +78,8 @@ class StateStorage:
         self._directory = directory
         self._manifest_path = directory / "manifest"
         self._generation = 0
+        # Those of the file that was verified last, which open_database opens next.
+        self._page_checksums = array("I")
         self._saved_commit = self._last_commit = WalCommit()
         # These stay open, because closing any descriptor of a file drops SQLite's locks on it.
         self._descriptor: int | None = None
@@ -84,6 +87,11 @@ class StateStorage:
 
     def _get_path(self, suffix: str = "") -> Path:
         return self._directory / f"state-{self._generation}.sqlite{suffix}"
+
+    def _compute_file_checksum(self, path: Path) -> int:
+        with path.open("rb") as stream:
+            self._page_checksums = read_page_checksums(stream.fileno())
+        return compute_checksum(self._page_checksums)
 
     def has_manifest(self) -> bool:
         """Return whether a database has been created."""
@@ -97,7 +105,7 @@ class StateStorage:
     def create_database(self) -> None:
         """Create an empty database. Blocking."""
         self.delete_unused_files()
-        with contextlib.closing(sqlite3.connect(self.download_path, isolation_level=None)) as new:
+        with contextlib.closing(apsw.Connection(str(self.download_path))) as new:
             new.execute(f"PRAGMA page_size = {PAGE_BYTES}")
             new.execute("PRAGMA synchronous = OFF")
             new.execute("PRAGMA auto_vacuum = NONE")
@@ -106,7 +114,7 @@ class StateStorage:
             encoded = msgspec.msgpack.encode(self.snapshot)
             new.execute("INSERT INTO consensus_snapshot VALUES (?)", (encoded,))
         sync_path(self.download_path)
-        self.install_download(_compute_file_checksum(self.download_path))
+        self.install_download(self._compute_file_checksum(self.download_path))
 
     def recover_database(self) -> None:
         """Verify the file, and first complete a checkpoint that a crash interrupted. Blocking."""
@@ -116,13 +124,13 @@ class StateStorage:
         if not path.exists():
             raise DamagedStorageError(f"{path} is missing")
         self._get_path("-shm").unlink(missing_ok=True)
-        if _compute_file_checksum(path) != self.checksum:
+        if self._compute_file_checksum(path) != self.checksum:
             try:
                 _copy_wal_into_file(path)
-            except sqlite3.DatabaseError as error:
-                if error.sqlite_errorname.startswith(("SQLITE_IOERR", "SQLITE_FULL")):
+            except apsw.Error as error:
+                if isinstance(error, apsw.IOError | apsw.FullError | apsw.CantOpenError):
                     raise
-            if _compute_file_checksum(path) != self.checksum:
+            if self._compute_file_checksum(path) != self.checksum:
                 raise DamagedStorageError(f"{path} does not match its checksum")
         # A killed process may have left the file or the manifest's name in the page cache only.
         sync_path(path)
@@ -134,7 +142,8 @@ class StateStorage:
     @staticmethod
     def _inspect_file(path: Path) -> SnapshotInfo:
         uri = f"{path.absolute().as_uri()}?immutable=1"
-        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+        flags = apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI
+        with contextlib.closing(apsw.Connection(uri, flags)) as database:
             return _read_snapshot_info(database)
 
     def delete_unused_files(self) -> None:
@@ -143,11 +152,19 @@ class StateStorage:
             if not path.name.startswith(self._get_path().name):
                 path.unlink()
 
-    def open_database(self) -> None:
-        """Connect to the current generation, in place of any earlier connection."""
+    def open_database(self, on_failure: FailureHandler = _raise_error) -> None:
+        """Connect to the current generation, in place of any earlier connection.
+
+        on_failure is called within any statement that meets a storage error or a damaged page, or
+        that rolls back the transaction. The applied state is then invalid.
+        """
         self.close()
         path = self._get_path()
-        self.database = sqlite3.connect(path, isolation_level=None, cached_statements=256)
+        self._vfs = VerifyingVfs(self._page_checksums, on_failure)
+        self.database = self._vfs.open_connection(str(path))
+        self.database.set_rollback_hook(
+            lambda: on_failure(RuntimeError("SQLite has rolled back the applied state"))
+        )
         self._descriptor = os.open(path, os.O_RDONLY)
         self._saved_commit = WalCommit()
         self.database.execute("PRAGMA synchronous = OFF")
@@ -164,8 +181,8 @@ class StateStorage:
         """Return whether a half-read cursor would keep a checkpoint from completing."""
         # SQLite refuses to redefine a function while any statement is active.
         try:
-            self.database.create_function("consensus_probe", 0, int)
-        except sqlite3.OperationalError:
+            self.database.create_scalar_function("consensus_probe", lambda *_: 0, 0)
+        except apsw.BusyError:
             return True
         return False
 
@@ -199,11 +216,15 @@ class StateStorage:
         assert self._descriptor is not None
         with self._get_path("-wal").open("rb") as wal:
             change = compute_checksum_change(
-                self._descriptor, wal.fileno(), self._saved_commit, self._last_commit
+                self._descriptor,
+                wal.fileno(),
+                self._vfs.wal_checksums,
+                self._saved_commit,
+                self._last_commit,
             )
             os.fsync(wal.fileno())
         self._write_manifest(self._generation, (self.checksum + change) % CHECKSUM_MODULUS)
-        _copy_wal_into_file(self._get_path())
+        _copy_wal_into_file(self._get_path(), self._vfs.name)
         self._saved_commit = self._last_commit
         self.snapshot = snapshot
 
@@ -221,12 +242,12 @@ class StateStorage:
     def verify_file(self) -> None:
         """Raise DamagedStorageError if the open database file has been damaged. Blocking."""
         assert self._descriptor is not None
-        if compute_checksum(self._descriptor) != self.checksum:
+        if compute_checksum(read_page_checksums(self._descriptor)) != self.checksum:
             raise DamagedStorageError(f"{self._get_path()} does not match its checksum")
 
     def inspect_download(self, checksum: int) -> SnapshotInfo | None:
         """Sync and describe the downloaded file, or return None if it is damaged. Blocking."""
-        if _compute_file_checksum(self.download_path) != checksum:
+        if self._compute_file_checksum(self.download_path) != checksum:
             return None
         sync_path(self.download_path)
         return self._inspect_file(self.download_path)
@@ -241,7 +262,9 @@ class StateStorage:
     def close(self) -> None:
         """Close the connection, discarding what was applied since the last checkpoint."""
         if self._descriptor is not None:
+            self.database.set_rollback_hook(None)
             self.database.close()
+            self._vfs.unregister()
         for descriptor in (self._descriptor, self._wal_index_descriptor):
             if descriptor is not None:
                 os.close(descriptor)

@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 
@@ -227,7 +227,7 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
     storage.state.open_database()
     storage.state.begin_transaction()
     state = HubState()
-    state.open(storage.state.database)
+    state.open(cast("Any", storage.state.database))
     log = stored.log
     for index in range(stored.snapshot.position.index + 1, log.last_index + 1):
         entry = log.get_entry(index)

@@ -3,7 +3,6 @@
 import gc
 import logging
 import pkgutil
-import sqlite3
 import sys
 from pathlib import Path
 
@@ -16,8 +15,6 @@ from riverbend.system.monitoring import configure_logging
 from riverbend.system.processes import ForkServer
 
 _logger = logging.getLogger(__name__)
-# The state machines use RETURNING, and ON CONFLICT without a target.
-_MIN_SQLITE_VERSION = (3, 35)
 
 
 def run_node(class_name: str, child_module: str) -> None:
@@ -34,8 +31,6 @@ def run_node(class_name: str, child_module: str) -> None:
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)
-        if sqlite3.sqlite_version_info < _MIN_SQLITE_VERSION:
-            raise RiverbendError(f"Python has SQLite {sqlite3.sqlite_version}; nodes need 3.35")
         Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
         with config.lock_path.open("a") as lock_file:
             if not try_lock_file(lock_file.fileno()):

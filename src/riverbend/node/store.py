@@ -9,7 +9,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
-STATE_FORMAT_VERSION = 2
+STATE_FORMAT_VERSION = 3
 _Value = TypeVar("_Value")
 
 
@@ -81,7 +81,7 @@ class Store:
     """A state machine's database.
 
     table_definitions creates the tables of version 1, and migration brings them to version 2. A
-    new database runs both scripts.
+    new database runs both scripts. The state machines add what version 3 has when they open.
     """
 
     def __init__(
@@ -98,8 +98,9 @@ class Store:
             # executescript would commit the driver's transaction.
             for statement in script.split(";"):
                 self.execute(statement)
+        if version < STATE_FORMAT_VERSION:
             self.set_setting("format_version", STATE_FORMAT_VERSION)
-        elif version != STATE_FORMAT_VERSION:
+        elif version > STATE_FORMAT_VERSION:
             raise RiverbendError(
                 f"the state has format version {version}, and this release reads version "
                 f"{STATE_FORMAT_VERSION}; upgrade Riverbend"
