@@ -18,7 +18,7 @@ class Command(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class StoreRevocations(Command, frozen=True):
-    """Store a revocation list that the proposer has verified, if it is newer."""
+    """Add the revocations of a list that the proposer has verified."""
 
     revocations: RevocationList
 
@@ -140,6 +140,10 @@ class Store:
 
     def store_revocations(self, command: StoreRevocations) -> None:
         """Apply StoreRevocations."""
-        if command.revocations.number > self.revocations.number:
-            self.revocations = command.revocations
+        revocations = command.revocations
+        # A stored command with a list of version 1 replaced the earlier list when it first applied.
+        if revocations.format_version > 1:
+            revocations = self.revocations.merge(revocations)
+        if revocations.number > self.revocations.number:
+            self.revocations = revocations
             self.set_setting("revocations", encode(self.revocations))
