@@ -1,0 +1,107 @@
+"""A confirmed certificate revocation applies to the chosen keys, and is never lost."""
+
+import shutil
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.system.errors import ConflictError, PermissionDeniedError, RiverbendError
+from riverbend.transport.identity import Credentials, RevocationList
+from tests.deploy.test_authority import create_request, load_revocations
+from tests.deploy.waiting import wait_until
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return CertificateAuthority.create(tmp_path / "authority")
+
+
+def copy_authority(authority, directory):
+    return CertificateAuthority(shutil.copytree(authority.directory, directory))
+
+
+def test_overlapping_commands_keep_every_revocation(authority, tmp_path):
+    names = [f"researcher-{index}" for index in range(4)]
+    certificates = [authority.sign_request(create_request(tmp_path, name)) for name in names]
+    command = [sys.executable, "-m", "riverbend", "certificate", "revoke"]
+    processes = [
+        subprocess.Popen([*command, name, "--authority", authority.directory]) for name in names
+    ]
+    assert [process.wait() for process in processes] == [0] * len(names)
+    assert load_revocations(authority)[1] == {item.serial_number for item in certificates}
+
+
+def test_a_failed_write_of_a_certificate_record_does_not_block_revocation(authority, tmp_path):
+    files = authority.issue_identity("rika", "researcher", "", tmp_path)
+    size_limit = (authority.directory / "issued/rika.pem").stat().st_size // 2
+    create_request(tmp_path, "admin", "admin")
+    command = [sys.executable, "-B", "-m", "riverbend", "certificate", "sign"]
+    command += [tmp_path / "admin.csr", "--role", "admin", "--authority", authority.directory]
+    limited_command = ["prlimit", f"--fsize={size_limit}", *command]
+    assert b"too large" in subprocess.run(limited_command, capture_output=True).stderr
+    assert len(authority.list_members()) == 1
+    subprocess.run(command, check=True)
+    assert authority.revoke_certificates("admin", Credentials(files).identity.name) == 2
+
+
+def test_renewing_a_replaced_key_does_not_make_it_the_newest(authority, tmp_path):
+    old_request = create_request(tmp_path / "old")
+    old_certificate = authority.sign_request(old_request)
+    authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    renewed = authority.renew_certificate(old_certificate)
+    with pytest.raises(ConflictError, match="was replaced"):
+        authority.sign_request(old_request, allow_new_key=True)
+    authority.revoke_certificates("rika", keep_newest_key=True)
+    assert load_revocations(authority)[1] == {old_certificate.serial_number, renewed.serial_number}
+    assert [is_revoked for _, is_revoked in authority.list_members()] == [False]
+
+
+def test_a_member_keeps_the_union_of_diverged_lists(authority, tmp_path):
+    names = ["rika", "first", "second", "third"]
+    files = {name: authority.issue_identity(name, "researcher", "", tmp_path) for name in names}
+    serial_numbers = {Credentials(files[name]).identity.serial_number for name in names[1:]}
+    restored = copy_authority(authority, tmp_path / "restored")
+    # Each stands for another process of the same member.
+    processes = [Credentials(files["rika"]) for _ in range(3)]
+    for source, name, user in zip(
+        (authority, restored, restored), names[1:], processes, strict=True
+    ):
+        source.revoke_certificates(name)
+        pem = source.revocation_list_path.read_bytes()
+        user.adopt_revocations(user.verifier.load_revocation_list(pem))
+    stored = Credentials(files["rika"]).revocations
+    assert (stored.number, stored.serial_numbers) == (3, serial_numbers)
+    assert stored.encoded.count(b"BEGIN X509 CRL") == 2
+    assert all(stored.find_revocation_time(Credentials(files[n]).identity) for n in names[1:])
+
+
+def test_a_list_that_release_0_2_stored_is_renumbered_by_a_merge():
+    fields = {"number": 1, "serial_numbers": ["a", "b"], "encoded": b""}
+    stored = msgspec.convert(fields, RevocationList)
+    assert (stored.format_version, RevocationList().merge(stored).number) == (1, 2)
+
+
+def test_lists_of_a_restored_authority_add_to_the_published_ones(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1, researcher_count=3)
+    authority = CertificateAuthority(cluster.directory / "authority")
+    restored = copy_authority(authority, tmp_path / "restored")
+    names = ["researcher-0001", "hospital-01-owner-2", "researcher-0002"]
+
+    def is_refused(name, method_name):
+        try:
+            with cluster.connect(name) as client:
+                getattr(client, method_name)()
+        except RiverbendError as error:
+            return isinstance(error, PermissionDeniedError) and "revoked" in str(error)
+        return False
+
+    with cluster.connect("admin") as admin:
+        for index, source in enumerate((authority, restored, restored)):
+            source.revoke_certificates(names[index])
+            admin.publish_revocation_list(source.revocation_list_path)
+            if index == 1:
+                wait_until(lambda: is_refused(names[1], "list_budgets"))
+    assert [is_refused(name, "list_datasets") for name in [*names, "rika"]] == [True] * 3 + [False]
