@@ -119,7 +119,7 @@ def test_request_that_cannot_run_says_so_and_reopens(cluster, open_console, chec
     assert page.locator(".badge").all_inner_texts() == ["Revoked", "Used up"]
     page.goto(f"requests/{revoked.id}")
     check_page(page, "request-revoked", "Every hospital has revoked")
-    expect(page.locator("body")).not_to_contain_text("Ready to run")
+    expect(page.locator("body")).not_to_contain_text("Approved by all")
     click_link(page, "submit a changed one")
     check_page(page, "editor-copy", "New request")
     assert sql in page.get_by_label("Request file").input_value()

@@ -8,6 +8,7 @@ import atexit
 import contextlib
 import gc
 import importlib
+import io
 import os
 import signal
 import sys
@@ -84,6 +85,10 @@ def run_command(arguments: list[str]) -> None:
 
 def main() -> None:
     """Run the process's command line."""
+    # Without a stderr, print would send notes to stdout.
+    sys.stderr = sys.stderr or open(os.devnull, "w", errors="replace")  # noqa: SIM115
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     # An exception lets a command delete its temporary files and stop what it has started.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.

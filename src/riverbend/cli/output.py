@@ -13,7 +13,7 @@ from typing import Literal
 
 import msgspec
 
-from riverbend.system.text import escape_for_terminal
+from riverbend.system.text import escape_prose
 from riverbend.views.blocks import Block, Fields
 from riverbend.views.formatting import SHORT_ID_LENGTH, Table, format_csv
 from riverbend.views.terminal import format_blocks
@@ -30,12 +30,12 @@ _PROGRESS_LOG_INTERVAL_SECONDS = 3.0
 
 def print_text(text: str = "") -> None:
     """Print text, which may have several lines, on stdout."""
-    print(escape_for_terminal(text, multiline=True), flush=True)
+    print(escape_prose(text, multiline=True), flush=True)
 
 
 def print_note(text: str) -> None:
     """Print a remark on stderr, where it does not disturb a program that reads the data."""
-    print(escape_for_terminal(text, multiline=True), file=sys.stderr, flush=True)
+    print(escape_prose(text, multiline=True), file=sys.stderr, flush=True)
 
 
 def print_json(document: object) -> None:
@@ -96,7 +96,7 @@ class _ProgressDisplay(threading.Thread):
         self._step = (description, 0, 0)
 
     def update_step(self, description: str, completed: int, total: int) -> None:
-        self._step = (escape_for_terminal(description), completed, total)
+        self._step = (escape_prose(description), completed, total)
 
     def run(self) -> None:
         if self.finished.wait(_PROGRESS_DELAY_SECONDS):

@@ -55,7 +55,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.text import escape_for_terminal, parse_assignments
+from riverbend.system.text import escape_prose, parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_amount
 
 command = CommandGroup()
@@ -326,7 +326,7 @@ def _select_requests(
     with show_progress("Calling the hub"):
         summaries = client.list_inbox(author=author)
     for item in summaries:
-        print_note(f"{item.id[:SHORT_ID_LENGTH]}  {item.author}  {escape_for_terminal(item.title)}")
+        print_note(f"{item.id[:SHORT_ID_LENGTH]}  {item.author}  {escape_prose(item.title)}")
     if summaries:
         total_epsilon = sum(item.epsilon * item.max_runs for item in summaries)
         question = f"{action} these {len(summaries)}, which can spend epsilon {total_epsilon:f}?"
@@ -383,33 +383,35 @@ def _decide_requests(
     output_format: OutputFormat,
 ) -> None:
     """Decide each request. One failure does not keep the others from being decided."""
-
-    def decide_request(request_id: str) -> Request:
-        outcome = client.decide_request(request_id, kind, reason)
-        request = outcome.get_request()
-        if outcome.remark:
-            print_note(f"{request.id[:SHORT_ID_LENGTH]}: {escape_for_terminal(outcome.remark)}")
-        return request
+    from riverbend.client.bulk_decisions import decide_requests
 
     if len(request_ids) == 1 and not is_bulk:
         with show_progress("Waiting for the hospital and the hub"):
-            request = decide_request(request_ids[0])
+            outcome = client.decide_request(request_ids[0], kind, reason)
+        request = outcome.get_request()
+        _print_remark(request.id, outcome.remark)
         print_request_state(request, output_format)
         return
-    rows, errors = [], {}
     with show_progress("Deciding requests") as on_progress:
-        for index, request_id in enumerate(request_ids):
-            on_progress("Deciding requests", index, len(request_ids))
-            try:
-                rows.append(describe_request(decide_request(request_id)))
-            except RiverbendError as error:
-                errors[request_id] = error
-                if isinstance(error, UnavailableError):
-                    break
+
+        def report_count(completed_count: int) -> None:
+            on_progress("Deciding requests", completed_count, len(request_ids))
+
+        outcomes = client.run_coroutine(
+            decide_requests(client.asynchronous, request_ids, kind, reason, report_count)
+        )
+    decided = [outcome.get_request() for outcome in outcomes.values() if not outcome.error_type]
+    rows = list(map(describe_request, decided))
     print_rows(rows, ["id", "state", "author", "title"], output_format)
-    for request_id, failure in errors.items():
-        print_note(f"{request_id[:SHORT_ID_LENGTH]}: {failure}")
-    if errors:
-        undecided_count = len(request_ids) - len(rows)
-        error_type = type(list(errors.values())[-1])
-        raise error_type(f"{undecided_count} of {len(request_ids)} decisions did not succeed")
+    for request_id, outcome in outcomes.items():
+        _print_remark(request_id, outcome.remark)
+    if error_types := [outcome.error_type for outcome in outcomes.values() if outcome.error_type]:
+        subject = f"{len(error_types)} of {len(outcomes)} decisions"
+        if UnavailableError in error_types:
+            raise UnavailableError(f"{subject} are not confirmed; see above for what took effect")
+        raise error_types[-1](f"{subject} did not succeed")
+
+
+def _print_remark(request_id: str, remark: str) -> None:
+    if remark:
+        print_note(f"{request_id[:SHORT_ID_LENGTH]}: {escape_prose(remark)}")

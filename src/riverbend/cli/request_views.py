@@ -15,7 +15,7 @@ from riverbend.cli.output import (
 )
 from riverbend.client.models import Dataset, Request
 from riverbend.client.reviews import review_request
-from riverbend.system.text import escape_for_terminal
+from riverbend.system.text import escape_prose
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.requests import build_noise_section, describe_cost, list_declarations
@@ -52,7 +52,7 @@ def print_request_state(request: Request, output_format: OutputFormat) -> None:
         print_text(f"{request.count_approvals()} of {len(request.datasets)} datasets are approved.")
     for dataset, decision in request.decisions.items():
         if decision.state in ("rejected", "revoked"):
-            reason = f": {escape_for_terminal(decision.reason)}" if decision.reason else "."
+            reason = f": {escape_prose(decision.reason)}" if decision.reason else "."
             print_text(f"{dataset} was {decision.state} by {decision.data_owner}{reason}")
 
 

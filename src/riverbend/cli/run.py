@@ -36,7 +36,7 @@ from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import format_exclusions
@@ -102,26 +102,46 @@ def submit_run(
 ) -> None:
     """Run an integrated request. This spends epsilon of each dataset that contributes."""
     parameters, names = parse_assignments(assignments, "--param"), datasets or None
-    with _connect_for_result(profile) if wait else connect(profile) as client:
+    with (
+        _connect_for_result(profile) if wait else connect(profile) as client,
+        contextlib.ExitStack() as stack,
+    ):
         run = None
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
             if reuse is not False:
                 run = client.find_earlier_run(request_id, parameters, names, epsilon)
+            if run and idempotency_key and client.is_key_used(request_id, idempotency_key):
+                run = None
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
-            earlier_run = run
+            if run and is_keyed:
+                _note_earlier_run(run)
             _confirm_warnings(client, request_id, is_confirmed)
+            key = stack.enter_context(_advise_repetition(idempotency_key))
+            arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
             with show_progress("Submitting the run"):
-                run = client.submit_run(
-                    request_id, parameters, names, epsilon, deadline_seconds, idempotency_key
-                )
-            if is_keyed and earlier_run and earlier_run.id != run.id:
-                _note_earlier_run(earlier_run)
+                run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
         if wait:
             _print_outcome(wait_for_result(client, run.id), output_format)
         else:
             print_record(_describe_run(run), output_format)
+
+
+@contextlib.contextmanager
+def _advise_repetition(idempotency_key: str | None) -> Iterator[str]:
+    """Yield the run's key. If the block's outcome is unknown, tell how to avoid a second charge."""
+    from riverbend.aggregator.verification import generate_idempotency_key
+
+    key = generate_idempotency_key() if idempotency_key is None else idempotency_key
+    option = f"--idempotency-key={key!r}"
+    try:
+        yield key
+    except (UnavailableError, KeyboardInterrupt, SystemExit) as error:
+        if type(error) is UnavailableError:
+            raise UnavailableError(f"{error} with {option}") from None
+        print_note(f"To pay only once, repeat this command with {option}")
+        raise
 
 
 @contextlib.contextmanager
@@ -238,7 +258,7 @@ def wait_for_result(
             return client.wait_for_result(
                 run_id, timeout_seconds, provisional=provisional, on_progress=report_run
             )
-    except KeyboardInterrupt:
+    except (KeyboardInterrupt, SystemExit):
         print_note(f"The run continues. To get its result: riverbend run wait {run_id}")
         raise
 

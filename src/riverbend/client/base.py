@@ -36,6 +36,7 @@ _WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
 _ID_LENGTHS = {"request": 64, "run": 32}
 _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
+_StatusCall = hub_calls.GetRequestStatus | hub_calls.GetRunStatus
 
 
 def check_timeout(timeout_seconds: float | None) -> None:
@@ -116,8 +117,10 @@ class BaseClient:
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
     ) -> Reply:
-        """Make one of protocol.hub_calls."""
-        return await self._hub.call(call, self._timeout_seconds, hedge_seconds, ping_delay_seconds)
+        """Make one of protocol.hub_calls. A long poll's shortest wait extends its timeout."""
+        is_long_poll = isinstance(call, _StatusCall) and call.wait
+        timeout_seconds = self._timeout_seconds + is_long_poll * hub_calls.MAX_WAIT_SECONDS
+        return await self._hub.call(call, timeout_seconds, hedge_seconds, ping_delay_seconds)
 
     async def call_hospital(self, call: Call[Reply], max_seconds: float = math.inf) -> Reply:
         """Make one of protocol.owner_calls to the profile's hospital."""
@@ -152,7 +155,10 @@ class BaseClient:
         """Return a request's document, checked against its id. Concurrent callers share a fetch."""
         if request := self._requests.find_value(request_id):
             return request
-        return await asyncio.shield(self._start_fetch(request_id))
+        await asyncio.wait([fetch := self._start_fetch(request_id)])
+        if fetch.cancelled():
+            raise UnavailableError("the client was closed")
+        return fetch.result()
 
     def _start_fetch(self, request_id: str) -> "asyncio.Task[tuple[Signed, RunLimits]]":
         async def fetch_request() -> tuple[Signed, RunLimits]:

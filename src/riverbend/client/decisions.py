@@ -37,8 +37,10 @@ def assess_approval(request: Request, dataset: str, data_owner: str) -> Decision
     """Compare data_owner's approval with the request that the hub then reports."""
     standing = request.decisions[dataset]
     if standing.state == "approved":
-        is_own = standing.data_owner == data_owner
-        return DecisionOutcome(request, "" if is_own else _describe_earlier(standing))
+        remark = "" if standing.data_owner == data_owner else _describe_earlier(standing)
+        if request.state in ("rejected", "withdrawn"):
+            remark += f" The request is {request.state}, so it cannot run."
+        return DecisionOutcome(request, remark.strip())
     cause = f"the request is {request.state}."
     if standing.state != "pending":
         cause = _describe_earlier(standing)

@@ -14,7 +14,7 @@ from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, lis
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
-from riverbend.client.reviews import review_plan
+from riverbend.client.reviews import add_other_warnings, review_plan
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
@@ -138,12 +138,15 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
         return render_notebook("", [self.describe_data(), *self.list_blocks()])
 
 
-def check_draft(draft: RequestDraft, schema: Schema) -> RequestCheck:
+def check_draft(
+    draft: RequestDraft, schema: Schema, schemas_by_dataset: Mapping[str, Schema] | None = None
+) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.query.compiler import compile_statistic
 
     plan = compile_statistic(draft.statistic, schema)
     release, review = plan.release, review_plan(plan, schema, draft.statistic.parameters)
+    review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     return RequestCheck(
         title=draft.title,
         datasets=list(draft.datasets),

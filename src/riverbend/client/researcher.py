@@ -123,7 +123,7 @@ class ResearcherClient(BaseClient):
             draft, schemas = await self._load_draft(source)
             if len(schemas) > 1:
                 self._build_request(draft, schemas)
-            return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]])
+            return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
 
     async def dry_run(
         self,
@@ -249,19 +249,24 @@ class ResearcherClient(BaseClient):
         epsilon: Epsilon | None = None,
         deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
         idempotency_key: str | None = None,
+        *,
+        _is_key_new: bool = False,
     ) -> models.Run:
-        """Start a run. Repeating a call with the same idempotency_key costs nothing."""
+        """Start a run. Repeating a call with the same idempotency_key costs nothing.
+
+        _is_key_new is for a command that has just generated the key, in order to print it.
+        """
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
-        run_id, is_key_new = document.compute_id(), idempotency_key is None
+        run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         try:
             status = await self._submit_run(document, parameters or {}, started_at, is_key_new)
         except UnavailableError as error:
-            if not is_key_new or type(error) is not UnavailableError:
+            if idempotency_key is not None or type(error) is not UnavailableError:
                 raise
             raise UnavailableError(
                 f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
@@ -271,6 +276,16 @@ class ResearcherClient(BaseClient):
             self._hub.prefer_address(status.preferred_address)
         self._has_submitted_run = True
         return self._read_run(run_id, status)
+
+    async def is_key_used(self, request_id: str, idempotency_key: str) -> bool:
+        """Tell whether one has a run of the request with idempotency_key."""
+        request_id = await self.resolve_id("request", request_id)
+        run = self._build_run(request_id, None, None, None, idempotency_key=idempotency_key)
+        try:
+            await self.get_run(run.compute_id())
+        except NotFoundError:
+            return False
+        return True
 
     async def find_earlier_run(
         self,

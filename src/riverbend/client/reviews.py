@@ -30,7 +30,22 @@ def review_request(request: Request, datasets: Sequence[Dataset], hospital: str)
     if not candidates:
         return Review(["Nothing: none of its datasets is in the network any more."], [])
     dataset = min(candidates, key=lambda item: item.owner != hospital)
-    return _review_encoded(encode(request.document.draft.statistic), encode(dataset.schema))
+    statistic = request.document.draft.statistic
+    review = _review_encoded(encode(statistic), encode(dataset.schema))
+    schemas = {item.name: item.schema for item in candidates}
+    return add_other_warnings(review, statistic, dataset.schema, schemas)
+
+
+def add_other_warnings(
+    review: Review, statistic: Statistic, schema: Schema, schemas_by_dataset: Mapping[str, Schema]
+) -> Review:
+    """Return review, which is of schema, with each warning that only another schema causes."""
+    messages = {warning: warning for warning in review.warnings}
+    for dataset, other in schemas_by_dataset.items():
+        if other != schema:
+            for warning in _review_encoded(encode(statistic), encode(other)).warnings:
+                messages.setdefault(warning, f"With the schema of {dataset}: {warning}")
+    return Review(review.summary, list(messages.values()))
 
 
 @functools.lru_cache(maxsize=256)

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import os
+import queue
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -11,32 +12,61 @@ from riverbend.client.asynchronous import AsyncClient
 
 Parameters = ParamSpec("Parameters")
 T = TypeVar("T")
+# Calls of callbacks, and then None once the coroutine has ended.
+_CallbackQueue = queue.SimpleQueue[Callable[[], object] | None]
+_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
 
 
-@functools.cache
-def _get_loop(_process_id: int) -> asyncio.AbstractEventLoop:
+def _get_loop() -> asyncio.AbstractEventLoop:
     """Return the loop that all clients of a process share. A forked child starts its own.
 
     It is never uvloop, whatever the event loop policy: in a daemon thread, uvloop causes a
     segmentation fault if an event arrives after the interpreter has been finalized.
     """
-    loop = asyncio.SelectorEventLoop()
-    threading.Thread(target=loop.run_forever, name="riverbend", daemon=True).start()
-    return loop
+    process_id = os.getpid()
+    if process_id not in _loops_by_process_id:
+        loop = asyncio.SelectorEventLoop()
+        # setdefault is atomic. A lock could be inherited by a forked child while it is held.
+        if _loops_by_process_id.setdefault(process_id, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="riverbend", daemon=True).start()
+        else:
+            loop.close()
+    return _loops_by_process_id[process_id]
+
+
+def _run_coroutine(coroutine: Coroutine[Any, Any, T], callbacks: _CallbackQueue) -> T:
+    """Run the callbacks on the calling thread, where one that blocks cannot stall the loop."""
+    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+    try:
+        future.add_done_callback(lambda _: callbacks.put(None))
+        while callback := callbacks.get():
+            callback()
+        return future.result()
+    finally:
+        future.cancel()
 
 
 def _wrap_method(
     method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Client", Parameters], T]:
     def call(self: "Client", /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> T:
-        return self.run_coroutine(method(self.asynchronous, *args, **kwargs))
+        callbacks = _CallbackQueue()
+
+        def defer_callback(argument: Any) -> Any:
+            if not callable(argument):
+                return argument
+            return lambda *values: callbacks.put(functools.partial(argument, *values))
+
+        arguments: Any = map(defer_callback, args)
+        options: Any = {name: defer_callback(value) for name, value in kwargs.items()}
+        return _run_coroutine(method(self.asynchronous, *arguments, **options), callbacks)
 
     functools.update_wrapper(call, method)
     return call
 
 
 class Client:
-    """The methods of AsyncClient, blocking. It is thread-safe; callbacks run on its own thread."""
+    """AsyncClient's methods, blocking and thread-safe. Callbacks run on the caller's thread."""
 
     def __init__(
         self, profile: str | os.PathLike[str], address: str | None, timeout_seconds: float
@@ -52,11 +82,7 @@ class Client:
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Run a coroutine that uses self.asynchronous. KeyboardInterrupt cancels it."""
-        future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop(os.getpid()))
-        try:
-            return future.result()
-        finally:
-            future.cancel()
+        return _run_coroutine(coroutine, _CallbackQueue())
 
     close = _wrap_method(AsyncClient.close)
     resolve_id = _wrap_method(AsyncClient.resolve_id)
@@ -71,6 +97,7 @@ class Client:
     withdraw_request = _wrap_method(AsyncClient.withdraw_request)
     submit_run = _wrap_method(AsyncClient.submit_run)
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
+    is_key_used = _wrap_method(AsyncClient.is_key_used)
     list_runs = _wrap_method(AsyncClient.list_runs)
     get_run = _wrap_method(AsyncClient.get_run)
     wait_for_result = _wrap_method(AsyncClient.wait_for_result)

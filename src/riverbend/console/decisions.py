@@ -7,19 +7,17 @@ from urllib.parse import urlencode
 
 from aiohttp import web
 
-from riverbend.client.decisions import STATES_BY_KIND, DecisionOutcome
+from riverbend.client import bulk_decisions
+from riverbend.client.decisions import STATES_BY_KIND
 from riverbend.client.forecasts import compute_max_charge
 from riverbend.client.models import Request
 from riverbend.console.pages import PAGE_SIZE, Notice, Page
 from riverbend.console.requests import load_reviews
 from riverbend.protocol.documents import DecisionKind
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
-from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 routes = web.RouteTableDef()
-
-_CONCURRENT_DECISION_COUNT = 16
-_UNSENT_REMARK = "The decision was not sent, because the network did not answer."
 
 
 class _Selection(NamedTuple):
@@ -41,7 +39,8 @@ async def show_inbox(request: web.Request) -> web.Response:
     page = Page(request)
     client = page.client
     summaries, budgets = await asyncio.gather(
-        client.list_inbox(search=page.get_text("search")), client.list_budgets()
+        client.list_inbox(author=page.get_text("author"), search=page.get_text("search")),
+        client.list_budgets(),
     )
     spendings = {item.dataset: await client.get_spending(item.dataset) for item in budgets}
     rows = page.slice_rows(summaries)[0]
@@ -62,7 +61,14 @@ async def show_inbox(request: web.Request) -> web.Response:
 async def review_selection(request: web.Request) -> web.Response:
     """Show the code and the total cost of those selected requests that the action can change."""
     page, (action, request_ids) = Page(request), _read_selection(request.query)
-    requests = await asyncio.gather(*map(page.client.get_request, request_ids))
+    try:
+        requests = await asyncio.gather(*map(page.client.get_request, request_ids))
+    except UnavailableError:
+        if action == "approve":
+            raise
+        documents = await asyncio.gather(*map(page.client.find_debited_request, request_ids))
+        selected = dict(zip(request_ids, documents, strict=True))
+        return page.render_template("review_without_hub", action=action, documents=selected)
     datasets = [budget.dataset for budget in await page.client.list_budgets()]
     obstacles = {item.id: _find_obstacle(item, action, datasets) for item in requests}
     decidable = [item for item in requests if not obstacles[item.id]]
@@ -94,7 +100,7 @@ def _find_obstacle(request: Request, action: DecisionKind, datasets: Sequence[st
 async def decide_requests(request: web.Request) -> web.Response:
     """Decide the requests of a form. One failure does not keep the others from being decided."""
     page, form = Page(request), await request.post()
-    action, request_ids = selection = _read_selection(form)
+    action, request_ids = _read_selection(form)
     reason = str(form.get("reason", "")).replace("\r\n", "\n").strip()
     if action == "reject" and not reason:
         raise InvalidRequestError("A rejection needs a reason, which its author will see.")
@@ -102,7 +108,7 @@ async def decide_requests(request: web.Request) -> web.Response:
         text = "Nothing was approved: this could take over a tenth of the budget that is left."
         query = urlencode({"action": action, "id": request_ids}, doseq=True)
         return page.build_redirect(f"review?{query}", Notice("warning", text))
-    outcomes = await _apply_decisions(page, selection, reason)
+    outcomes = await bulk_decisions.decide_requests(page.client, request_ids, action, reason)
     titles = {
         key: outcome.request.title if outcome.request else str(form.get(f"title:{key}", key))
         for key, outcome in outcomes.items()
@@ -121,27 +127,3 @@ async def _is_costly(page: Page, request_ids: Sequence[str]) -> bool:
     requests = await asyncio.gather(*map(page.client.get_request, request_ids))
     previews = await page.client.preview_approval([r for r in requests if r.state == "pending"])
     return any(preview.needs_confirmation for preview in previews)
-
-
-async def _apply_decisions(
-    page: Page, selection: _Selection, reason: str
-) -> dict[str, DecisionOutcome]:
-    """Return the outcome of each selected request. A timeout leaves the later ones unsent."""
-    unsent = DecisionOutcome(None, _UNSENT_REMARK, UnavailableError)
-    outcomes = dict.fromkeys(selection.request_ids, unsent)
-    remaining_ids = iter(selection.request_ids)
-
-    async def decide_remaining() -> None:
-        for key in remaining_ids:
-            try:
-                outcomes[key] = await page.client.decide_request(key, selection.action, reason)
-            except UnavailableError:
-                return
-            except RiverbendError as error:
-                outcomes[key] = DecisionOutcome(None, f"Nothing was decided: {error}", type(error))
-            # A revocation takes effect without the hub, so each is worth its timeout.
-            if outcomes[key].error_type is UnavailableError and selection.action != "revoke":
-                return
-
-    await asyncio.gather(*(decide_remaining() for _ in range(_CONCURRENT_DECISION_COUNT)))
-    return outcomes

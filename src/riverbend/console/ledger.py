@@ -6,6 +6,7 @@ import contextlib
 from aiohttp import web
 
 from riverbend.audit.export import stream_ledger
+from riverbend.client.models import Spending
 from riverbend.client.releases import Release
 from riverbend.console.budgets import choose_dataset
 from riverbend.console.pages import Page, get_download_headers
@@ -24,11 +25,16 @@ async def show_ledger(request: web.Request) -> web.Response:
     page = Page(request)
     dataset, budgets = await choose_dataset(page)
     researcher = (page.get_text("researcher") or "").lower()
-    names = await _match_researchers(page, dataset, researcher) if researcher else []
+    prefix = (page.get_text("request") or "").lower()
+    spendings = await _list_spendings(page, dataset) if researcher or prefix else []
+    names = sorted({n for item in spendings for n in item.by_researcher if researcher in n})
+    names = names if researcher else []
+    # Resolving a prefix here needs no hub.
+    ids = {key for item in spendings for key in item.by_request if key.startswith(prefix)}
     debits = await page.client.list_debits(
         dataset,
         researcher=names[0] if len(names) == 1 else researcher or None,
-        request_id=page.get_text("request"),
+        request_id=ids.pop() if prefix and len(ids) == 1 else prefix or None,
         before_position=page.get_number("before"),
         limit=_LEDGER_PAGE_SIZE + 1,
     )
@@ -45,18 +51,18 @@ async def show_ledger(request: web.Request) -> web.Response:
     )
 
 
-async def _match_researchers(page: Page, dataset: str, text: str) -> list[str]:
-    """Return the researchers whose names contain text, back to a year without spending."""
-    names: set[str] = set()
+async def _list_spendings(page: Page, dataset: str) -> list[Spending]:
+    """Return each year's spending, back to a year without any."""
+    spendings = []
     year = None
     with contextlib.suppress(NotFoundError):
         while True:
             spending = await page.client.get_spending(dataset, year)
             if year and not spending.by_researcher:
                 break
-            names.update(name for name in spending.by_researcher if text in name)
+            spendings.append(spending)
             year = spending.budget.year - 1
-    return sorted(names)
+    return spendings
 
 
 @routes.get("/ledger/{position:[1-9][0-9]{0,14}}")

@@ -80,14 +80,15 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         if name.startswith(_PARAMETER_PREFIX)
     }
     question = (request_id, parameters, None, form.get("epsilon") or None)
-    if "repeat" not in form and (run := await page.client.find_earlier_run(*question)):
+    # The form has a nonce, so sending the same form again returns the same run.
+    key = hashlib.sha256(encode(form)).hexdigest()
+    run = None if "repeat" in form else await page.client.find_earlier_run(*question)
+    if run and not await page.client.is_key_used(request_id, key):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
         remedy = "To ask again, tick “Run again”. That charges each contributing hospital again."
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
-    # The form has a nonce, so sending the same form again returns the same run.
-    key = hashlib.sha256(encode(form)).hexdigest()
     run = await page.client.submit_run(*question, float(deadline), key)
     return page.build_redirect(f"runs/{run.id}")
 

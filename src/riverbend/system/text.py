@@ -23,6 +23,8 @@ _INVISIBLES = (
 # Each takes a millisecond to compile, and most commands see only printable ASCII.
 _SINGLE_LINE_PATTERN = rf"[\t\n{_CONTROLS}{_INVISIBLES}]"
 _MULTILINE_PATTERN = rf"[{_CONTROLS}{_INVISIBLES}]"
+# Ordinary prose has these: special spaces, the soft hyphen, joiners and emoji selectors.
+_NOT_TYPOGRAPHIC_PATTERN = r"(?![\xa0\u2009\u202f\u3000\xad\u200c\u200d\ufe0e\ufe0f])"
 _PROSE_PATTERN = rf"[{_CONTROLS}]"
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
 _MAX_QUOTED_LENGTH = 60
@@ -66,9 +68,18 @@ def escape_for_terminal(text: str, *, multiline: bool = False) -> str:
 
     multiline keeps tabs and line feeds. The result is plain text, not Rich markup.
     """
+    return _escape_matches(_MULTILINE_PATTERN if multiline else _SINGLE_LINE_PATTERN, text)
+
+
+def escape_prose(text: str, *, multiline: bool = False) -> str:
+    """Like escape_for_terminal, but keep the special spaces and joiners of ordinary prose."""
+    pattern = _MULTILINE_PATTERN if multiline else _SINGLE_LINE_PATTERN
+    return _escape_matches(_NOT_TYPOGRAPHIC_PATTERN + pattern, text)
+
+
+def _escape_matches(pattern: str, text: str) -> str:
     if is_printable_ascii(text):
         return text
-    pattern = _MULTILINE_PATTERN if multiline else _SINGLE_LINE_PATTERN
     return re.sub(pattern, lambda match: match.group().encode("unicode_escape").decode(), text)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from markupsafe import Markup, escape
 
-from riverbend.system.text import escape_for_terminal
+from riverbend.system.text import escape_for_terminal, escape_prose
 from riverbend.views.blocks import Block, Code, Fields, Section
 from riverbend.views.formatting import Table, format_value, is_number
 
@@ -25,7 +25,7 @@ def escape_value(value: object) -> Markup:
     """Return value as HTML text, unless it is Markup already."""
     if isinstance(value, Markup):
         return value
-    return escape(escape_for_terminal(format_value(value), multiline=True))
+    return escape(escape_prose(format_value(value), multiline=True))
 
 
 def render_notebook(title: str, blocks: Iterable[Block]) -> str:
@@ -55,7 +55,8 @@ def _render_block(block: Block) -> Markup:
             )
             return render_element("dl", *items)
         case Code():
-            return render_element("h3", block.heading) + render_element("pre", block.text)
+            code = escape_for_terminal(block.text, multiline=True)
+            return render_element("h3", block.heading) + render_element("pre", code)
         case Section() if block.lines:
             lines = render_element("ul", *(render_element("li", line) for line in block.lines))
             classes = "summary notice warning" if block.is_warning else "summary"

@@ -135,7 +135,7 @@ def tabulate_estimates(
 
 def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any, Any]]) -> int:
     """Return the places that show two digits of the narrowest interval. More would be noise."""
-    if all(value is None or isinstance(value, int) for value in values):
+    if all(isinstance(value, int) or not is_number(value) for value in values):
         return 0
     widths = [high - low for low, high in ranges if low is not None and high is not None]
     narrowest = min((width for width in widths if 0 < width < math.inf), default=0.01)

@@ -4,7 +4,7 @@ import operator
 import textwrap
 from collections.abc import Iterable, Sequence
 
-from riverbend.system.text import escape_for_terminal, is_printable_ascii
+from riverbend.system.text import escape_for_terminal, escape_prose, is_printable_ascii
 from riverbend.views.blocks import Block, Code, Fields, Section
 from riverbend.views.formatting import Rows, Table, format_value, is_number
 
@@ -27,13 +27,14 @@ def _format_block(block: Block) -> str:
                 for name, value in block.values.items()
             ]
         case Code():
-            lines = [block.heading, textwrap.indent(block.text.strip("\n"), "  ")]
+            code = escape_for_terminal(block.text.strip("\n"), multiline=True)
+            lines = [block.heading, textwrap.indent(code, "  ")]
         case Section():
-            lines = [f"  {escape_for_terminal(line)}" for line in block.lines]
+            lines = [f"  {escape_prose(line)}" for line in block.lines]
             lines = lines and [block.heading, *lines]
         case _:
-            lines = [escape_for_terminal(block)]
-    return escape_for_terminal("\n".join(lines), multiline=True)
+            lines = [escape_prose(block)]
+    return escape_prose("\n".join(lines), multiline=True)
 
 
 def _format_table(rows: Rows, columns: Sequence[str]) -> str:
@@ -61,5 +62,5 @@ def _escape_cells(texts: list[str]) -> tuple[list[str], list[int]]:
         return texts, list(map(len, texts))
     from rich.cells import cell_len
 
-    cells = list(map(escape_for_terminal, texts))
+    cells = list(map(escape_prose, texts))
     return cells, list(map(cell_len, cells))

@@ -17,6 +17,20 @@ function updateSelection(form) {
   }
 }
 
+// A browser restores boxes by position, although the list may have changed. So each box has
+// autocomplete="off", and the history entry keeps the selection by request id.
+const listSelectionBoxes = () => document.querySelectorAll("input[type=checkbox][name=id]");
+
+function saveSelection() {
+  const selection = { ...history.state };
+  for (const box of listSelectionBoxes()) selection[box.value] = box.checked;
+  history.replaceState(selection, "");
+}
+
+function restoreSelection() {
+  for (const box of listSelectionBoxes()) box.checked = history.state?.[box.value] ?? box.checked;
+}
+
 // Replace the parts of a review that depend on the ticked requests. Stale ones stay hidden.
 let latestTotalsQuery;
 async function updateTotals(form) {
@@ -110,6 +124,7 @@ document.addEventListener("change", ({ target }) => {
   if (target.matches("[data-select-all]")) {
     for (const box of target.form.querySelectorAll("input[name=id]")) box.checked = target.checked;
   }
+  if (target.type === "checkbox") saveSelection();
   if (target.form) updateSelection(target.form);
   if (target.name === "id") updateTotals(target.form);
 });
@@ -128,10 +143,10 @@ document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("
 window.addEventListener("pageshow", () => {
   for (const button of document.querySelectorAll("[aria-busy]")) button.removeAttribute("aria-busy");
   [...document.forms].forEach(updateSelection);
-  // The browser restores cleared boxes when it goes back to a review.
   const clearedBox = document.querySelector("input[name=id][checked]:not(:checked)");
   if (clearedBox) updateTotals(clearedBox.form);
   if (editor) restoreDraft();
 });
 
+restoreSelection();
 pollPage();
