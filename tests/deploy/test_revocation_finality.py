@@ -75,7 +75,6 @@ def test_a_member_keeps_the_union_of_diverged_lists(authority, tmp_path):
     stored = Credentials(files["rika"]).revocations
     assert (stored.number, stored.serial_numbers) == (3, serial_numbers)
     assert stored.encoded.count(b"BEGIN X509 CRL") == 2
-    assert all(stored.find_revocation_time(Credentials(files[n]).identity) for n in names[1:])
 
 
 def test_a_list_that_release_0_2_stored_is_renumbered_by_a_merge():

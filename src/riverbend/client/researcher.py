@@ -17,10 +17,10 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from msgspec.structs import replace
 
 from riverbend.aggregator.combiner import Combiner
-from riverbend.aggregator.verification import check_partial_signers, generate_idempotency_key
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
+from riverbend.client.revoked_signers import check_partial_signers, generate_idempotency_key
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
@@ -34,6 +34,7 @@ from riverbend.model.statistic import check_count, encode_parameters, guess_enco
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -179,7 +180,7 @@ class ResearcherClient(BaseClient):
             raise InvalidRequestError("deadline_seconds must be a number")
         documents.check_deadline(float(deadline_seconds))
         if idempotency_key is None:
-            idempotency_key = generate_idempotency_key()
+            idempotency_key = generate_idempotency_key(self.credentials.revocations)
         elif not isinstance(idempotency_key, str):
             raise InvalidRequestError("idempotency_key must be text")
         check_count(len(idempotency_key), "the length of idempotency_key", 200)
@@ -401,7 +402,13 @@ class ResearcherClient(BaseClient):
         is_own_run = signed_part == self._own_runs.pop(run_id, None)
         if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
-        check_partial_signers(self.credentials, status)
+        call = hub_calls.GetRunStatus(run_id)
+        await check_partial_signers(
+            self.credentials,
+            status,
+            self.profile.hub_addresses,
+            lambda address: self._call_node(call, address, HUB_GROUP, self._timeout_seconds),
+        )
         signed_request, limits = await self._load_request(run.request_id)
         document = decode(status.run.payload, RunDocument)
         if document != limits.fill_defaults(document):

@@ -11,9 +11,7 @@ An authority is a directory:
 import datetime
 import fcntl
 import functools
-import math
 import re
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Concatenate, ParamSpec, Self, TypeVar
@@ -259,9 +257,7 @@ class CertificateAuthority:
         keep_newest_key spares the certificates of the newest key, to complete a key rotation.
         """
         revocation_list = self._load_revocation_list()
-        # X.509 times are whole seconds. Rounding down would disown the runs just before this call.
-        revocation_time = math.ceil(time.time())
-        revocation_date = datetime.datetime.fromtimestamp(revocation_time, datetime.UTC)
+        revocation_date = datetime.datetime.now(datetime.UTC)
         additions = []
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
@@ -275,7 +271,6 @@ class CertificateAuthority:
                 and not (keep_newest_key and certificate.public_key() == newest_key)
             ]
         if additions:
-            time.sleep(max(revocation_time - time.time(), 0))
             number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
             self._write_revocation_list(number.crl_number + 1, [*revocation_list, *additions])
         return len(additions)

@@ -112,7 +112,7 @@ class RevocationList(msgspec.Struct, frozen=True):
             blocks = [
                 block
                 for block in _LIST_PATTERN.findall(self.encoded)
-                if not _read_serial_numbers(x509.load_pem_x509_crl(block)) <= other.serial_numbers
+                if not other.serial_numbers.issuperset(_read_serial_numbers(block))
             ]
             encoded = b"\n".join([*blocks, other.encoded])
         return RevocationList(len(serial_numbers), serial_numbers, encoded, format_version=2)
@@ -124,20 +124,14 @@ class RevocationList(msgspec.Struct, frozen=True):
         if identity.expires_at < time.time():
             raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
 
-    def find_revocation_time(self, identity: Identity) -> float | None:
-        """Return the Unix time at which the identity's certificate was revoked, if it was."""
-        if identity.serial_number not in self.serial_numbers:
-            return None
-        serial_number = int(identity.serial_number, 16)
-        entries = (
-            x509.load_pem_x509_crl(block).get_revoked_certificate_by_serial_number(serial_number)
-            for block in _LIST_PATTERN.findall(self.encoded)
-        )
-        return min((item.revocation_date_utc.timestamp() for item in entries if item), default=None)
+    def list_serial_numbers(self) -> list[str]:
+        """Return the serial numbers in the order of their revocation."""
+        blocks = _LIST_PATTERN.findall(self.encoded)
+        return list(dict.fromkeys(item for block in blocks for item in _read_serial_numbers(block)))
 
 
-def _read_serial_numbers(crl: x509.CertificateRevocationList) -> frozenset[str]:
-    return frozenset(f"{entry.serial_number:x}" for entry in crl)
+def _read_serial_numbers(pem: bytes) -> list[str]:
+    return [f"{entry.serial_number:x}" for entry in x509.load_pem_x509_crl(pem)]
 
 
 def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> None:
@@ -191,7 +185,9 @@ class Verifier:
             raise InvalidRequestError(f"malformed revocation list: {error}") from None
         if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
             raise PermissionDeniedError("the consortium CA did not sign the revocation list")
-        return RevocationList(serial_numbers=_read_serial_numbers(crl), encoded=pem + b"\n")
+        return RevocationList(
+            serial_numbers=frozenset(_read_serial_numbers(pem)), encoded=pem + b"\n"
+        )
 
 
 class Credentials:

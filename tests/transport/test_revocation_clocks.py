@@ -1,0 +1,102 @@
+"""No clock decides whether a revoked node's partial is accepted."""
+
+import subprocess
+import sys
+import time
+from unittest import mock
+
+import msgspec
+import pytest
+
+from riverbend.deploy.authority import CertificateAuthority
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.system.errors import PermissionDeniedError
+from riverbend.transport.identity import Credentials
+from tests.console.studies import approve_study, run_study, submit_study
+
+SLOW_CLOCK_COMMAND = """
+import time
+from riverbend.cli.main import main
+get_time = time.time
+time.time = lambda: get_time() - 300
+main()
+"""
+
+
+def publish_list(cluster):
+    with cluster.connect("admin") as admin:
+        admin.publish_revocation_list(cluster.directory / "authority/revocations.crl")
+    with cluster.connect("rika") as rika:
+        rika.list_datasets()
+
+
+def test_results_stay_readable_despite_skewed_clocks(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    request = approve_study(cluster, submit_study(cluster))
+    results = [run_study(cluster, request, idempotency_key="chosen")]
+    with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+        results.append(run_study(cluster, request))
+    arguments = ["certificate", "revoke", *cluster.get_node_names("hospital-01")]
+    arguments += ["--authority", cluster.directory / "authority"]
+    subprocess.run([sys.executable, "-c", SLOW_CLOCK_COMMAND, *arguments], check=True)
+    publish_list(cluster)
+    cluster.stop("hub-1")
+    with cluster.connect("rika") as rika:
+        assert len(rika.asynchronous.credentials.revocations.serial_numbers) == 3
+        for result in results:
+            assert rika.wait_for_result(result.run.id).rows == result.rows
+
+
+@pytest.fixture(scope="module")
+def stolen_credentials(cluster):
+    authority = CertificateAuthority(cluster.directory / "authority")
+    for name in ("hospital-01-7", "hospital-01-8", "hospital-01-9"):
+        files = authority.issue_identity(name, "owner", "hospital-01", cluster.directory)
+    authority.revoke_certificates("hospital-01-8", "hospital-01-9")
+    publish_list(cluster)
+    return Credentials(files)
+
+
+@pytest.mark.parametrize(
+    ("key", "dishonest_methods"),
+    [
+        pytest.param("chosen", ["call_hub"], id="chosen-key-one-replica"),
+        pytest.param(None, ["call_hub", "_call_node"], id="generated-key-whole-hub"),
+        pytest.param(
+            "chosen",
+            ["call_hub", "_call_node"],
+            id="chosen-key-whole-hub",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a run with a chosen key does not record the list that its client knew",
+            ),
+        ),
+    ],
+)
+def test_backdated_run_does_not_pass_a_revoked_signer(
+    cluster, stolen_credentials, monkeypatch, key, dishonest_methods
+):
+    request = approve_study(cluster, submit_study(cluster))
+    run_id = run_study(cluster, request, idempotency_key=key).run.id
+    CertificateAuthority(cluster.directory / "authority").revoke_certificates("hospital-01-7")
+    publish_list(cluster)
+
+    def wrap_method(method):
+        async def forge_partial(*arguments):
+            status = await method(*arguments)
+            if not isinstance(status, hub_calls.RunStatus):
+                return status
+            forged = stolen_credentials.sign("partial", decode(status.partials[0], Signed).payload)
+            partials = [encode(forged), *status.partials[1:]]
+            return msgspec.structs.replace(status, partials=partials, admitted_at=0)
+
+        return forge_partial
+
+    with cluster.connect("rika") as rika:
+        client = rika.asynchronous
+        for name in dishonest_methods:
+            monkeypatch.setattr(client, name, wrap_method(getattr(client, name)))
+        with pytest.raises(PermissionDeniedError, match="revoked before the run started"):
+            rika.wait_for_result(run_id)
