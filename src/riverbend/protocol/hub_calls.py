@@ -22,6 +22,8 @@ MAX_RUN_WAIT_SECONDS = 4.0
 DEFAULT_PULL_WAIT_SECONDS = 0.3
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
+# A sum of Counts. It is stored only within an encoded struct.
+Total = Annotated[int, msgspec.Meta(ge=0)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 # "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
 DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
@@ -92,18 +94,29 @@ class RunRow(msgspec.Struct, frozen=True, array_like=True):
     run: bytes
 
 
+class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):
+    """The epsilon of a year's basic debits, and the rho of its zcdp debits."""
+
+    epsilon: Total = 0
+    rho: Total = 0
+
+
 class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
-    """A dataset's budget in one year. The amounts are in the accountant's cost units."""
+    """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
 
     dataset: Name
     year: Count
     policy: Policy
     # spent includes held.
-    spent: Count = 0
-    held: Count = 0
-    escrow_held: Count = 0
-    escrow_voided: Count = 0
+    spent: Total = 0
+    held: Total = 0
+    escrow_held: Total = 0
+    escrow_voided: Total = 0
     debit_count: Count = 0
+    # Differs after each change of the policy. It is set only in a hospital's replies to its users.
+    policy_version: str = ""
+    # None in releases 0.1 and 0.2, whose amounts are in the accountant's cost units.
+    privacy_loss: PrivacyLoss | None = None
 
 
 class DatasetStatus(msgspec.Struct, frozen=True, array_like=True):

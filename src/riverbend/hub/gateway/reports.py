@@ -11,7 +11,6 @@ from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.state.commands import LoggedReport, ReportGroup
-from riverbend.privacy.accountant import compute_share
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import Outcome, Report
@@ -44,8 +43,7 @@ def _is_urgent(report: Report) -> bool:
     """
     return any(
         budget.escrow_held
-        and 2 * budget.escrow_held + budget.escrow_voided
-        > compute_share(budget.policy, budget.policy.get_escrow_allowance())
+        and 2 * budget.escrow_held + budget.escrow_voided > budget.policy.get_escrow_allowance()
         for budget in report.budgets
     )
 
