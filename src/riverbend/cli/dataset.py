@@ -47,7 +47,7 @@ def list_datasets(profile: Path, output_format: OutputFormat) -> None:
     for dataset in datasets:
         tables = ", ".join(list_table_names(dataset.schema))
         row = {"name": dataset.name, "owner": dataset.owner, "table": tables}
-        budget = msgspec.structs.asdict(dataset.budget)
+        budget = dataset.budget.get_displayed_fields()
         del budget["dataset"]
         schema = (
             {"columns": tabulate_columns(dataset.schema).rows} if output_format == "json" else {}
@@ -103,7 +103,7 @@ def show_budget(
         rows = [{column: key, "spent": total} for key, total in totals.items()]
         print_rows(rows, [column, "spent"], output_format)
         return
-    print_record(msgspec.structs.asdict(budget), output_format)
+    print_record(budget.get_displayed_fields(), output_format)
     if client.role in ("researcher", "admin"):
         print_note("This is what the hospital last reported to the hub.")
 
@@ -195,7 +195,7 @@ def set_policy(
             )
         else:
             status = client.get_budget(name)
-    print_record(msgspec.structs.asdict(status), output_format)
+    print_record(status.get_displayed_fields(), output_format)
 
 
 def resolve_dataset_name(client: Client, name: str | None) -> str:

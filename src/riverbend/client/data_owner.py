@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
@@ -54,34 +53,82 @@ class DataOwnerClient(BaseClient):
         check_count(len(reason), "the length of reason", MAX_REASON_LENGTH, 0)
         check_prose(reason, "reason")
         request_id = await self.resolve_id("request", request_id)
-        if kind == "revoke":
-            with contextlib.suppress(RiverbendError):
-                await self._load_integrated_request(request_id, _OPTIONAL_READ_SECONDS)
+        if kind == "approve":
+            datasets = [await self._verify_request(request_id)]
+        else:
+            datasets = await self._list_datasets_to_block(request_id)
+        documents = [
+            DecisionDocument(request_id=request_id, dataset=dataset, kind=kind, reason=reason)
+            for dataset in datasets
+        ]
+        confirmations = await asyncio.gather(*map(self._send_decision, documents))
+        outcome = None
+        if all(confirmations):
+            # A committed approval is never reported as refused.
+            with contextlib.suppress(RiverbendError if kind == "approve" else UnavailableError):
+                outcome = await self.get_request(request_id)
+        if outcome is None:
+            return await self._assess_unconfirmed(documents)
+        dataset = self._get_own_dataset(outcome.document)
+        if dataset not in datasets:
+            raise PermissionDeniedError(f"{self.name} is not a data owner of {dataset}")
+        decision = documents[datasets.index(dataset)]
+        if outcome.decisions[dataset].state == "unknown":
+            return await self._assess_unconfirmed([decision])
+        if kind == "approve":
+            return decisions.assess_approval(outcome, decision.dataset, self.name)
+        recorded = await self._find_decisions(decision)
+        return decisions.assess_block(outcome, decision, self.name, recorded)
+
+    def _get_own_dataset(self, request: RequestDocument) -> str:
+        for dataset in request.draft.datasets:
+            if get_owner(dataset) == self.group:
+                return dataset
+        raise PermissionDeniedError(f"the request reads no dataset of {self.group}")
+
+    async def _verify_request(self, request_id: str) -> str:
+        """Check the author's signature, and return the dataset of one's own hospital."""
         signed, limits = await self._load_request(request_id)
         request = limits.request
         if self.credentials.verifier.verify("request", signed).name != request.author:
             raise PermissionDeniedError(
                 f"the request is not signed by its author, {request.author}"
             )
-        datasets = [name for name in request.draft.datasets if get_owner(name) == self.group]
-        if not datasets:
-            raise PermissionDeniedError(f"the request reads no dataset of {self.group}")
-        decision = DecisionDocument(
-            request_id=request_id, dataset=datasets[0], kind=kind, reason=reason
-        )
-        call = owner_calls.Decide(self.credentials.sign("decision", encode(decision)))
+        return self._get_own_dataset(request)
+
+    async def _list_datasets_to_block(self, request_id: str) -> list[str]:
+        """Return the dataset that a request reads or, if the hub does not answer, all one's own."""
+        call = owner_calls.ListRequestDatasets(request_id)
+        if request_id not in self._requests:
+            with contextlib.suppress(UnavailableError):
+                approved_datasets, _ = await self.call_hospital(call, _OPTIONAL_READ_SECONDS)
+                if approved_datasets:
+                    return approved_datasets
         try:
-            await self.call_hospital(call)
-            outcome = await self.get_request(request_id)
-        except UnavailableError:
-            outcome = None
-        if outcome is None or outcome.decisions[decision.dataset].state == "unknown":
-            recorded = await self._find_decisions(decision)
-            return decisions.assess_unconfirmed(decision, self.name, recorded)
-        if kind == "approve":
-            return decisions.assess_approval(outcome, decision.dataset, self.name)
-        recorded = await self._find_decisions(decision)
-        return decisions.assess_block(outcome, decision, self.name, recorded)
+            async with asyncio.timeout(_OPTIONAL_READ_SECONDS):
+                await self._load_request(request_id)
+        except (TimeoutError, UnavailableError):
+            approved_datasets, datasets = await self.call_hospital(call)
+            if datasets:
+                return approved_datasets or datasets
+        return [self._get_own_dataset(await self.get_request_document(request_id))]
+
+    async def _send_decision(self, decision: DecisionDocument) -> bool:
+        """Return whether the hospital and the hub have committed decision."""
+        with contextlib.suppress(UnavailableError):
+            signed = self.credentials.sign("decision", encode(decision))
+            await self.call_hospital(owner_calls.Decide(signed))
+            return True
+        return False
+
+    async def _assess_unconfirmed(
+        self, documents: list[DecisionDocument]
+    ) -> decisions.DecisionOutcome:
+        """Describe a decision that the hospital may lack, or else the first of documents."""
+        records = await asyncio.gather(*map(self._find_decisions, documents))
+        pairs = zip(documents, records, strict=True)
+        decision, recorded = min(pairs, key=lambda pair: bool(pair[1] and pair[1].block))
+        return decisions.assess_unconfirmed(decision, self.name, recorded)
 
     async def _find_decisions(
         self, decision: DecisionDocument
@@ -182,11 +229,21 @@ class DataOwnerClient(BaseClient):
         request_cap: PolicyAmount = None,
         researcher_cap: PolicyAmount = None,
         named_caps: Mapping[str, PolicyAmount] | None = None,
+        expected_version: str | None = None,
     ) -> models.Budget:
         """Change a dataset's policy. None keeps a field; "default" resets an allowance or cap.
 
         named_caps changes the caps of the researchers that it names, and keeps the others.
+        expected_version is the policy_version of a Budget. If the policy has changed since, and
+        does not have the given values already, nothing changes and ConflictError is raised.
         """
+        if expected_version is not None and not (
+            expected_version and isinstance(expected_version, str)
+        ):
+            raise InvalidRequestError(
+                "expected_version must be the policy_version that get_budget returned, "
+                f"got {quote_value(expected_version)}"
+            )
         if not isinstance(named_caps or {}, Mapping):
             raise InvalidRequestError(f"named_caps must be a dict, got {quote_value(named_caps)}")
         for name in named_caps or {}:
@@ -209,7 +266,8 @@ class DataOwnerClient(BaseClient):
         if accountant:
             changes["accountant"] = accountant
         status = await make_change(
-            self.call_hospital, lambda nonce: owner_calls.SetPolicy(nonce, dataset, changes)
+            self.call_hospital,
+            lambda nonce: owner_calls.SetPolicy(nonce, dataset, changes, expected_version),
         )
         return models.build_budget(status)
 
@@ -263,11 +321,9 @@ class DataOwnerClient(BaseClient):
                 return await self.get_request_document(request_id)
         return None
 
-    async def _load_integrated_request(
-        self, request_id: str, max_seconds: float = math.inf
-    ) -> None:
+    async def _load_integrated_request(self, request_id: str) -> None:
         """Cache the hospital's copy of a request, if it has one, so that the hub is not needed."""
         if request_id not in self._requests:
             call = owner_calls.GetIntegratedRequest(request_id)
-            if signed := await self.call_hospital(call, max_seconds):
+            if signed := await self.call_hospital(call):
                 self._cache_request(request_id, signed)

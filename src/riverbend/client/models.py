@@ -220,6 +220,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     spent_at_move: Decimal | None = None
     remaining_at_move: Decimal | None = None
     held_at_move: Decimal | None = None
+    # For the expected_version of set_policy. Empty in list_datasets, and unless year is open.
+    policy_version: str = ""
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
@@ -251,8 +253,14 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
         move = ZcdpMove(spent, remaining, held) if remaining else msgspec.UNSET
         return Policy(limit, self.accountant, zcdp_move=move)
 
+    def get_displayed_fields(self) -> dict[str, object]:
+        """Return the fields that commands and notebooks show."""
+        fields = msgspec.structs.asdict(self)
+        del fields["policy_version"]
+        return fields
+
     def _repr_html_(self) -> str:
-        return render_notebook("", [Fields(msgspec.structs.asdict(self))])
+        return render_notebook("", [Fields(self.get_displayed_fields())])
 
 
 def _sum_shares(release: ReleaseSpec | None) -> Fraction | int:
@@ -286,6 +294,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         remaining_at_move=to_decimal(policy.zcdp_move.remaining) if policy.zcdp_move else None,
         held_at_move=to_decimal(policy.zcdp_move.held) if policy.zcdp_move else None,
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
+        policy_version=status.policy_version,
     )
 
 
@@ -356,7 +365,7 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
             Table([{scope: key, "spent": total} for key, total in totals.items()], [scope, "spent"])
             for scope, totals in (("day", self.by_day), ("researcher", self.by_researcher))
         ]
-        return render_notebook("", [Fields(msgspec.structs.asdict(self.budget)), *tables])
+        return render_notebook("", [Fields(self.budget.get_displayed_fields()), *tables])
 
 
 def build_spending(rows: owner_calls.SpendingRows) -> Spending:

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import get_unix_milliseconds, record_command
 from riverbend.node.service import Service
@@ -50,6 +52,7 @@ class OwnerApi:
         register(owner_calls.GetBudget, _STAFF_ROLES, self._read_dataset)
         register(owner_calls.ListBudgets, _STAFF_ROLES, self._list_budgets)
         register(owner_calls.GetDecisions, ["data_owner"], self._get_decisions)
+        register(owner_calls.ListRequestDatasets, ["data_owner"], self._list_request_datasets)
         register(owner_calls.GetIntegratedRequest, ["data_owner"], self._get_integrated_request)
         register(owner_calls.GetSpending, _STAFF_ROLES, self._read_dataset)
         register(owner_calls.ListDebits, ["data_owner"], self._read_dataset)
@@ -112,8 +115,10 @@ class OwnerApi:
         decision = decode(call.decision.payload, DecisionDocument)
         check_own_dataset(caller, decision.dataset)
         check_prose(decision.reason, "reason")
-        fields = (caller.name, caller.public_key, call.decision)
-        position = await record_command(self._replica, commands.Decide, *fields)
+        fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
+        position = await record_command(
+            self._replica, commands.Decide, *fields, caller.serial_number
+        )
         await self._wait_until(
             lambda: self._state.reported_position >= position,
             "the hospital has committed the decision, and the hub has not yet answered",
@@ -129,11 +134,28 @@ class OwnerApi:
 
     async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
         check_own_dataset(caller, call.dataset)
+        if call.expected_version:
+            # Before a recovery, the backup's policy could match although a later one was in force.
+            await self._replica.read_barrier()
+            await self._wait_for_current_budgets()
         fields = (call.nonce, caller.name, caller.public_key, call.dataset, call.changes)
-        await record_command(self._replica, commands.SetPolicy, *fields, allows_move=True)
+        await record_command(
+            self._replica,
+            commands.SetPolicy,
+            *fields,
+            allows_move=True,
+            expected_version=call.expected_version,
+            serial_number=caller.serial_number,
+        )
         await self._wait_for_receipt(call.nonce)
         await self._wait_for_current_budgets()
-        return self._state.budgets.get_budget(call.dataset)
+        return self._get_budget(call.dataset)
+
+    def _get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
+        budget = self._state.budgets.get_budget(dataset, year)
+        if budget.year != self._state.budgets.year:
+            return budget
+        return replace(budget, policy_version=self._state.changes.compute_policy_version(dataset))
 
     async def _read_dataset(self, caller: Identity, call: _DatasetRead) -> object:
         check_own_dataset(caller, call.dataset)
@@ -144,7 +166,7 @@ class OwnerApi:
         if isinstance(call, owner_calls.ListDebits):
             return self._state.debits.list_debits(call)
         budgets, scopes = self._state.budgets, ("day", "researcher", "request")
-        budget = budgets.get_budget(call.dataset, call.year)
+        budget = self._get_budget(call.dataset, call.year)
         if isinstance(call, owner_calls.GetBudget):
             return budget
         return owner_calls.SpendingRows(budget, *(budgets.list_spending(budget, s) for s in scopes))
@@ -152,7 +174,14 @@ class OwnerApi:
     async def _list_budgets(self, caller: Identity, _call: object) -> list[BudgetStatus]:
         datasets = await self._begin_read(caller)
         await self._wait_for_current_budgets()
-        return [self._state.budgets.get_budget(dataset) for dataset in datasets]
+        return [self._get_budget(dataset) for dataset in datasets]
+
+    async def _list_request_datasets(
+        self, caller: Identity, call: owner_calls.ListRequestDatasets
+    ) -> tuple[list[str], list[str]]:
+        datasets, requests = await self._begin_read(caller), self._state.governance.requests
+        approved = [name for name in datasets if requests[call.request_id, name].approval_position]
+        return approved, datasets
 
     async def _get_decisions(self, caller: Identity, call: owner_calls.GetDecisions) -> object:
         if call.dataset not in await self._begin_read(caller):
@@ -197,13 +226,16 @@ class OwnerApi:
         for dataset in call.datasets:
             check_own_dataset(caller, dataset)
         entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
-        await record_command(self._replica, commands.SetDataOwner, call.nonce, entry)
-        await self._wait_for_receipt(call.nonce)
+        await self._set_data_owner(caller, call.nonce, entry)
 
     async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
         await self._replica.read_barrier()
         if call.name not in self._state.governance.data_owners:
             raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
         entry = DataOwnerEntry(caller.name, call.name, b"", ())
-        await record_command(self._replica, commands.SetDataOwner, call.nonce, entry)
-        await self._wait_for_receipt(call.nonce)
+        await self._set_data_owner(caller, call.nonce, entry)
+
+    async def _set_data_owner(self, caller: Identity, nonce: bytes, entry: DataOwnerEntry) -> None:
+        fields = (nonce, entry, caller.serial_number)
+        await record_command(self._replica, commands.SetDataOwner, *fields)
+        await self._wait_for_receipt(nonce)

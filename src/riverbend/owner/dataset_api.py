@@ -67,7 +67,8 @@ class DatasetApi:
         entry = SaltedDatasetEntry(
             caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
         )
-        await record_command(self._replica, commands.PublishDataset, call.nonce, entry, call.budget)
+        fields = (call.nonce, entry, call.budget, caller.serial_number)
+        await record_command(self._replica, commands.PublishDataset, *fields)
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
         task = call.task

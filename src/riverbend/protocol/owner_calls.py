@@ -5,6 +5,7 @@ repeated call nor a delayed one can undo a later change. The reply to a change o
 owner waits until the hub has its receipt, so that no restore can undo it.
 """
 
+import os
 from typing import Annotated, Literal
 
 import msgspec
@@ -28,6 +29,14 @@ class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
 
     decision: Signed
+    # Every copy of the call gets the outcome of the first, also a refusal.
+    attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(16))
+
+
+class ListRequestDatasets(Call[tuple[list[Name], list[Name]]], frozen=True):
+    """List the caller's datasets with an approval of a request, and then all of her datasets."""
+
+    request_id: Name
 
 
 class RecordedDecisions(msgspec.Struct, frozen=True):
@@ -86,6 +95,8 @@ class SetPolicy(Call[BudgetStatus], frozen=True):
     nonce: Nonce
     dataset: Name
     changes: PolicyChanges
+    # Unless None, a policy with another BudgetStatus.policy_version is not changed.
+    expected_version: Name | None = None
 
 
 class DebitRow(msgspec.Struct, frozen=True, array_like=True):

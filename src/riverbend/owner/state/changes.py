@@ -4,6 +4,7 @@ A change starts with a ledger record, whose position and hash are its nonce. It 
 ledger that has this record, and only if its subject has not changed since.
 """
 
+import hashlib
 from dataclasses import dataclass
 
 from riverbend.node.store import Store
@@ -11,6 +12,7 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry
 from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, build_nonce, get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
@@ -58,11 +60,15 @@ class Changes:
 
     def find_position(self, nonce: bytes) -> int:
         """Return the position of a change, or 0 if it is new. Raise its refusal if it has one."""
-        query = "SELECT position, refusal FROM nonces WHERE nonce = ?"
-        position, refusal = self._store.execute(query, (nonce,)).fetchone() or (0, None)
+        position, refusal = self.find_outcome(nonce)
         if refusal:
             raise ConflictError(refusal)
-        return int(position)
+        return position
+
+    def find_outcome(self, nonce: bytes) -> tuple[int, str | None]:
+        """Return the position and the refusal that save_outcome was given, or 0 and None."""
+        query = "SELECT position, refusal FROM nonces WHERE nonce = ?"
+        return self._store.execute(query, (nonce,)).fetchone() or (0, None)
 
     def find_nonce(self, position: int) -> bytes:
         """Return the nonce of the change whose record is at position, or no bytes."""
@@ -76,6 +82,24 @@ class Changes:
     def save_outcome(self, nonce: bytes, position: int, refusal: str | None = None) -> None:
         """Note where a change is recorded or, with position 0, why it was refused or undone."""
         self._store.execute("REPLACE INTO nonces VALUES (?, ?, ?)", (nonce, position, refusal))
+
+    def compute_policy_version(self, dataset: str) -> str:
+        """Return a text that differs after each change of a policy, also to its earlier values."""
+        position = self._store.get_setting(f"changed_at/policy/{dataset}")
+        policy = self._budgets.get_budget(dataset).policy.clear_move()
+        fields = (self._ledger.find_record_hash(position), policy)
+        return hashlib.sha256(encode(fields)).hexdigest()[:16]
+
+    def _check_policy_version(self, command: commands.SetPolicy) -> None:
+        """A change whose values are in force undoes nothing, so its caller can repeat it."""
+        if command.expected_version in (None, self.compute_policy_version(command.dataset)):
+            return
+        policy = self._budgets.get_budget(command.dataset).policy
+        if policy.apply_changes(command.changes) != policy:
+            raise ConflictError(
+                f"the policy of {command.dataset} has changed since it was read, so this change "
+                "was not made; review the policy that is in force"
+            )
 
     def _is_stale(self, nonce: bytes, subject: str) -> bool:
         position = min(get_nonce_position(nonce), self._ledger.position)
@@ -91,4 +115,5 @@ class Changes:
             case commands.SetPolicy():
                 name, dataset = command.data_owner, command.dataset
                 self._governance.check_data_owner(name, command.public_key, dataset)
+                self._check_policy_version(command)
                 self._budgets.change_policy(name, dataset, command.changes, command.allows_move)

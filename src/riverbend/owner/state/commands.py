@@ -1,6 +1,7 @@
 """The commands in an owner's log. The proposing replica has checked the caller and signatures.
 
-recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number is that
+of the caller's certificate, whose revocation the proposer may not have applied yet.
 """
 
 from typing import Annotated
@@ -41,6 +42,7 @@ class SetDataOwner(RecordedCommand, frozen=True):
 
     nonce: Nonce
     entry: ledger.DataOwnerEntry
+    serial_number: str = ""
 
 
 class PublishDataset(RecordedCommand, frozen=True):
@@ -49,6 +51,7 @@ class PublishDataset(RecordedCommand, frozen=True):
     nonce: Nonce
     entry: ledger.DatasetEntry | ledger.SaltedDatasetEntry
     budget: Count
+    serial_number: str = ""
 
 
 class SetPolicy(RecordedCommand, frozen=True):
@@ -61,6 +64,8 @@ class SetPolicy(RecordedCommand, frozen=True):
     changes: PolicyChanges
     # False in the log entries of release 0.1, which refused a move to zCDP in a year with debits.
     allows_move: bool = False
+    expected_version: Name | None = None
+    serial_number: str = ""
 
 
 class OpenYear(RecordedCommand, frozen=True):
@@ -75,6 +80,9 @@ class Decide(RecordedCommand, frozen=True):
     data_owner: Name
     public_key: bytes
     decision: Signed
+    # Empty in the log entries of releases 0.1 and 0.2, which stored no outcome.
+    attempt_id: bytes = b""
+    serial_number: str = ""
 
 
 class Integrate(RecordedCommand, frozen=True):

@@ -15,10 +15,16 @@ from riverbend.owner.state import (
     ledger,
     restoration,
 )
+from riverbend.owner.state.decision_attempts import DecisionAttempts
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
-from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
+from riverbend.system.errors import (
+    ConflictError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 
 
 class OwnerState:
@@ -36,6 +42,7 @@ class OwnerState:
         parts = (self.ledger, self.governance, self.budgets)
         self.debits = debits.Debits(store, *parts)
         self.changes = changes.Changes(store, *parts)
+        self._decisions = DecisionAttempts(self.ledger, self.governance, self.changes)
         runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
         self.release = ReleaseRule(*parts, self.debits, runs)
         self.restoration = restoration.Restoration(store, *parts, self.debits, runs, self.changes)
@@ -69,6 +76,10 @@ class OwnerState:
         """Return the result of a decoded command, or raise its refusal."""
         if isinstance(command, commands.RecordedCommand):
             self.ledger.recorded_at = command.recorded_at
+        if isinstance(command, commands.Decide | commands.Change) and (
+            command.serial_number in self.store.revocations.serial_numbers
+        ):
+            raise PermissionDeniedError(f"certificate {command.serial_number} was revoked")
         match command:
             case commands.Hold():
                 return self.release.hold_debit(command, self.store.revocations.serial_numbers)
@@ -87,7 +98,7 @@ class OwnerState:
                     raise ConflictError("the outcomes are from an earlier hub session")
                 self.release.record_outcomes(command)
             case commands.Decide():
-                return self.governance.decide_request(command)
+                return self._decisions.apply_decision(command)
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.RaiseSlot():
