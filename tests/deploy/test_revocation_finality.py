@@ -104,3 +104,11 @@ def test_lists_of_a_restored_authority_add_to_the_published_ones(create_cluster,
             if index == 1:
                 wait_until(lambda: is_refused(names[1], "list_budgets"))
     assert [is_refused(name, "list_datasets") for name in [*names, "rika"]] == [True] * 3 + [False]
+
+
+@pytest.mark.parametrize("torn_length", [10, 200])
+def test_a_record_that_release_0_2_tore_hides_no_certificate(authority, tmp_path, torn_length):
+    authority.sign_request(create_request(tmp_path))
+    path = authority.directory / "issued/rika.pem"
+    path.write_bytes(path.read_bytes()[:torn_length] + path.read_bytes())
+    assert authority.revoke_certificates("rika") == 1

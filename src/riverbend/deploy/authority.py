@@ -36,6 +36,7 @@ DEFAULT_VALIDITY_DAYS = 730
 
 _FIXED_GROUPS = {"hub": HUB_GROUP, "researcher": CONSORTIUM_GROUP, "admin": CONSORTIUM_GROUP}
 _NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
+_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----")
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
 # Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 _BACKDATING = datetime.timedelta(days=1)
@@ -280,7 +281,9 @@ class CertificateAuthority:
         path = self._get_record_path(name)
         if not _NAME_PATTERN.fullmatch(name) or not path.exists():
             return []
-        return x509.load_pem_x509_certificates(read_file(path))
+        # A record of release 0.2 can have a torn block, whose certificate nobody received.
+        blocks = _CERTIFICATE_PATTERN.findall(read_file(path))
+        return list(map(x509.load_pem_x509_certificate, blocks))
 
     def list_members(self) -> list[tuple[x509.Certificate, bool]]:
         """Return each member's newest certificate, in name order, and whether it is revoked."""
