@@ -274,6 +274,8 @@ def encode_parameters(
     for name, domain in sorted(domains.items()):
         label, value = f"parameter {name}", user_values[name]
         items = _split_list(value, label) if domain.is_list else [value]
+        if domain.is_list and domain.type == "text" and domain.values is None:
+            _check_separators(value, label)
         texts = [format_scalar(parse_scalar(domain.type, item, label)) for item in items]
         encoded[name] = texts if domain.is_list else texts[0]
     decode_parameters(domains, encoded)
@@ -300,6 +302,19 @@ def guess_encoding(user_values: Mapping[str, object]) -> tuple[EncodedParameters
         if set(types) != {"text"}:
             non_text_names.append(name)
     return encoded, non_text_names
+
+
+def _check_separators(value: object, name: str) -> None:
+    """Refuse a typed list with a semicolon, or with an item whose words all look like codes."""
+    if not isinstance(value, str) or value.lstrip().startswith("["):
+        return
+    for item in value.split(","):
+        words = item.split()
+        if ";" in item or (len(words) > 1 and all(any(map(str.isdigit, w)) for w in words)):
+            raise InvalidRequestError(
+                f"{name}: {quote_value(item.strip())} could be one item or several; separate "
+                'items with commas, or give a JSON array such as ["one item"]'
+            )
 
 
 def _split_list(value: object, name: str) -> list[object]:
