@@ -1,6 +1,7 @@
 """A data owner's budget page, and changes of a policy. Neither needs the hub."""
 
 import asyncio
+import secrets
 from typing import Any
 from urllib.parse import urlencode
 
@@ -10,7 +11,9 @@ from riverbend.client import forecasts
 from riverbend.client.accountants import Comparison, compare_accountants, find_usual_run
 from riverbend.client.models import Budget, Spending
 from riverbend.console.pages import Notice, Page
-from riverbend.system.errors import NotFoundError, UnavailableError
+from riverbend.protocol.encoding import encode
+from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
+from riverbend.views.formatting import format_value
 from riverbend.views.svg import render_spending
 
 routes = web.RouteTableDef()
@@ -42,6 +45,7 @@ async def show_budget(request: web.Request) -> web.Response:
         dataset=dataset,
         budgets=budgets,
         budget=budget,
+        policy_fields=_get_shown_values(budget) | {"nonce": secrets.token_hex(16)},
         comparison=await _compare_accountants(page, spending),
         has_debits=spending.debit_count > 0,
         forecast=forecasts.describe_forecast(spending, today),
@@ -73,17 +77,49 @@ async def change_policy(request: web.Request) -> web.Response:
         for name in _AMOUNT_FIELDS
         if name in form and form[name] != form.get(f"shown:{name}")
     }
+    researcher = form.get("researcher", "").lower()
     if "researcher" in form:
-        changes["named_caps"] = {form["researcher"].lower(): form.get("cap") or "default"}
+        changes["named_caps"] = {researcher: form.get("cap", "default")}
     if "accountant" in form:
         changes["accountant"] = form["accountant"]
     path = f"budget?{urlencode({'dataset': dataset})}"
     if not changes:
         return page.build_redirect(path, Notice("warning", "You changed nothing."))
+    # A form that is sent again must not undo what changed after its first attempt.
+    versions, key = page.console.policy_versions, encode(form)
+    if not (version := versions.find_value(key)):
+        budget = await page.client.get_budget(dataset)
+        _check_shown_values(form, budget, [*changes, f"cap:{researcher}"])
+        version = versions.store_value(key, budget.policy_version)
     try:
-        await page.client.set_policy(dataset, **changes)
+        await page.client.set_policy(dataset, **changes, expected_version=version)
     except UnavailableError:
         # This raises unless the hospital answers, which leaves the hub as the cause.
         await page.client.get_budget(dataset)
         return page.redirect_to_outcome("policy_unconfirmed", fields=form.items(), path=path)
-    return page.build_redirect(path, Notice("success", "The new policy is in force."))
+    notice = Notice("success", "The new policy is in force.")
+    if "cap" in form and not await page.client.list_debits(dataset, researcher=researcher, limit=1):
+        remark = f"{researcher} has never used this dataset, so check the spelling of the name."
+        notice = Notice("warning", notice.text, [remark])
+    return page.build_redirect(path, notice)
+
+
+def _get_shown_values(budget: Budget) -> dict[str, str]:
+    """Return the hidden fields that record which policy a page shows."""
+    values = {name: getattr(budget, name.replace("budget", "limit")) for name in _AMOUNT_FIELDS}
+    values |= {f"cap:{name}": cap for name, cap in budget.named_caps.items()}
+    values["accountant"] = budget.accountant
+    return {f"shown:{name}": format_value(value) for name, value in values.items()}
+
+
+def _check_shown_values(form: dict[str, str], budget: Budget, names: list[str]) -> None:
+    """Raise ConflictError if one of the named fields no longer has the value that form showed."""
+    current_values = _get_shown_values(budget)
+    for name in names:
+        shown, current = (values.get(f"shown:{name}", "") for values in (form, current_values))
+        if shown != current:
+            raise ConflictError(
+                f"the {name.replace('_', ' ').replace(':', ' of ')} has changed since this page "
+                f"was shown, from {shown or 'none'} to {current or 'none'}. Nothing was saved: "
+                "open the Budget page again"
+            )

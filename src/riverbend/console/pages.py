@@ -16,6 +16,7 @@ from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.decisions import describe_outage
 from riverbend.client.forecasts import get_utc_date
 from riverbend.system import errors
+from riverbend.system.caches import LruCache
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
 from riverbend.views.formatting import Table, format_amount
 from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
@@ -74,6 +75,8 @@ class Console:
         self.notices = ValueStore[Notice]()
         self.drafts = ValueStore[dict[str, Any]]()
         self.run_forms = ValueStore[dict[str, str]]()
+        # The policy version that each encoded policy form was first applied to.
+        self.policy_versions = LruCache[bytes, str](_MAX_STORED_VALUE_COUNT)
         # The arguments of render_template.
         self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(
