@@ -177,7 +177,7 @@ def observe_run(plan, parameters, snapshot):
 def describe_layout(snapshot):
     """Return the choices of the snapshot's writer, which no statistic or parameter can steer."""
     return [
-        (item.plane_count, get_bit_width(item.value_count), item.is_unique, item.is_increasing)
+        (item.plane_count, get_bit_width(item.value_count))
         for table in snapshot.schema.list_tables()
         for item in snapshot.get_table(table.table).columns.values()
     ]

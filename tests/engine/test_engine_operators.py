@@ -2,7 +2,6 @@
 
 import pytest
 
-from riverbend.engine.operators import ranges
 from tests.engine.cases import write_synthetic_rows
 from tests.engine.test_engine_differential import assert_same_values
 from tests.query.harness import compile_sql
@@ -128,7 +127,6 @@ def test_ranges_around_a_patients_single_row(condition, sides, snapshot):
     assert_same_columns(snapshot, ["v.age", "s.age"], clauses)
 
 
-@pytest.mark.parametrize("max_pairs_per_row", [0, 10**6])
 @pytest.mark.parametrize(
     "template",
     [
@@ -141,8 +139,7 @@ def test_ranges_around_a_patients_single_row(condition, sides, snapshot):
             AND visit_type = a.visit_type AND total_cost > a.total_cost)""",
     ],
 )
-def test_order_statistics_of_ranges(template, max_pairs_per_row, snapshot, monkeypatch):
-    monkeypatch.setattr(ranges, "MAX_TESTED_PAIRS_PER_ROW", max_pairs_per_row)
+def test_order_statistics_of_ranges(template, snapshot):
     functions = [
         "count(DISTINCT diagnosis_code)",
         "count(DISTINCT hba1c > 6)",

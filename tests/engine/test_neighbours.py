@@ -182,10 +182,11 @@ def test_no_parameter_lets_a_rare_code_widen_a_sort_key(code, bit_count, snapsho
     assert widths[::2] == widths[1::2]
 
 
-def test_the_range_of_row_numbers_hides_the_row_count(tmp_path_factory):
+def test_the_range_of_an_identifier_hides_the_row_count(tmp_path_factory):
     rows = [ROWS[0] | {"patient_id": index} for index in range(70_001)]
     snapshots = [write_rows(rows[first:], tmp_path_factory.mktemp("rows")) for first in (0, 1)]
-    assert [get_storage(item).row_encoding.size for item in snapshots] == [2**17] * 2
+    operands = [get_storage(item).create_operand("visit_id") for item in snapshots]
+    assert [item.encoding.size for item in operands] == [100_000] * 2
 
 
 def count_kernel_elements(plan, snapshot, name, monkeypatch):
@@ -240,7 +241,7 @@ def test_a_computed_filter_reads_only_selected_rows(selected_count, tmp_path, mo
 
 
 @pytest.mark.parametrize("max_cell_count", [1, 2])
-def test_a_patient_with_several_cells_is_counted_apart(max_cell_count, tmp_path, monkeypatch):
+def test_a_patient_with_several_cells_adds_only_her_cells(max_cell_count, tmp_path, monkeypatch):
     others = [row | {"sex": "FM"[row["patient_id"] % 2]} for row in ROWS]
     patient = [
         RARE_PATIENT | {"visit_id": 10**6 + index, "age": 50, "sex": sex}
@@ -256,5 +257,6 @@ def test_a_patient_with_several_cells_is_counted_apart(max_cell_count, tmp_path,
         count_kernel_elements(plan, write_rows(rows, tmp_path), "mark_last_rows", monkeypatch)
         for rows in (others, others + patient)
     ]
-    assert counts == [0, len(patient)]
+    other_count = len({row["patient_id"] for row in others if row["age"] > 20})
+    assert counts == [other_count, other_count + len(patient)]
     assert plan.cost_class == "linear"

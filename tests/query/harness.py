@@ -71,7 +71,7 @@ def run_plain(database, sql, parameters):
 
 def remove_bound(plan):
     """Return `plan` with the same release, but keeping all of each patient's rows."""
-    limits = {"max_rows": 2**40, "max_cells": 2**40}
+    limits = {"max_rows": 2**31 - 1, "max_cells": 2**31 - 1}
     return replace(plan, aggregations=tuple(replace(item, **limits) for item in plan.aggregations))
 
 

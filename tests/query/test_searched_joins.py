@@ -58,7 +58,6 @@ def snapshot(tmp_path_factory):
 def count_without_pairs(snapshot, monkeypatch):
     """Return a function that executes a count, and checks its value and that it lists no pairs."""
     monkeypatch.setattr(ranges, "list_ranges", Mock(wraps=ranges.list_ranges))
-    monkeypatch.setattr(ranges, "MAX_TESTED_PAIRS_PER_ROW", 0)
 
     def execute_count(sql):
         plan = compile_sql(sql, 1000)

@@ -47,8 +47,8 @@ class PreparedStatistic:
     def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
         if snapshot.patient_count > MAX_PATIENT_COUNT:
             raise SnapshotError(f"{snapshot.directory} has more than {MAX_PATIENT_COUNT} patients")
-        self._plan = plan
-        self._snapshot = snapshot
+        self.plan = plan
+        self.snapshot = snapshot
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
@@ -66,25 +66,33 @@ class PreparedStatistic:
         self, batch: Sequence[Parameters], part_index: int = 0, part_count: int = 1
     ) -> list[NDArray[np.int64]]:
         """Like execute for each of batch, in one pass. Equal runs get the same array."""
-        runs = _list_distinct_runs(batch)
-        if self._plan.duckdb_reason:
-            statistic = reference.prepare_statistic(self._plan, self._snapshot)
-            values = [statistic.execute(item, part_index, part_count) for item in runs]
+        runs, patients = _list_distinct_runs(batch), self.find_patients(part_index, part_count)
+        if self.plan.duckdb_reason:
+            statistic = reference.prepare_statistic(self.plan, self.snapshot)
+            values = [statistic.execute_patients(item, patients) for item in runs]
         else:
-            values = self._compute_values(runs, part_index, part_count)
-            limit_static_cache(self, self._static_cache)
+            values = self.execute_kernels(runs, patients)
         return [values[runs.index(parameters)] for parameters in batch]
 
-    def _compute_values(
-        self, batch: Sequence[Parameters], part_index: int, part_count: int
+    def find_patients(self, part_index: int, part_count: int) -> range:
+        """Return the indexes of the patients of one part."""
+        ends = (part_index, part_index + 1)
+        if self.plan.duckdb_reason:
+            return range(*(self.snapshot.patient_count * index // part_count for index in ends))
+        return range(*(self._storage.find_boundary(index, part_count) for index in ends))
+
+    def clear_tables(self) -> None:
+        """Discard the kept lookup tables, which an exception may have left incomplete."""
+        self._static_cache.clear()
+
+    def execute_kernels(
+        self, batch: Sequence[Parameters], patients: range
     ) -> list[NDArray[np.int64]]:
+        """Return the exact components of each of batch, over the patients with those indexes."""
         values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
         cutoff_counts: list[list[int]] = [[] for _ in batch]
-        ranges = self._storage.split_patients(
-            self._storage.find_boundary(part_index, part_count),
-            self._storage.find_boundary(part_index + 1, part_count),
-        )
-        for index in range(len(self._plan.aggregations)):
+        ranges = self._storage.split_patients(patients.start, patients.stop)
+        for index in range(len(self.plan.aggregations)):
             aggregations = self._bind_aggregations(index, batch)
             # Runs that read very different shares of the rows need blocks of different sizes.
             groups: dict[int, list[Aggregation]] = {}
@@ -92,11 +100,12 @@ class PreparedStatistic:
                 cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
-                scan = _Scan(group, {}, self._plan.max_block_row_count)
+                scan = _Scan(group, {}, self.plan.max_block_row_count)
                 self._scan_ranges(scan, index, cost_class, ranges)
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
                 cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
+        limit_static_cache(self, self._static_cache)
         return [
             np.concatenate([*arrays, np.array(counts, np.int64)])
             for arrays, counts in zip(values, cutoff_counts, strict=True)
@@ -127,7 +136,7 @@ class PreparedStatistic:
             Aggregation(
                 partial(Binder, parameters, self._static_cache, batch_cache),
                 self._storage,
-                self._plan.aggregations[index],
+                self.plan.aggregations[index],
                 self._key_indexes[index],
             )
             for parameters in reversed(batch)

@@ -24,6 +24,7 @@ from riverbend.query.analysis.kernel_memory import KernelMemory
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.patient_time import estimate_patient_seconds
+from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
@@ -136,6 +137,7 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
     aggregation = replace(aggregation, input=relation)
+    check_plan_depth(aggregation)
     # A request of version 1 keeps its joins, since they decide which patients it leaves out.
     if not compilation.declarations.is_version_1:
         rewriter = PairRewriter(compilation.cardinalities, compilation.inference)

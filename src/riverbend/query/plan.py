@@ -33,8 +33,8 @@ class Contribution(msgspec.Struct, frozen=True):
 
     condition: Expression | None
     value: Expression | None
-    # False if no row of the component's sample has a NULL value.
-    is_nullable: bool = True
+    # Whether the condition of the component's sample includes the test `value IS NOT NULL`.
+    is_tested_for_null: bool = False
 
 
 class CutoffTest(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from riverbend.model.relations import Filter
 from riverbend.model.release import MAX_ROUNDING_PERCENT, CellTable, Component, CutoffCause
 from riverbend.query import builders as build
 from riverbend.query.analysis.noise_flow import ALL_CELLS, MeasureId
-from riverbend.query.plan import Aggregation, CutoffTest, Sample
+from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.system.text import format_count
 
 
@@ -53,7 +53,12 @@ def merge_samples(
         # A component that the bound cannot affect reads all rows.
         members.setdefault(conditions.get(index), []).append(index)
         if conditions.get(index) == sample.condition:
-            contributions[index] = replace(contributions[index], condition=None, is_nullable=False)
+            value, tests = (
+                contributions[index].value,
+                build.split_connective("and", sample.condition),
+            )
+            is_tested = value is not None and build.make_is_present(value) in tests
+            contributions[index] = Contribution(None, value, is_tested)
     samples = [
         Sample(condition, tuple(items), _merge_tests(aggregation.samples[i] for i in items))
         for condition, items in members.items()

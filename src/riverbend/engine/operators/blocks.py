@@ -452,7 +452,9 @@ class MergedPartitions(Subset):
         names = {item: f"{prefix}patients#{item}" for item in self._partitions}
         others = [item for item, name in names.items() if name not in block.segment.vectors]
         bitmaps = [
-            block.read_patient_array(name) for item, name in names.items() if item not in others
+            block.read_patient_array(name)
+            for name in names.values()
+            if name in block.segment.vectors
         ]
         if others:
             bitmaps.append(self._read_entries(others).groups)

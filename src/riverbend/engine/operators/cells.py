@@ -197,7 +197,7 @@ def _number_cells(arrays: dict[KeyIndex, Array], is_private: bool) -> tuple[Valu
 
     The third result is each number's share of the index in the release.
     """
-    indexes = np.sum([array.values * index.stride for index, array in arrays.items()], axis=0)
+    indexes = reduce(np.add, [array.values * index.stride for index, array in arrays.items()])
     has_cell = np.ones(len(indexes), np.bool_)
     for array in arrays.values():
         has_cell &= ~array.nulls

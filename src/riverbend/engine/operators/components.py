@@ -8,7 +8,7 @@ import numpy as np
 from riverbend.engine.operators.bins import bind_bins
 from riverbend.engine.operators.cells import CellNumber
 from riverbend.engine.operators.totals import Passes, Total
-from riverbend.engine.scalars.arithmetic import clamp_operand
+from riverbend.engine.scalars.arithmetic import clamp_codes
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import (
     Operand,
@@ -64,13 +64,11 @@ def _bind_component(
     if output := _bind_flag_sum(term, condition, component, cell):
         return output
     operand = to_operand(term)
-    validity = get_validity(operand) if contribution.is_nullable else ()
+    validity = () if contribution.is_tested_for_null else get_validity(operand)
     conjuncts = tuple(list_conjuncts([condition, *validity]))
     key = contribution.value, component.lower, component.upper
     if key not in clamped_values:
-        clamped_values[key] = clamp_operand(
-            _assume_valid(operand), component.lower, component.upper
-        )
+        clamped_values[key] = _enforce_range(operand, component.lower, component.upper)
     value = clamped_values[key]
     if component.kind == "histogram":
         bins = bind_bins(value, component.bin_starts)
@@ -81,13 +79,15 @@ def _bind_component(
         factor, constant = 2, -component.lower - component.upper
     elif component.kind == "centered_square":
         binder.define_column(_CLAMPED, value)
-        clamped, value = value, _assume_valid(binder.bind_operand(_describe_quotient(component)))
+        quotient = binder.bind_operand(_describe_quotient(component))
+        max_quotient = (component.upper - component.lower) ** 2 // component.divisor
+        clamped, value = value, _enforce_range(quotient, 0, max_quotient)
         # The quotient of a small domain is a table. Other squares are computed as they are added.
         is_large = not clamped.encoding.is_small
         if is_large and component.upper - component.lower < 2**31 and not value.encoding.base:
             center = component.lower + component.upper - 2 * clamped.encoding.base
             value.lookup = get_lookup(clamped)._replace(center=center, divisor=component.divisor)
-        constant = -((component.upper - component.lower) ** 2 // component.divisor // 2)
+        constant = -(max_quotient // 2)
     terms = [(Total(conjuncts, cell, value), factor)]
     if constant := constant + factor * value.encoding.base:
         terms.append((Total(conjuncts, cell), constant))
@@ -125,14 +125,14 @@ def _bind_flag_sum(
     return Output(terms)
 
 
-def _assume_valid(operand: Operand) -> Operand:
-    """Return operand for rows on which it is known not to be NULL."""
+def _enforce_range(operand: Operand, lower: int, upper: int) -> Operand:
+    """Return operand clamped from lower to upper, for the rows on which it is not NULL.
+
+    Every code is clamped, even NULL's and one that the encoding excludes, so the sensitivity holds
+    whatever the compiler and the binder have inferred.
+    """
     operand = operand.when_valid or operand
-    return (
-        create_view(operand, operand.encoding.with_nullable(False))
-        if operand.encoding.nullable
-        else operand
-    )
+    return clamp_codes(create_view(operand, operand.encoding.with_nullable(False)), lower, upper)
 
 
 def _describe_quotient(component: Component) -> Expression:

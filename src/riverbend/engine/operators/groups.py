@@ -17,7 +17,6 @@ from riverbend.engine.operators.ordering import (
     MAX_STAMP_COUNT,
     mark_key_changes,
     pack_keys,
-    remove_determined_keys,
     select_distinct,
     sort_rows,
 )
@@ -124,14 +123,10 @@ def _bind_grouping(binder: Binder, group: relations.Group, source: Operator) -> 
 
 
 def find_varying_keys(keys: Sequence[Operand], source: Operator) -> list[Operand]:
-    """Return the keys that split a patient's rows further than the others do."""
-    return remove_determined_keys(
-        [
-            key.equality_form or key
-            for key in dict.fromkeys(keys)
-            if not source.is_patient_level(key)
-        ]
-    )
+    """Return the distinct keys that are not constant within a patient."""
+    return [
+        key.equality_form or key for key in dict.fromkeys(keys) if not source.is_patient_level(key)
+    ]
 
 
 class GroupKeys:
@@ -304,7 +299,7 @@ class KeyGroup(Operator):
         self._keys = GroupKeys(keys, source)
         self._reductions = reductions
         unsorted = self._keys.unsorted
-        size = unsorted[0].encoding.size if len(unsorted) == 1 else math.inf
+        size = unsorted[0].encoding.public_size if len(unsorted) == 1 else math.inf
         self._code_tests: list[Predicate] = []
         if size <= _MAX_SPLIT_CODE_COUNT and not unsorted[0].encoding.is_private:
             codes = np.arange(size)

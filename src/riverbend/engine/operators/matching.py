@@ -218,17 +218,15 @@ class RangeMatches(Matches):
     def compute_result(self, reduction: Reduction) -> Vector:
         search, ranges = self._search, self.ranges
         if not search.method.keeps_order:
-            keys = [*reduction.sort_keys, POSITION] if reduction.function == "first" else []
+            # A view has no reversed_operand, which holds only for rows in their stored order.
+            keys = [create_view(key, key.encoding) for key in reduction.sort_keys]
+            keys += [POSITION] if reduction.function == "first" else []
             reduction = dataclasses.replace(reduction, is_sorted=False, sort_keys=keys)
         if not search.pair_conjuncts:
             values = ranges.compute_result(reduction, search.method.is_cumulative)
-        elif (
-            search.exclusion
-            and reduction.function in ("exists", "count", "sum")
-            and not ranges.has_few_pairs
-        ):
+        elif search.exclusion and reduction.function in ("exists", "count", "sum"):
             values = ranges.subtract_ranges(self._excluded_ranges, reduction)
-        elif search.extreme_limit and reduction.function == "exists" and not ranges.has_few_pairs:
+        elif search.extreme_limit and reduction.function == "exists":
             values = search.extreme_limit.test_extreme(ranges, self._candidate_rows, reduction)
         else:
             values = ranges.reduce_pairs(reduction, search.pair_conjuncts + reduction.conjuncts)
@@ -238,13 +236,7 @@ class RangeMatches(Matches):
 class RangeSearch:
     """Splits a condition into tests of one side, limits of a range, and tests of pairs."""
 
-    def __init__(
-        self,
-        right: Operator,
-        conjuncts: Sequence[Predicate],
-        lists_pairs: bool,
-        may_sort: bool = True,
-    ) -> None:
+    def __init__(self, right: Operator, conjuncts: Sequence[Predicate], lists_pairs: bool) -> None:
         """If lists_pairs, the rows of each range stay in row order."""
         self.lists_pairs = lists_pairs
         pair_conjuncts = [item for item in conjuncts if item.tokens & right.tokens]
@@ -254,19 +246,16 @@ class RangeSearch:
             item for item in (*conjuncts, *validity) if item.tokens.isdisjoint(right.tokens)
         )
         self._right_conjuncts = [item for item in validity if item.tokens <= right.tokens]
-        equalities = [test for test in tests.values() if test.kind == "equal" and may_sort]
+        equalities = [test for test in tests.values() if test.kind == "equal"]
         orderings = [test for test in tests.values() if test.kind == "ordering"]
         options = [[test for test in orderings if right.is_sorted(test.key)]]
-        if may_sort and not lists_pairs:
+        if not lists_pairs:
             options += ([item for item in orderings if item.has_key_of(test)] for test in orderings)
         orderings = max(options, key=len)
         self.method = SearchMethod(right, equalities, orderings)
         self.pair_conjuncts = tuple(
             item for item in pair_conjuncts if tests.get(item) not in (*equalities, *orderings)
         )
-        self._unsorted_search = None
-        if self.method.sort_keys and self.method.keeps_order and len(orderings) > 1:
-            self._unsorted_search = RangeSearch(right, conjuncts, lists_pairs, may_sort=False)
         self.exclusion, self.extreme_limit = None, None
         if len(self.pair_conjuncts) == 1 and (test := tests.get(self.pair_conjuncts[0])):
             if test.kind == "not_equal":
@@ -276,8 +265,4 @@ class RangeSearch:
 
     def find_matches(self, left: Rows, right: Rows) -> RangeMatches:
         """Return the matches in one block."""
-        if self._unsorted_search:
-            matches = self._unsorted_search.find_matches(left, right)
-            if matches.ranges.has_few_pairs:
-                return matches
         return RangeMatches(self, left, filter_rows(right, self._right_conjuncts))

@@ -12,9 +12,7 @@ from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.rows import (
     Permuted,
-    Regrouped,
     Rows,
-    Subset,
     select_rows,
 )
 from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
@@ -25,10 +23,7 @@ from riverbend.engine.vectors import (
     SCAN_MIN,
     SCAN_OR,
     UNSIGNED_TYPES,
-    add_vectors,
     convert_vector,
-    create_ones,
-    create_sequence,
     find_ends,
     from_numpy,
     match_equal,
@@ -79,14 +74,14 @@ def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
     """Return as few operands as possible whose codes have the lexicographic order of keys."""
     words: list[list[Operand]] = []
     for key in keys:
-        if words and math.prod(item.encoding.radix for item in [*words[-1], key]) <= MAX_CODE_COUNT:
+        if (
+            words
+            and math.prod(item.encoding.max_radix for item in [*words[-1], key]) <= MAX_CODE_COUNT
+        ):
             words[-1].append(key)
         else:
             words.append([key])
-    packed_keys = [word[0] if len(word) == 1 else combine_codes(word) for word in words]
-    for key, word in zip(packed_keys, words, strict=True):
-        key.is_reversed = all(item.is_reversed for item in word)
-    return packed_keys
+    return [word[0] if len(word) == 1 else combine_codes(word) for word in words]
 
 
 def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Operand]:
@@ -98,7 +93,7 @@ def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Opera
             keys.append(create_sort_key(term))
             is_reversed = term.descending and (term.nulls_first or not operand.encoding.nullable)
             if is_reversed and source.is_sorted(operand):
-                keys[-1].reversed_operand, keys[-1].is_reversed = operand, True
+                keys[-1].reversed_operand = operand
     while keys and source.is_sorted(keys[-1]):
         keys.pop()
     return keys
@@ -114,30 +109,13 @@ def sort_rows(rows: Rows, keys: Sequence[Operand]) -> Permuted | None:
         codes = widen_vector(rows.get_vector(key))
         if permutation is not None:
             codes = kernels.gather_values(codes, permutation)
-        step = _reverse_spans(codes, rows) if key.is_reversed else None
-        step = step or kernels.sort_spans(codes, rows.starts)
+        step = kernels.sort_spans(codes, rows.starts)
         permutation = step if permutation is None else kernels.gather_values(permutation, step)
     return None if permutation is None else Permuted(rows, permutation)
 
 
-def _reverse_spans(codes: Vector, rows: Rows) -> Vector | None:
-    """Return the permutation that sorts codes stably, if every span is descending."""
-    if not kernels.is_sorted(codes, rows.starts, True):
-        return None
-    ties = Regrouped(rows, kernels.mark_changes(codes, rows.starts))
-    # Mirroring each group of equal codes, and then each span, restores the order within a group.
-    span_sums, tie_sums = (
-        kernels.broadcast_spans(add_vectors(item.offsets, item.limits), item.starts)
-        for item in (rows, ties)
-    )
-    targets = add_vectors(span_sums, tie_sums, -1, step=1)
-    return kernels.scatter_values(create_sequence(0, codes.length), targets)
-
-
 def mark_key_changes(rows: Rows, keys: Sequence[Operand], starts: Vector) -> Vector:
     """Return starts, and each row that differs in a key from the row before."""
-    if any(map(rows.is_unique, keys)):
-        return create_ones(starts.length)
     for key in keys:
         # Planes are cheaper to select than bytes, but not to permute.
         for part in (not isinstance(rows, Permuted) and key.planes) or [key]:
@@ -154,8 +132,6 @@ def reduce_spans(operator: int, values: Vector, rows: Rows, bit_width: int = 0) 
 def select_least(rows: Rows, keys: Sequence[Operand]) -> Rows:
     """Return the row of each span that a stable sort by keys would put first."""
     for index, key in enumerate(keys):
-        if kernels.is_full(rows.starts):
-            return rows
         operands = [item.reversed_operand for item in keys[index:] if item.reversed_operand]
         if len(operands) == len(keys) - index:
             return select_rows(rows, _mark_last_ties(rows, operands))
@@ -176,33 +152,17 @@ def select_least_ties(rows: Rows, key: Operand) -> Rows:
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
     """Return the first of each span's last rows that are equal in keys."""
-    if any(map(rows.is_unique, keys)):
-        return rows.ends
-    changes = mark_key_changes(rows, remove_determined_keys(keys), rows.starts)
+    changes = mark_key_changes(rows, keys, rows.starts)
     last_changes = find_ends(kernels.compress_vector(rows.starts, changes))
     return kernels.expand_vector(last_changes, changes, 0)
 
 
-def remove_determined_keys(keys: Sequence[Operand]) -> list[Operand]:
-    """Return keys without those in which rows are equal whenever they are in another."""
-    remaining = list(keys)
-    for key in keys:
-        if any(other is not key and key.tokens <= other.determined_tokens for other in remaining):
-            remaining.remove(key)
-    return remaining
-
-
 def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Rows:
     """Return the first row of each span with each value of keys, which pack_keys has packed."""
-    changes = mark_key_changes(rows, keys, rows.starts)
-    if is_sorted or kernels.count_bits(changes) == rows.count_spans():
-        return select_rows(rows, changes)
+    if is_sorted or not keys:
+        return select_rows(rows, mark_key_changes(rows, keys, rows.starts))
     if len(keys) == 1 and 0 < len(keys[0].planes) <= 3 and not isinstance(rows, Permuted):
         return select_rows(rows, _mark_first_codes(rows, keys[0].planes))
-    if 2 * kernels.count_bits(changes) < rows.length:
-        starts = kernels.compress_vector(rows.starts, changes)
-        rows = Subset(rows, changes)
-        rows.starts = starts
     return select_rows(rows, _mark_distinct(rows, keys))
 
 
@@ -223,8 +183,10 @@ def _mark_distinct(rows: Rows, keys: Sequence[Operand]) -> Vector:
         table = _SINGLE_BITS[min(width for width in _SINGLE_BITS if width >= size)]
         bits = kernels.gather_values(table, convert_vector(rows.get_vector(keys[0]), 8))
         return kernels.mark_changes(kernels.scan_spans(SCAN_OR, bits, rows.starts), rows.starts)
-    if len(keys) == 1 and size <= MAX_STAMP_COUNT:
-        return kernels.mark_distinct(widen_vector(rows.get_vector(keys[0])), rows.starts, size)
+    if len(keys) == 1 and keys[0].encoding.public_size <= MAX_STAMP_COUNT:
+        return kernels.mark_distinct(
+            widen_vector(rows.get_vector(keys[0])), rows.starts, max(size, 1)
+        )
     ordered = sort_rows(rows, keys)
     changes = mark_key_changes(ordered or rows, keys, rows.starts)
     return scatter_vector(changes, ordered.permutation) if ordered else changes

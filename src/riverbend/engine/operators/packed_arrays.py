@@ -1,8 +1,15 @@
-"""Reads the arrays that a segment stores sparsely or at half their width."""
+"""Reads the arrays that a segment stores sparsely, at half their width or not at all."""
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
-from riverbend.engine.vectors import AND, add_vectors, create_indexes, match_equal, to_numpy
+from riverbend.engine.vectors import (
+    AND,
+    add_vectors,
+    create_indexes,
+    find_bits,
+    match_equal,
+    to_numpy,
+)
 from riverbend.storage.format import NARROW_SUFFIXES, SPARSE_SUFFIXES
 
 _OR_NOT = 0b1011
@@ -100,7 +107,40 @@ class NarrowArray:
         return kernels.combine_values(self._bit_width, differences, 1, 0, 0, self.base, 0)
 
 
-PackedArray = SparseArray | NarrowArray
+class OrdinalArray:
+    """An omitted array, whose elements are the rows' indexes within their patients.
+
+    It has SparseArray's methods. Each range must start at a patient's first row.
+    """
+
+    def __init__(self, vectors: dict[str, Vector]) -> None:
+        self._starts, self._ranks = vectors["starts"], vectors["ranks"]
+        self._offsets = vectors["offsets"]
+
+    def read_range(self, first: int, length: int, mask: Vector | None) -> Vector:
+        ordinals = _number_rows(kernels.slice_vector(self._starts, first, length, 0))
+        return ordinals if mask is None else kernels.compress_vector(ordinals, mask)
+
+    def match_range(
+        self, first: int, length: int, low: int, high: int, mask: Vector | int
+    ) -> Vector:
+        return kernels.match_range(32, self.read_range(first, length, None), 0, low, high, mask)
+
+    def gather_values(self, indexes: Vector) -> Vector:
+        patients = kernels.rank_bits(self._starts, self._ranks, indexes)
+        return add_vectors(indexes, kernels.gather_values(self._offsets, patients), -1)
+
+    def copy_ranges(self, lows: Vector, highs: Vector) -> Vector:
+        return _number_rows(kernels.copy_ranges(self._starts, lows, highs))
+
+
+def _number_rows(starts: Vector) -> Vector:
+    """Return each row's index within its span."""
+    offsets = kernels.broadcast_spans(find_bits(starts), starts)
+    return kernels.combine_values(32, offsets, -1, 0, 0, 0, 1)
+
+
+PackedArray = SparseArray | NarrowArray | OrdinalArray
 
 
 def open_packed_arrays(vectors: dict[str, Vector]) -> dict[str, PackedArray]:

@@ -89,8 +89,4 @@ def _bind_scan(binder: Binder, storage: Storage, scan: relations.Scan) -> Operat
 def _create_scan(storage: Storage, scan: relations.Scan) -> Scan:
     if storage.tables:
         storage = storage.tables[scan.table_index]
-    operator = Scan(storage, scan.table_index, list(map(storage.create_operand, scan.sources)))
-    for name, operand in zip(scan.sources, operator.columns, strict=True):
-        if storage.columns[name].is_unique or storage.columns[name].is_increasing:
-            operand.determined_tokens = operator.tokens
-    return operator
+    return Scan(storage, scan.table_index, list(map(storage.create_operand, scan.sources)))

@@ -45,8 +45,6 @@ from riverbend.engine.vectors import (
 )
 from riverbend.query.limits import MAX_LISTED_PAIRS
 
-# Up to this many pairs for each left row, testing them costs less than a sort or a second search.
-MAX_TESTED_PAIRS_PER_ROW = 8
 _COUNT_ENCODING = get_integer_encoding(0, 2**31, False)
 
 
@@ -102,11 +100,6 @@ class Ranges:
     @cached_property
     def _lengths(self) -> Vector:
         return kernels.blend_values(32, self.nonempty, add_vectors(self.highs, self.lows, -1), 0)
-
-    @cached_property
-    def has_few_pairs(self) -> bool:
-        """Whether the mean range is short."""
-        return kernels.sum_values(self._lengths) <= MAX_TESTED_PAIRS_PER_ROW * self.lows.length
 
     @cached_property
     def _is_small(self) -> bool:
@@ -230,9 +223,9 @@ class Ranges:
             is_new = find_mask(select_distinct(right, [argument], reduction.is_sorted), right)
             counts = kernels.scan_spans(SCAN_SUM, convert_vector(is_new, 32), right.starts)
             return kernels.gather_values(counts, add_vectors(highs, -1))
-        if function == "count_distinct" and not self.has_few_pairs:
+        if function == "count_distinct":
             return count_distinct_keys(right, argument, lows, highs)
-        if reduction.quantile and not self.has_few_pairs:
+        if reduction.quantile:
             return reduction.quantile.reduce_ranges(right, lows, highs)
         values = widen_vector(right.get_vector(argument))
         if ordered := sort_rows(right, pack_keys(reduction.sort_keys)):

@@ -171,10 +171,6 @@ class Rows:
         """Return whether other runs of the batch may read the same vector of operand."""
         return self.sharing is not None and self.sharing.is_shared(operand.serial_number)
 
-    def is_unique(self, operand: Operand) -> bool:
-        """Return whether it is known that no two rows of a patient are equal in operand."""
-        return bool(operand.determined_tokens) and self.is_stored(operand)
-
     def is_read_in_place(self, operand: Operand) -> bool:
         """Return whether read_differences(operand) only maps an array of the snapshot."""
         return False
@@ -244,9 +240,6 @@ class Subset(Rows):
             if name in self.__dict__:
                 return kernels.count_bits(self.__dict__[name])
         return kernels.count_bits(kernels.scan_bits(self.mask, self.parent.starts, True))
-
-    def is_unique(self, operand: Operand) -> bool:
-        return self.parent.is_unique(operand)
 
     def forget_operands(self, min_serial_number: int) -> None:
         super().forget_operands(min_serial_number)
@@ -332,9 +325,6 @@ class Wrapper(Rows):
     def count_spans(self) -> int:
         return self.inner.count_spans()
 
-    def is_unique(self, operand: Operand) -> bool:
-        return self.inner.is_unique(operand)
-
     def compute_vector(self, operand: Operand) -> Vector:
         return self.inner.get_vector(operand)
 
@@ -415,9 +405,6 @@ class Extended(Wrapper):
         self._tokens = tokens
         self._load = load
         self._loads_expressions = loads_expressions
-
-    def is_unique(self, operand: Operand) -> bool:
-        return self._tokens.isdisjoint(operand.tokens) and self.inner.is_unique(operand)
 
     def compute_vector(self, operand: Operand) -> Vector:
         if self._tokens.isdisjoint(operand.tokens):

@@ -5,8 +5,6 @@ from functools import partial, reduce
 
 import numpy as np
 
-from riverbend.engine import _kernels as kernels
-from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.blocks import Block, MergedPartitions
 from riverbend.engine.operators.bounds import (
@@ -21,8 +19,6 @@ from riverbend.engine.operators.cells import CellNumber, Cells
 from riverbend.engine.operators.components import bind_outputs
 from riverbend.engine.operators.ordering import mark_key_changes, select_distinct
 from riverbend.engine.operators.rows import (
-    Compacted,
-    GroupSubset,
     Regrouped,
     Rows,
     Subset,
@@ -37,15 +33,12 @@ from riverbend.engine.operators.totals import Addends, PassResult, Total
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import NEVER, Operand, Predicate, list_conjuncts, match_any
-from riverbend.engine.vectors import AND, AND_NOT, invert_bits
+from riverbend.engine.vectors import invert_bits
 from riverbend.model.expressions import Operation
 from riverbend.query import plan
 
 # The index of a pass, and what it adds.
 Addition = tuple[int, Addends]
-# Selecting bits skips the empty words of a sparser mask.
-_MAX_ROWS_PER_SELECTED_ROW = 32
-_MIN_PATIENTS_PER_CHANGE = 16
 
 
 class Sample:
@@ -112,15 +105,15 @@ class Sample:
     def _sum_rows(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
         """Return the counts and sums of rows, and the number of patients with too many rows."""
         limit, passes = self._aggregation.max_rows, self._passes
-        source_rows, excess_count = rows, 0
-        if self._source.max_row_count > limit:
-            if passes.only_counts_rows:
-                row_count, excess_count = count_bounded_rows(rows, limit)
-                return [(passes.row_passes[0][0], row_count)], excess_count
-            rows, excess_count = call_once(rows, bound_rows, block, rows, limit)
-            is_in_place = rows is not source_rows and find_origin(rows) is block
-            if is_in_place and isinstance(rows, Subset) and not block.sharing:
-                inherit_vectors(rows, source_rows, passes.sources)
+        if passes.only_counts_rows:
+            row_count, excess_count = count_bounded_rows(rows, limit)
+            return [(passes.row_passes[0][0], row_count)], excess_count
+        # The bound applies even if the operators promise fewer rows, since privacy rests on it.
+        source_rows = rows
+        rows, excess_count = call_once(rows, bound_rows, block, rows, limit)
+        is_in_place = rows is not source_rows and find_origin(rows) is block
+        if is_in_place and isinstance(rows, Subset) and not block.sharing:
+            inherit_vectors(rows, source_rows, passes.sources)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
         additions = []
@@ -132,12 +125,10 @@ class Sample:
             additions.append((index, item.read_addends(subset)))
         return additions, excess_count
 
-    def _filter_patients(
-        self, block: Block, rows: Rows, total: Total, patients: Vector | None = None
-    ) -> Rows:
-        """Return those of rows, the source's rows of patients, that satisfy total's conjuncts."""
+    def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
+        """Return those of rows, the sample's rows in block, that satisfy total's conjuncts."""
         source = self._indexed_sources.get(total)
-        return source.execute(block, patients) if source else filter_rows(rows, total.conjuncts)
+        return source.execute(block, None) if source else filter_rows(rows, total.conjuncts)
 
     def _count_patients(self, block: Block, rows: Rows) -> tuple[list[Addition], int]:
         """Return the patient counts, and the number of patients with too many cells."""
@@ -147,40 +138,8 @@ class Sample:
                 (index, self._filter_patients(block, rows, total).count_spans())
                 for index, total in enumerate(totals)
             ], 0
-        if self._source.max_row_count == 1:
-            return self._count_cells(block, rows, cell, None, rows)
-        if (changes := _mark_rare_changes(rows, cell)) is None:
-            return self._count_cells(block, rows, cell, None, None)
-        # Patients with several cells are counted apart, so that they do not slow their whole block.
-        origin, patients, excess_count = find_origin(rows), None, 0
-        mask = find_mask(rows, origin)
-        additions: list[Addition] = []
-        if kernels.count_bits(changes):
-            others = GroupSubset(origin, origin.find_groups(changes))
-            other_rows = Compacted(Subset(origin, kernels.combine_bits(AND, mask, others.mask)))
-            additions, excess_count = self._count_cells(
-                block, other_rows, cell, others.groups, None
-            )
-            mask = kernels.combine_bits(AND_NOT, mask, others.mask)
-            rows, patients = Subset(origin, mask), invert_bits(others.groups)
-        first_rows = Subset(origin, kernels.scan_bits(mask, origin.starts, True))
-        additions += self._count_cells(block, rows, cell, patients, first_rows)[0]
-        return additions, excess_count
-
-    def _count_cells(
-        self,
-        block: Block,
-        rows: Rows,
-        cell: Operand,
-        patients: Vector | None,
-        only_rows: Rows | None,
-    ) -> tuple[list[Addition], int]:
-        """Count patients, or all if None. If each has one cell, only_rows has a row of each."""
-        limit, totals = self._aggregation.max_cells, self._passes.patient_totals
-        is_single = self._source.max_row_count == 1
-        may_exceed = not only_rows and min(self._source.max_row_count, cell.encoding.size) > limit
-        first_rows = only_rows or self._select_cells(rows, cell)
-        kept, excess_count = find_kept_rows(block, first_rows, limit) if may_exceed else (None, 0)
+        limit, first_rows = self._aggregation.max_cells, self._select_cells(rows, cell)
+        kept, excess_count = find_kept_rows(block, first_rows, limit)
         if kept is not None:
             if any(total.conjuncts for total in totals):
                 rows = drop_cells(rows, cell, first_rows, invert_bits(kept))
@@ -191,11 +150,11 @@ class Sample:
             if total.conjuncts:
                 is_complete = kept is None
                 counted = (
-                    self._filter_patients(block, rows, total, patients)
+                    self._filter_patients(block, rows, total)
                     if is_complete
                     else filter_rows(rows, total.conjuncts)
                 )
-                counted = counted if is_single else self._select_cells(counted, cell)
+                counted = self._select_cells(counted, cell)
             additions.append((index, self._passes.passes[index].read_addends(counted)))
         return additions, excess_count
 
@@ -251,24 +210,3 @@ def _bind_cutoff_test(
     alternatives = [item for item in map(binder.bind_condition, parts) if item is not NEVER]
     condition = binder.reuse_binding(match_any, alternatives, partial(match_any, alternatives))
     return condition, [item.source for item in alternatives]
-
-
-def _mark_rare_changes(rows: Rows, cell: Operand) -> Vector | None:
-    """Return the origin's rows at which a patient's cell changes, if stored planes show few.
-
-    The test reads all rows of the origin, which costs less than selecting many from the planes.
-    """
-    origin = find_origin(rows)
-    if origin is rows or not cell.planes:
-        return None
-    for plane in cell.planes:
-        source = plane.source if isinstance(plane, Predicate) else None
-        if not (source and source.planes and origin.is_stored(source)):
-            return None
-    mask = find_mask(rows, origin)
-    if kernels.estimate_bits(mask) * _MAX_ROWS_PER_SELECTED_ROW < mask.length:
-        return None
-    starts = origin.starts
-    changes = kernels.combine_bits(AND_NOT, mark_key_changes(origin, [cell], starts), starts)
-    is_rare = kernels.count_bits(changes) * _MIN_PATIENTS_PER_CHANGE <= origin.count_spans()
-    return changes if is_rare else None

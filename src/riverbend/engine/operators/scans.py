@@ -17,7 +17,7 @@ from riverbend.engine.operators.rows import (
     filter_rows,
     restrict_rows,
 )
-from riverbend.engine.operators.storage import ROW_NAME, ProjectionIndex, Storage
+from riverbend.engine.operators.storage import ProjectionIndex, Storage
 from riverbend.engine.scalars.operands import (
     NEVER,
     Operand,
@@ -68,9 +68,10 @@ class Scan(Operator):
         self.tokens = merge_tokens(columns)
         # The snapshot's own maximum is one patient's row count, so it must not shape the plan.
         self.max_row_count = 1 if storage.one_row_per_patient else MAX_PATIENT_ROW_COUNT
-        sorted_names = (ROW_NAME, storage.order_column)
         self.sorted_operands = frozenset(
-            item for item in columns if item.stored_name in sorted_names
+            item
+            for item in columns
+            if storage.order_column and item.stored_name == storage.order_column
         )
         self._storage = storage
         self._table_index = table_index
@@ -92,11 +93,16 @@ class Scan(Operator):
                 if option and (access is None or option.share < access.share):
                     access, self._indexed_conjunct = option, conjunct
         self._access = access
+        self._record_access()
         answered = self._indexed_conjunct if access and access.is_exact else None
         self._residual = [item for item in self._conjuncts if item is not answered]
         share = access.share if access else float(NEVER not in self._conjuncts)
         self.cost = share * self._storage.row_share
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
+
+    def _record_access(self) -> None:
+        if access := self._access:
+            self._storage.selected_partitions.update((access.prefix, n) for n in access.partitions)
 
     def _find_access(self, predicate: Predicate) -> Access | None:
         for column in self.columns:
@@ -119,6 +125,7 @@ class Scan(Operator):
         return None if source and source.planes else scan
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        self._record_access()
         block = block.get_table(self._table_index)
         sharing, access, conjuncts = block.sharing, self._access, self._residual
         if sharing and access and not access.is_single and candidates is None:

@@ -9,18 +9,25 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.packed_arrays import open_packed_arrays
+from riverbend.engine.operators.packed_arrays import OrdinalArray, open_packed_arrays
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.encodings import (
     BIT,
     Encoding,
     get_integer_encoding,
 )
-from riverbend.engine.scalars.operands import Operand, Tokens, create_column, create_plane_operand
+from riverbend.engine.scalars.operands import (
+    Operand,
+    Tokens,
+    create_column,
+    create_plane_operand,
+    create_strict_operand,
+)
 from riverbend.engine.scalars.tables import match_table
-from riverbend.engine.vectors import from_numpy, to_numpy
+from riverbend.engine.vectors import to_numpy
 from riverbend.model.schema import Column, Index
 from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
@@ -30,6 +37,7 @@ from riverbend.storage.format import (
     SnapshotError,
     StoredColumn,
 )
+from riverbend.storage.layout import list_ranked_identifiers
 from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.months import to_months
 from riverbend.storage.snapshot import Snapshot
@@ -63,11 +71,8 @@ class SegmentVectors:
             if column.name + LEAVES_SUFFIX in self.vectors
         }
         for column in columns:
-            # Row numbers replace an increasing identifier, so this is rare.
-            if not (column.plane_count or column.is_increasing or self.has_array(column.name)):
-                self.vectors[column.name] = from_numpy(
-                    segment.read_array(column.name).view(np.uint32)
-                )
+            if not (column.plane_count or self.has_array(column.name)):
+                self.packed_arrays[column.name] = OrdinalArray(self.vectors)
         # Offsets, ranks and row numbers, as sequences of integers.
         self.integers = {
             name: memoryview(vector).cast("I")
@@ -193,22 +198,28 @@ def _round_counts(row_counts: Values) -> Values:
 class Storage:
     """What all statistics share of one snapshot, or of one of its several tables."""
 
-    def __init__(self, snapshot: Snapshot, dataset_row_count: int) -> None:
+    def __init__(self, snapshot: Snapshot, dataset: Snapshot) -> None:
         self.row_count = snapshot.row_count
-        own_count, total_count = _round_counts(np.array([self.row_count, dataset_row_count]))
+        own_count, total_count = _round_counts(np.array([self.row_count, dataset.row_count]))
         # About what share of the dataset's rows it holds.
         self.row_share = float(own_count / total_count)
         self.one_row_per_patient = snapshot.schema.one_row_per_patient
         self.tables = [
-            Storage(snapshot.get_table(table.table), dataset_row_count)
-            for table in snapshot.schema.tables
+            Storage(snapshot.get_table(table.table), dataset) for table in snapshot.schema.tables
         ]
         self.order_column = snapshot.schema.order_column
         self.columns = snapshot.columns
+        # The (prefix, partition) pairs that bound scans may read, until a worker verifies them.
+        self.selected_partitions: set[tuple[str, int]] = set()
         texts = {item.name: item for item in snapshot.schema.columns if item.type == "text"}
         self.encodings = {
             name: _create_encoding(column, texts.get(name)) for name, column in self.columns.items()
         }
+        self._identifier_names = list_ranked_identifiers(snapshot.schema)
+        # The stored value_count of an identifier depends on the data, and this bound does not.
+        self._identifier_count = MAX_PATIENT_ROW_COUNT * max(
+            len(list_ranked_identifiers(table)) for table in dataset.schema.list_tables()
+        )
         indexes = {index.column: index for index in snapshot.schema.indexes}
         try:
             self.segments = [
@@ -224,9 +235,6 @@ class Storage:
             raise SnapshotError(f"{snapshot.directory} is damaged: {error}") from None
         for index, segment in enumerate(self.segments):
             segment.tables = [table.segments[index] for table in self.tables]
-        longest = max((segment.row_count for segment in self.segments), default=0)
-        # A sort key's width must not follow from the exact row count; see Encoding.radix.
-        self.row_encoding = get_integer_encoding(0, 2 ** max(longest.bit_length(), 17) - 1, False)
 
     @cached_property
     def _month_codes(self) -> Values:
@@ -237,9 +245,14 @@ class Storage:
 
     def create_operand(self, name: str) -> Operand:
         """Return a new operand for the stored column `name`."""
+        stored = self._create_stored_operand(name)
+        if name not in self._identifier_names:
+            return stored
+        encoding = get_integer_encoding(0, self._identifier_count - 1, False)
+        return create_strict_operand(encoding, [stored], lambda rows: rows.get_vector(stored))
+
+    def _create_stored_operand(self, name: str) -> Operand:
         column = self.columns[name]
-        if column.is_increasing:
-            return _create_stored_column(ROW_NAME, self.row_encoding)
         if column.plane_count:
             return _create_plane_operand(column, self.encodings[name])
         operand = _create_stored_column(name, self.encodings[name])
@@ -280,7 +293,7 @@ _storages: weakref.WeakKeyDictionary[Snapshot, Storage] = weakref.WeakKeyDiction
 def get_storage(snapshot: Snapshot) -> Storage:
     """Return the storage of snapshot."""
     if snapshot not in _storages:
-        _storages[snapshot] = Storage(snapshot, snapshot.row_count)
+        _storages[snapshot] = Storage(snapshot, snapshot)
     return _storages[snapshot]
 
 

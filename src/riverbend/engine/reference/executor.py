@@ -5,10 +5,11 @@ snapshot's cache file if benchmarks/duckdb_cache.py has made one, and otherwise 
 at a time, which is slower but needs no disk space.
 """
 
+import bisect
 import contextlib
 import functools
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -62,17 +63,33 @@ class ReferenceStatistic:
             self._snapshot.patient_count * index // part_count
             for index in (part_index, part_index + 1)
         )
-        return self.execute_patients(parameters, first, end)
+        return self.execute_patients(parameters, range(first, end))
 
-    def execute_patients(self, parameters: Parameters, first: int, end: int) -> NDArray[np.int64]:
-        """Return the exact components over the patients whose index is in range(first, end)."""
+    def execute_patients(
+        self, parameters: Parameters, patients: Sequence[int]
+    ) -> NDArray[np.int64]:
+        """Return the exact components over the patients with the ascending indexes `patients`."""
+        if not patients:
+            return self._execute_without_rows(parameters)
         totals = np.zeros(self._plan.release.value_count, np.int64)
-        for cursor, chunk in self._open_cursors(range(first, end)):
-            totals += self._execute_chunk(cursor, parameters, chunk)
+        for cursor, chunk in self._open_cursors(range(patients[0], patients[-1] + 1)):
+            first, end = (bisect.bisect_left(patients, item) for item in (chunk.start, chunk.stop))
+            if first < end:
+                totals += self._execute_chunk(cursor, parameters, patients[first:end])
         return totals
 
+    def _execute_without_rows(self, parameters: Parameters) -> NDArray[np.int64]:
+        """Return zeros, or raise what DuckDB raises for the plan's SQL on any data."""
+        with _open_database(os.getpid()).cursor() as cursor:
+            for index, names in self._column_names.items():
+                columns = map(self._snapshot.schema.list_tables()[index].get_column, names)
+                items = ["_patient BIGINT", "_ordinal BIGINT"]
+                items += (f'"{item.name}" {SQL_TYPES[item.type]}' for item in columns)
+                cursor.execute(f"CREATE TEMP TABLE stored_rows_{index} ({', '.join(items)})")
+            return self._execute_statements(cursor, parameters, range(1))
+
     def _execute_chunk(
-        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: Sequence[int]
     ) -> NDArray[np.int64]:
         import duckdb
 
@@ -92,7 +109,7 @@ class ReferenceStatistic:
             cursor.execute(f"SET memory_limit = '{memory_limit}'; RESET disabled_optimizers")
 
     def _execute_statements(
-        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: range
+        self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: Sequence[int]
     ) -> NDArray[np.int64]:
         values, cutoff_counts = [], []
         for aggregation in self._plan.aggregations:
@@ -118,10 +135,12 @@ class ReferenceStatistic:
                 cutoff_counts.append(len(left_out))
         return np.concatenate([*values, np.array(cutoff_counts, np.int64)])
 
-    def _render_tables(self, patients: range, left_out: list[str]) -> dict[int, str]:
+    def _render_tables(self, patients: Sequence[int], left_out: list[str]) -> dict[int, str]:
         """Return the SQL of each table's rows of `patients`, without the `_patient` in left_out."""
-        test = f"_patient >= {patients.start << SEED_BITS} AND "
-        test += f"_patient < {patients.stop << SEED_BITS}"
+        test = f"_patient >= {patients[0] << SEED_BITS} AND "
+        test += f"_patient < {patients[-1] + 1 << SEED_BITS}"
+        if patients[-1] - patients[0] >= len(patients):
+            test += f" AND _patient >> {SEED_BITS} IN (SELECT unnest({list(patients)}))"
         if left_out:
             test += f" AND _patient NOT IN ({', '.join(left_out)})"
         return {index: f"(FROM stored_rows_{index} WHERE {test})" for index in self._column_names}

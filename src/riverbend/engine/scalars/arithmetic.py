@@ -198,9 +198,14 @@ def divide_operand(operand: Operand, divisor: int, addend: int = 0) -> Operand |
 
 def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
     """Return operand limited to the range from minimum to maximum. NULL stays NULL."""
-    source = operand.encoding
-    if minimum <= source.base and source.maximum <= maximum:
+    if minimum <= operand.encoding.base and operand.encoding.maximum <= maximum:
         return operand
+    return clamp_codes(operand, minimum, maximum)
+
+
+def clamp_codes(operand: Operand, minimum: int, maximum: int) -> Operand:
+    """Like clamp_operand, but with a clamp even if the encoding of operand is within the range."""
+    source = operand.encoding
     lowest, highest = (min(max(end, minimum), maximum) for end in (source.base, source.maximum))
     encoding = get_integer_encoding(lowest, highest, False)
     low = min(max(lowest - source.base, 0), source.count - 1)
@@ -212,7 +217,13 @@ def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
             encoding.bit_width, rows.get_vector(operand), low, high, -low
         ),
     )
-    result.lookup = None if result.validity else compose_lookup(operand, low, high)
+    if result.validity:
+        return result
+    if (lookup := operand.lookup) and not (isinstance(lookup.table, int) or lookup.divisor):
+        table = kernels.clamp_values(encoding.bit_width, lookup.table, low, high, -low)
+        result.lookup = lookup._replace(table=table)
+    else:
+        result.lookup = compose_lookup(operand, low, high)
     return result
 
 

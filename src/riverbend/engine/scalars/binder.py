@@ -328,6 +328,9 @@ def _bind_constant(constant: Constant) -> Term:
 
 def _create_table(source: Operand | None, array: Array) -> Table:
     if source and source.encoding.is_private:
+        # A result that reads only flags, such as that of IS NULL, can have one entry for all codes.
+        if len(array.values) < source.encoding.size:
+            array.values = np.resize(array.values, source.encoding.size)
         return Table(source, array)
     is_constant = len(array.values) == len(array.nulls) == 1
     return Table(None if is_constant else source, array)

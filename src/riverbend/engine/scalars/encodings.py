@@ -87,6 +87,11 @@ class Encoding:
         return radix
 
     @property
+    def max_radix(self) -> int:
+        """A public bound on radix. No stored dictionary exceeds the square of its nominal size."""
+        return max(self.radix, self.nominal_size**2)
+
+    @property
     def is_small(self) -> bool:
         """Whether expressions are evaluated over the whole domain."""
         return self.count <= MAX_DOMAIN_SIZE or self.dictionary is not None

@@ -94,10 +94,6 @@ class Operand:
     increasing_source: "Operand | None" = None
     # For a sort key: a sorted operand of whose codes these codes are a decreasing function.
     reversed_operand: "Operand | None" = None
-    # For a sort key: it has a reversed_operand, or is packed from keys that all have one.
-    is_reversed = False
-    # Within a patient, rows that are equal in this operand are equal in these columns.
-    determined_tokens = NO_TOKENS
     # For a double, or a comparison of two: its value as a part of a larger program.
     formula: Formula | None = None
     # For a text that is computed row by row: its value as a part of a larger DuckDB expression.
@@ -139,6 +135,8 @@ class Predicate(Operand):
     """A bitmap operand. `narrow(rows, mask)` is mask AND the predicate; a mask of 0 is all rows."""
 
     is_bitmap = True
+    # Whether it is a conjunction or a disjunction of other predicates.
+    is_connective = False
     # The predicates of which this one is the conjunction.
     conjuncts: Sequence["Predicate"] = ()
     # The only operand that is read and, if its domain is small, the result for each of its codes.
@@ -214,8 +212,10 @@ def create_predicate(tokens: Tokens, compute: Callable[[RowSource], Vector]) -> 
 
 def to_predicate(bitmap: Operand) -> Predicate:
     """Return a bitmap operand as a predicate."""
-    if isinstance(bitmap, Predicate):
-        return bitmap
+    return bitmap if isinstance(bitmap, Predicate) else _read_bitmap(bitmap)
+
+
+def _read_bitmap(bitmap: Operand) -> Predicate:
     return create_predicate(bitmap.tokens, lambda rows: rows.get_vector(bitmap))
 
 
@@ -251,7 +251,7 @@ def match_all(predicates: Iterable[Predicate]) -> Predicate:
         return bits
 
     predicate = Predicate(merge_tokens(conjuncts), narrow)
-    predicate.conjuncts = conjuncts
+    predicate.conjuncts, predicate.is_connective = conjuncts, True
     return predicate
 
 
@@ -263,13 +263,18 @@ def match_any(predicates: Iterable[Predicate]) -> Predicate:
     if len(options) <= 1:
         return options[0] if options else NEVER
 
+    # The bitmap of a nested connective is kept, or else each level could double the work.
+    options = [_read_bitmap(item) if item.is_connective else item for item in options]
+
     def narrow(rows: RowSource, mask: Vector | int) -> Vector:
         bits = options[0].narrow(rows, mask)
         for option in options[1:]:
             bits = kernels.combine_bits(OR, bits, option.narrow(rows, mask))
         return bits
 
-    return Predicate(merge_tokens(options), narrow)
+    predicate = Predicate(merge_tokens(options), narrow)
+    predicate.is_connective = True
+    return predicate
 
 
 def match_codes(operand: Operand, low: int, high: int) -> Predicate:

@@ -148,6 +148,10 @@ def _evaluate_rows(
     representatives = _find_representatives([to_numpy(rows.get_vector(item)) for item in sources])
     is_evaluated = representatives == np.arange(rows.length)
     selection = _Selection(rows, from_numpy(is_evaluated))
+    # Computing a source again on the selection could double the work with each level of nesting.
+    for item in sources:
+        if item.compute_array:
+            selection.arrays[item] = item.encoding.decode_vector(selection.get_vector(item))
     ranks = np.cumsum(is_evaluated).take(representatives) - 1
     return evaluate([read_array(selection) for read_array in readers]).take_rows(ranks)
 

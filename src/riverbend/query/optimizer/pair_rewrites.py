@@ -13,6 +13,7 @@ from riverbend.model.expressions import (
     DATE,
     Expression,
     Operation,
+    walk_expression,
 )
 from riverbend.model.relations import (
     Filter,
@@ -31,6 +32,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
+from riverbend.query.limits import MAX_EXPRESSION_NODES
 from riverbend.query.optimizer.match_aggregates import (
     IDEMPOTENT_AGGREGATES,
     MatchAggregates,
@@ -38,7 +40,7 @@ from riverbend.query.optimizer.match_aggregates import (
     substitute_part,
 )
 from riverbend.query.plan import Aggregation
-from riverbend.query.rewriting import Part, map_expressions, replace_inputs
+from riverbend.query.rewriting import Part, list_expressions, map_expressions, replace_inputs
 
 
 def _ignores_repeats(consumer: Aggregation | Group | Join) -> bool:
@@ -150,14 +152,19 @@ class PairRewriter:
         self, consumer: Part, relation: Relation
     ) -> Iterator[tuple[Part, "MatchAggregates"]]:
         """If `relation` is a projected join, yield `consumer` over each side of that join."""
-        while isinstance(relation, Project):
+        projects, source = _split_chain(relation, (Project,))
+        joins = self._list_orientations(_normalize_join(source)) if isinstance(source, Join) else []
+        for project in projects if joins else ():
+            assert isinstance(project, Project)
             consumer = substitute_part(
-                consumer, {item.output: item.expression for item in relation.definitions}
+                consumer, {item.output: item.expression for item in project.definitions}
             )
-            relation = relation.input
-        if isinstance(relation, Join):
-            for join in self._list_orientations(_normalize_join(relation)):
-                yield consumer, MatchAggregates(join, self._inference, self._numbers)
+            # Each projection that reads a column twice doubles the size.
+            nodes = (node for root in list_expressions(consumer) for node in walk_expression(root))
+            if any(itertools.islice(nodes, MAX_EXPRESSION_NODES, None)):
+                return
+        for join in joins:
+            yield consumer, MatchAggregates(join, self._inference, self._numbers)
 
     def _list_orientations(self, join: Join) -> list[Join]:
         if (

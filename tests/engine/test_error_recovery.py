@@ -1,0 +1,162 @@
+"""No exception that depends on the data fails a run or changes its values."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.operators.aggregation import Aggregation
+from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.reference.executor import ReferenceStatistic
+from riverbend.query import limits
+from riverbend.storage.format import SnapshotError
+from riverbend.system.errors import InvalidRequestError
+from tests.engine.test_engine_differential import assert_same_values
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql
+
+BATCH = [{"age": 0}, {"age": 40}]
+FAILING_PATIENTS = (3, 4, 17, 38)
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("recovery")
+    return write_rows(generate_rows(2, 40), directory, segment_row_count=150)
+
+
+@pytest.fixture
+def statistic(snapshot):
+    sql = """SELECT a.sex, sum(b.age) FROM visits a JOIN visits b USING (patient_id)
+        WHERE a.age >= $age GROUP BY 1"""
+    plan = compile_sql(sql, 5, parameters={"age": {"type": "int", "min": 0, "max": 110}})
+    return prepare_statistic(plan, snapshot)
+
+
+def inject_kernel_error(monkeypatch, snapshot, error):
+    """Raise error for a block with one of FAILING_PATIENTS, after it has been added."""
+    add_block = Aggregation.add_block
+    segments = prepare_statistic(
+        compile_sql("SELECT count(*) FROM visits"), snapshot
+    )._storage.segments
+
+    def add_failing_block(aggregation, block):
+        add_block(aggregation, block)
+        earlier_segments = segments[: segments.index(block.segment)]
+        first = block.first_patient + sum(item.patient_count for item in earlier_segments)
+        if any(first <= index < first + block.patient_count for index in FAILING_PATIENTS):
+            raise error
+
+    monkeypatch.setattr(Aggregation, "add_block", add_failing_block)
+
+
+def record_duckdb_patients(monkeypatch, failing_patient=None):
+    execute_patients, indexes = ReferenceStatistic.execute_patients, set()
+
+    def execute_recorded_patients(self, parameters, patients):
+        indexes.update(patients)
+        if failing_patient in patients:
+            raise ValueError
+        return execute_patients(self, parameters, patients)
+
+    monkeypatch.setattr(ReferenceStatistic, "execute_patients", execute_recorded_patients)
+    return indexes
+
+
+@pytest.mark.parametrize("part_count", [1, 3])
+def test_duckdb_computes_only_the_patients_who_raise(part_count, statistic, monkeypatch, caplog):
+    expected = statistic.execute_batch(BATCH)
+    inject_kernel_error(monkeypatch, statistic.snapshot, RecursionError("a private value"))
+    indexes = record_duckdb_patients(monkeypatch)
+    parts = [execute_with_recovery(statistic, BATCH, i, part_count) for i in range(part_count)]
+    np.testing.assert_array_equal(np.sum(parts, 0), expected)
+    assert indexes == set(FAILING_PATIENTS)
+    assert {record.error_type for record in caplog.records} == {"RecursionError"}
+    assert "private" not in caplog.text
+
+
+def test_duckdb_computes_all_patients_if_binding_raises(statistic, monkeypatch):
+    expected = statistic.execute_batch(BATCH)
+    monkeypatch.setattr(Aggregation, "__init__", Mock(side_effect=ValueError))
+    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH), expected)
+
+
+def test_a_patient_who_raises_in_both_executors_is_counted_as_left_out(statistic, monkeypatch):
+    assert statistic.plan.release.cutoff_components[-1].cutoff_cause == "join"
+    expected = statistic.execute(BATCH[0]) - statistic.execute_kernels(BATCH[:1], range(17, 18))[0]
+    expected[-1] += 1
+    inject_kernel_error(monkeypatch, statistic.snapshot, ValueError())
+    record_duckdb_patients(monkeypatch, failing_patient=17)
+    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH[:1]), [expected])
+
+
+@pytest.mark.parametrize("error", [SnapshotError("damaged"), OSError(), MemoryError()])
+def test_an_error_of_the_machine_is_raised(error, statistic, monkeypatch):
+    inject_kernel_error(monkeypatch, statistic.snapshot, error)
+    with pytest.raises(type(error)):
+        execute_with_recovery(statistic, BATCH)
+
+
+def test_an_interrupt_ends_the_recovery(statistic, monkeypatch):
+    inject_kernel_error(monkeypatch, statistic.snapshot, RuntimeError("Query interrupted"))
+    with pytest.raises(TimeoutError):
+        execute_with_recovery(statistic, BATCH, 0, 1, Mock(side_effect=[None, None, TimeoutError]))
+
+
+def test_an_error_of_duckdb_on_no_rows_is_raised(statistic, monkeypatch):
+    statistic = prepare_statistic(replace(statistic.plan, duckdb_reason="wide"), statistic.snapshot)
+    monkeypatch.setattr(ReferenceStatistic, "_execute_statements", Mock(side_effect=ValueError))
+    with pytest.raises(ValueError):
+        execute_with_recovery(statistic, BATCH)
+
+
+@pytest.mark.parametrize("text", ["total_cost::VARCHAR", "diagnosis_code"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "regexp_replace({}, '0', '', CASE WHEN $flag THEN 'g' END)",
+        "regexp_matches({}, 'a', CASE WHEN $flag THEN 'i' END)",
+        "regexp_full_match({}, if($flag, 'a', 'b'), NULL)",
+        "regexp_extract({}, NULL, if($flag, 98, 99))",
+        "regexp_matches({}, NULL, if($flag, 'z', 'y'))",
+    ],
+)
+def test_a_null_argument_of_a_regular_expression_gives_null(call, text, snapshot):
+    sql = f"SELECT count(*) FROM visits WHERE age >= 0 AND {call.format(text)} IS NULL"
+    plan = compile_sql(sql, 100, parameters={"flag": {"type": "boolean"}})
+    assert assert_same_values(plan, snapshot, {"flag": False})[0] == snapshot.row_count
+    assert_same_values(plan, snapshot, {"flag": True})
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        "trim(diagnosis_code) IS NULL, diagnosis_code LIKE 'E11%'",
+        "diagnosis_code LIKE 'E11%', upper(diagnosis_code) IS NOT NULL",
+        "trim(diagnosis_code) IS NULL",
+    ],
+)
+def test_a_null_test_beside_another_key_of_one_text(keys, snapshot):
+    plan = compile_sql(f"SELECT {keys}, count(*) FROM visits GROUP BY ALL", 100)
+    assert assert_same_values(plan, snapshot, {}).sum() == snapshot.row_count
+
+
+def create_chain(step, step_count):
+    steps = "".join(
+        f", t{index + 1} AS (SELECT patient_id, age, {step} AS x FROM t{index})"
+        for index in range(step_count)
+    )
+    return f"""WITH t0 AS (SELECT patient_id, age, total_cost::INT AS x FROM visits){steps}
+        SELECT sum(age) FROM
+        (SELECT first(age ORDER BY x) AS age FROM t{step_count} GROUP BY patient_id)"""
+
+
+@pytest.mark.parametrize("operation", [" % 99991", " // (age + 1)"])
+def test_the_deepest_accepted_chain_executes(operation, snapshot):
+    step, step_count = "x" + operation * 98, limits.MAX_PLAN_DEPTH // 98
+    plan = compile_sql(create_chain(step, step_count))
+    assert prepare_statistic(plan, snapshot).execute({})[0] > 0
+    with pytest.raises(InvalidRequestError, match="depends on a chain"):
+        compile_sql(create_chain(step, step_count + 1))
