@@ -7,7 +7,7 @@ import pytest
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
 LONGEST_TESTS = (
-    "tests/deploy/test_upgrade_from_first_release.py",
+    "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
     "tests/fuzz/",
     "tests/simulation/",

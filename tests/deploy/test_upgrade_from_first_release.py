@@ -40,11 +40,11 @@ class UpgradingNetwork(Network):
         self.run_script(UPGRADE[heading])
 
 
-def build_first_release(directory):
-    command = ["git", "archive", FIRST_RELEASE_COMMIT]
+def build_release(directory, commit):
+    command = ["git", "archive", commit]
     archive = subprocess.run(command, cwd=DOCS_DIRECTORY.parent, capture_output=True)
     if archive.returncode:
-        pytest.skip(f"this checkout lacks commit {FIRST_RELEASE_COMMIT}")
+        pytest.skip(f"this checkout lacks commit {commit}")
     directory.mkdir()
     subprocess.run(["tar", "-x"], input=archive.stdout, cwd=directory, check=True)
     command = [sys.executable, "setup.py", "--quiet", "build_ext", "--inplace"]
@@ -53,14 +53,18 @@ def build_first_release(directory):
 
 
 def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path):
+    check_upgrade(tmp_path, FIRST_RELEASE_COMMIT, "0.1.0", "not_upgraded")
+
+
+def check_upgrade(tmp_path, commit, version, exclusion_reason):
     network = UpgradingNetwork(tmp_path / "machines")
-    network.old_source = build_first_release(tmp_path / "old")
+    network.old_source = build_release(tmp_path / "old", commit)
 
     def read_json(machine, arguments):
         return json.loads(network.run_commands(machine, f"riverbend {arguments} --format json"))
 
     with deploy_network(network):
-        assert {row["version"] for row in network.get_group().values()} == {"0.1.0"}
+        assert {row["version"] for row in network.get_group().values()} == {version}
         (old_run,) = read_json("rika", "run list")
         old_rows = read_json("rika", f"run wait {old_run['id']}")["rows"]
         network.run_script(SECOND_REQUEST_SCRIPT)
@@ -72,7 +76,7 @@ def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path
             assert earlier.rows == old_rows
             request_id = network.request_id
             result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=2).id)
-            assert result.excluded == {"hospital-01": "not_upgraded"}
+            assert result.excluded == {"hospital-01": exclusion_reason}
             assert read_json(OPERATOR, f"dataset budget {DATASET}") == old_budget
 
             network.upgrade_machines("Upgrade a hospital", "hospital-01")
