@@ -43,7 +43,7 @@ class ConvertedColumn:
     invalid_rows: Array = field(default_factory=lambda: np.zeros(0, np.intp))
     # The first row whose value has two readings. It stops the import even if rows may be skipped.
     ambiguous_row: int | None = None
-    # By row, for ambiguous_row and the first MAX_PROBLEM_COUNT invalid rows.
+    # By row, for ambiguous_row, the first MAX_PROBLEM_COUNT invalid rows and the last one.
     problems: dict[int, str] = field(default_factory=dict)
 
 
@@ -122,7 +122,8 @@ class ColumnConverter:
             converted.invalid_rows = np.flatnonzero(np.isin(codes, list(problems.causes)))
             ambiguous_rows = np.flatnonzero(np.isin(codes, problems.ambiguous_indexes))[:1].tolist()
             converted.ambiguous_row = min(ambiguous_rows, default=None)
-            for row in converted.invalid_rows[:MAX_PROBLEM_COUNT].tolist() + ambiguous_rows:
+            rows = converted.invalid_rows
+            for row in rows[:MAX_PROBLEM_COUNT].tolist() + rows[-1:].tolist() + ambiguous_rows:
                 text = source_texts[codes[row]].as_py()
                 subject = quote_value(text) if text else "the value"
                 converted.problems[row] = f"{subject} {problems.causes[codes[row]]}"

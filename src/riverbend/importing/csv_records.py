@@ -8,8 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from riverbend.importing.csv_quotes import MERGED_ROWS, UNCLOSED_QUOTE, QuoteChecker
 from riverbend.importing.distinct_values import match_texts
-from riverbend.importing.sources import MAX_PROBLEM_COUNT, RecordError, SourceBatch
+from riverbend.importing.sources import MAX_PROBLEM_COUNT, RecordError, SourceBatch, normalize_name
 from riverbend.storage.arrow_columns import Array, get_text_buffers, join_chunks
 
 LINE_BREAK_PATTERN = r"\r\n|\r|\n"
@@ -21,9 +22,8 @@ _BLANK_CHARACTERS = " \t\x1a\ufeff"
 _DECORATION_PATTERN = (
     r"[-+=]*|\(\d+ rows?(\(s\))?( affected)?\)|\d+ rows? selected\.?|Completion time: .*"
 )
-_UNCLOSED_QUOTE = (
-    "a quote is not closed on this line, and the value takes in the rows that follow; export the "
-    "file with quotes around each value that contains one"
+_REORDERED_HEADER = (
+    "the header is repeated with its columns in another order; import each part as its own file"
 )
 
 
@@ -37,8 +37,14 @@ class RecordParser:
     """Parses the blocks of one file, on any thread."""
 
     def __init__(
-        self, header: list[str], field_count: int, delimiter: str, column_indexes: dict[str, int]
+        self,
+        header: list[str],
+        field_count: int,
+        delimiter: str,
+        column_indexes: dict[str, int],
+        quotes: QuoteChecker,
     ) -> None:
+        self._quotes = quotes
         self._header = header
         self._field_count = field_count
         self._delimiter = delimiter
@@ -46,7 +52,7 @@ class RecordParser:
         # A blank row that ends each block. An unclosed quote takes it in.
         self.terminator = np.frombuffer(f" {delimiter * (field_count - 1)}\n".encode(), np.uint8)
 
-    def parse_block(self, block: Array) -> SourceBatch:
+    def parse_block(self, block: Array, lacks_line_break: bool) -> SourceBatch:
         """Return the rows of block, which ends with terminator, without those that hold no data."""
         batch, malformed_records = self._split_fields(block)
         is_row = np.ones(batch.num_rows + len(malformed_records), bool)
@@ -54,19 +60,21 @@ class RecordParser:
         for record in malformed_records:
             is_row[record.record_index] = False
             line_counts[record.record_index] += len(re.findall(LINE_BREAK_PATTERN, record.text))
-        has_stray_quote = np.zeros(len(is_row), bool)
+        has_merged_rows = np.zeros(len(is_row), bool)
         for index, column in enumerate(batch.columns):
             if get_text_buffers(column)[1].min(initial=255) <= ord("\r"):
                 break_counts = pc.count_substring_regex(column, LINE_BREAK_PATTERN)
                 line_counts[is_row] += break_counts.to_numpy()
-                has_stray_quote[is_row] |= self._match_merged_rows(column, index)
-        row_pattern = re.compile(rf"[\r\n]{self._build_line_pattern(self._field_count)}([\r\n]|$)")
-        for record in malformed_records:
-            has_stray_quote[record.record_index] = bool(row_pattern.search(record.text))
-        has_stray_quote[-1] |= line_counts[-1] > 1
+                has_merged_rows[is_row] |= self._quotes.match_merged_rows(batch, index)
         lines = line_counts.cumsum() - line_counts
-        if has_stray_quote.any():
-            raise RecordError(int(lines[has_stray_quote.argmax()]), _UNCLOSED_QUOTE)
+        if line_counts.max() > 1 and (end := self._quotes.find_valid_end(block)) < len(block):
+            line = len(re.findall(LINE_BREAK_PATTERN.encode(), block[:end].data))
+            raise RecordError(line, UNCLOSED_QUOTE)
+        for record in malformed_records:
+            if self._quotes.has_later_row(record.text):
+                raise RecordError(int(lines[record.record_index]), UNCLOSED_QUOTE)
+        if has_merged_rows.any():
+            raise RecordError(int(lines[has_merged_rows.argmax()]), MERGED_ROWS)
         padding = f'{_BLANK_CHARACTERS}{self._delimiter}"'
         problems = [
             (int(lines[record.record_index]), self._field_count, record.field_count)
@@ -76,6 +84,8 @@ class RecordParser:
         ]
         positions = lines[is_row]
         has_data = self._find_data_rows(batch)
+        if len(header_rows := self._find_header_rows(batch, has_data)):
+            raise RecordError(int(positions[header_rows[0]]), _REORDERED_HEADER)
         if self._field_count > len(self._header):
             has_excess = np.asarray(pc.not_equal(pc.utf8_trim(batch.columns[-1], padding), ""))
             counts = len(self._header), self._field_count
@@ -85,6 +95,7 @@ class RecordParser:
             batch = batch.slice(0, row_count)
         else:
             batch = batch.filter(has_data)
+        problems.sort()
         return SourceBatch(
             {name: batch[index] for name, index in self._column_indexes.items()},
             positions[has_data],
@@ -92,8 +103,9 @@ class RecordParser:
             len(problems),
             [
                 (line, f"expected {expected_count} fields, found {count}")
-                for line, expected_count, count in sorted(problems)[:MAX_PROBLEM_COUNT]
+                for line, expected_count, count in problems[:-1][:MAX_PROBLEM_COUNT] + problems[-1:]
             ],
+            int(lines[-2]) if lacks_line_break else None,
         )
 
     def _split_fields(self, block: Array) -> tuple[pa.RecordBatch, list[_MalformedRecord]]:
@@ -133,17 +145,20 @@ class RecordParser:
         arrays = list(map(join_chunks, table.columns))
         return pa.RecordBatch.from_arrays(arrays, schema=schema), records
 
-    def _build_line_pattern(self, field_count: int) -> str:
-        delimiter = f"\\x{ord(self._delimiter):02x}"
-        return delimiter.join([rf"[^\r\n{delimiter}]*"] * field_count)
-
-    def _match_merged_rows(self, column: pa.Array, index: int) -> Array:
-        """Find the values that hold a whole row, or the end of one and the start of another."""
-        row, row_end, row_start = map(
-            self._build_line_pattern, (self._field_count, self._field_count - index, index + 1)
-        )
-        pattern = rf"(?s)[\r\n]{row}([\r\n]|$)|^{row_end}[\r\n](.*[\r\n])?{row_start}$"
-        return np.asarray(pc.match_substring_regex(column, pattern))
+    def _find_header_rows(self, batch: pa.RecordBatch, has_data: Array) -> list[int]:
+        """Return the data rows that hold the name of every imported column, in any order."""
+        indexes = set(self._column_indexes.values())
+        names = {normalize_name(self._header[index]) for index in indexes}
+        # A permutation of the header has one of its names in every column.
+        column = batch[min(indexes, default=0)]
+        rows = np.flatnonzero(has_data & ~np.asarray(pc.ascii_is_decimal(column)))
+        header = _remove_punctuation(pa.array(list(filter(normalize_name, self._header))))
+        is_name = np.asarray(pc.is_in(_remove_punctuation(column.take(rows)), header))
+        return [
+            row
+            for row in rows[is_name].tolist()
+            if names <= {normalize_name(fields[row].as_py()) for fields in batch.columns}
+        ]
 
     def _find_data_rows(self, batch: pa.RecordBatch) -> Array:
         """Mark the rows other than blank ones, underlines, footers and repeated headers."""
@@ -156,3 +171,8 @@ class RecordParser:
         has_data = np.ones(batch.num_rows, bool)
         has_data[rows] = False
         return has_data
+
+
+def _remove_punctuation(names: pa.Array) -> pa.Array:
+    names = pc.utf8_lower(pc.utf8_trim(names, _BLANK_CHARACTERS + '"'))
+    return pc.replace_substring(pc.replace_substring(names, "_", ""), " ", "")

@@ -6,9 +6,7 @@ import csv
 import functools
 import io
 import itertools
-import lzma
 import re
-import zipfile
 from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
@@ -16,6 +14,8 @@ from typing import IO, Any, NoReturn
 import numpy as np
 import pyarrow as pa
 
+from riverbend.importing.compression import decompress_file
+from riverbend.importing.csv_quotes import NUMBERED_IDENTIFIER_PATTERN, QuoteChecker
 from riverbend.importing.csv_records import LINE_BREAK_PATTERN, RecordParser
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.sources import (
@@ -25,6 +25,7 @@ from riverbend.importing.sources import (
     match_columns,
     normalize_name,
 )
+from riverbend.model.schema import MAX_TEXT_BYTES
 from riverbend.storage.arrow_columns import Array
 from riverbend.system.errors import InvalidRequestError
 
@@ -35,8 +36,6 @@ MAX_SOURCE_COLUMN_COUNT = 2_000
 _HEADER_SEARCH_BYTES = 120 << 10
 _HEADER_SEARCH_RECORD_COUNT = 100
 _DELIMITERS = ",;\t|"
-_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-_LAST_LINE_SEARCH_BYTES = 1 << 14
 
 
 class CsvSource:
@@ -50,6 +49,7 @@ class CsvSource:
         source_names: dict[str, list[str]],
         optional_names: set[str],
         mapping: Mapping,
+        privacy_unit: str,
     ) -> None:
         self.path = path
         self._encoding = mapping.encoding
@@ -70,12 +70,36 @@ class CsvSource:
         self._header_byte_count = header_break.end() if header_break else len(content)
         first_rows = content[self._header_byte_count :].decode(errors="replace")
         field_count = _count_fields(self.header, self.delimiter, first_rows)
-        self._parser = RecordParser(self.header, field_count, self.delimiter, self.column_indexes)
-        # A quote opens a value only at the start of a field.
-        within_field = rf"[^{re.escape(self.delimiter)}\r\n]"
-        quoted_value = rf'(?<!{within_field})"[^"]*+(?:""[^"]*+)*+"'
-        record = rf'(?:[^"\r\n]++|{quoted_value}|(?<={within_field})")*+(?:\r?\n|\r(?!\Z))'
-        self._records_pattern = re.compile(f"(?:{record})*".encode())
+        patient_index = self.column_indexes.get(privacy_unit)
+        self._quotes = QuoteChecker(
+            self.delimiter, field_count, patient_index, bool(mapping.multiline_values)
+        )
+        self._parser = RecordParser(
+            self.header, field_count, self.delimiter, self.column_indexes, self._quotes
+        )
+        self.notes = self._check_preamble(content[: self._header_byte_count], patient_index or 0)
+
+    def _check_preamble(self, content: bytes, patient_index: int) -> list[str]:
+        """Refuse a data row above the header, which ends content. Return a note on other rows."""
+        text = io.StringIO(content.decode("utf-8-sig", errors="replace"), newline="")
+        reader = csv.reader(text, delimiter=self.delimiter)
+        records = [(reader.line_num, fields) for fields in reader if "".join(fields).strip()][:-1]
+        column_count = len(set(self.column_indexes.values()))
+        for line, fields in records:
+            # A spreadsheet pads a title with empty fields.
+            is_title = column_count > 2 and sum(bool(field.strip()) for field in fields) == 1
+            if (
+                len(fields) >= max(column_count, patient_index + 1)
+                and not is_title
+                and re.fullmatch(
+                    NUMBERED_IDENTIFIER_PATTERN, fields[patient_index][:MAX_TEXT_BYTES]
+                )
+            ):
+                raise InvalidRequestError(
+                    f"{self.path}, line {line}: a data row precedes the header on line "
+                    f"{self.first_position - 1}; start the file with the header"
+                )
+        return [f"ignored {len(records)} rows above the header"] if records else []
 
     def read_chunks(self) -> Generator[SourceChunk]:
         """Yield the file's records, without splitting one."""
@@ -88,31 +112,23 @@ class CsvSource:
                 size = len(remainder)
                 block[:size] = remainder
                 size += stream.readinto(block[size:BLOCK_BYTES].data)
+                lacks_line_break = 0 < size < BLOCK_BYTES and int(block[size - 1]) not in b"\r\n"
                 if is_last := size < BLOCK_BYTES:
                     block[size], end = ord("\n"), size + 1
-                elif not (end := self._find_last_record_end(block[:size])):
+                elif not (end := self._quotes.find_last_record_end(block[:size])):
                     cause = f"a record is longer than {BLOCK_BYTES} bytes; is a quote not closed?"
                     yield SourceChunk(functools.partial(_refuse_record, cause), file.tell())
                     return
                 remainder = block[end:size].copy()
                 block = block[: end + len(terminator)]
                 block[end:] = terminator
-                yield SourceChunk(functools.partial(self._parser.parse_block, block), file.tell())
-
-    def _find_last_record_end(self, block: Array) -> int:
-        """If a literal quote defeats the count of quotes, the parser reports an unclosed one."""
-        tail = block[-_LAST_LINE_SEARCH_BYTES:].tobytes()
-        end = len(block) - len(tail) + tail.rfind(b"\n") + 1
-        is_quote = np.equal(block[:end], ord('"'), out=_allocate_bytes(end).view(bool))
-        if b"\n" in tail and np.count_nonzero(is_quote) % 2 == 0:
-            return end
-        records = self._records_pattern.match(block.data)
-        return records.end() if records else 0
+                read_batch = functools.partial(self._parser.parse_block, block, lacks_line_break)
+                yield SourceChunk(read_batch, file.tell())
 
     @contextlib.contextmanager
     def _open_stream(self) -> Iterator[tuple[IO[bytes], io.BufferedReader]]:
         """Yield the file, and its content in UTF-8."""
-        with self.path.open("rb") as file, _decompress_file(self.path, file) as stream:
+        with self.path.open("rb") as file, decompress_file(self.path, file) as stream:
             is_utf8 = codecs.lookup(self._encoding).name == "utf-8"
             content = stream if is_utf8 else _transcode_stream(stream, self._encoding)
             yield file, io.BufferedReader(content)
@@ -139,24 +155,6 @@ def _count_fields(header: list[str], delimiter: str, first_rows: str) -> int:
         if len(header) - 1 in field_counts and not header[-1].strip():
             return len(header) - 1
     return len(header)
-
-
-@contextlib.contextmanager
-def _decompress_file(path: Path, file: IO[bytes]) -> Iterator[Any]:
-    suffix = path.suffix.lower()
-    if suffix == ".zip":
-        with zipfile.ZipFile(file) as archive:
-            names = [name for name in archive.namelist() if not re.match("__MACOSX/|.*/$", name)]
-            if len(names) != 1:
-                raise InvalidRequestError(f"{path} must hold one CSV file, but holds {len(names)}")
-            yield archive.open(names[0])
-    elif suffix == ".xz":
-        with lzma.LZMAFile(file) as stream:
-            yield stream
-    elif suffix in _ARROW_CODECS:
-        yield pa.CompressedInputStream(file, _ARROW_CODECS[suffix])
-    else:
-        yield file
 
 
 def _transcode_stream(stream: Any, encoding: str) -> pa.NativeFile:

@@ -1,9 +1,10 @@
 """Finds the files of each table, and the parts within directories."""
 
+import contextlib
 import os
 import re
 import urllib.parse
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,9 +27,14 @@ class DataFile(NamedTuple):
 
 
 def list_table_files(
-    paths: Sequence[str | os.PathLike[str]], schema: Schema
+    paths: Sequence[str | os.PathLike[str]],
+    schema: Schema,
+    has_columns: Callable[[DataFile], bool],
 ) -> tuple[dict[str, list[DataFile]], list[str]]:
-    """Return the files of each table of schema, and a note on those that belong to none."""
+    """Return the files of each table of schema, and a note on those that belong to none.
+
+    has_columns returns whether a file has the columns of schema, if that is a single table.
+    """
     entries = list(map(Path, paths))
     is_export = len(entries) == 1 and entries[0].is_dir()
     if is_export:
@@ -52,6 +58,8 @@ def list_table_files(
         table_entries += [
             e for e in others if re.match(rf"(?i){name}[\W_]*(part[\W_]*)?\d", e.name)
         ]
+        if not schema.tables:
+            table_entries += [e for e in others if _may_hold_table(e, name, has_columns)]
         if len(table_entries) > 1:
             raise InvalidRequestError(
                 f"both {table_entries[0]} and {table_entries[1]} may hold the table {name}; remove "
@@ -62,6 +70,14 @@ def list_table_files(
         raise InvalidRequestError(f"{schema.name} has no table for {ignored_names}")
     notes = [f"{paths[0]}: the schema has no table for {ignored_names}"] if others else []
     return {name: _list_data_files(table_entries) for name, table_entries in matches.items()}, notes
+
+
+def _may_hold_table(entry: Path, name: str, has_columns: Callable[[DataFile], bool]) -> bool:
+    if re.search(rf"(?i)[\W_]{name}([\W_].*)?\.(csv|tsv|parquet)", entry.name):
+        return True
+    with contextlib.suppress(InvalidRequestError):
+        return any(map(has_columns, _list_data_files([entry])))
+    return False
 
 
 def _get_table_name(entry: Path) -> str:

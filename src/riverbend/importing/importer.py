@@ -12,7 +12,7 @@ import msgspec
 
 from riverbend.importing.files import list_table_files
 from riverbend.importing.mapping import Mapping, validate_mapping
-from riverbend.importing.rows import TableReader
+from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
 from riverbend.storage.writer import (
@@ -63,7 +63,9 @@ def import_files(
     if on_invalid not in ("stop", "skip"):
         raise InvalidRequestError(f'on_invalid is {on_invalid!r}, expected "stop" or "skip"')
     report_progress = on_progress or (lambda phase, completed, total: None)
-    files, notes = list_table_files(paths, schema)
+    files, notes = list_table_files(
+        paths, schema, lambda file: has_table_columns(file, schema, mapping.select_table(schema))
+    )
     readers = {
         name: TableReader(files[name], table, mapping.select_table(table), on_invalid == "skip")
         for name, table in ((table.table, table) for table in schema.list_tables())

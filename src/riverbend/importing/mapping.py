@@ -36,6 +36,8 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # Replaces the default markers. An empty field is always NULL.
     null_values: tuple[str, ...] | None = None
     round_decimals: bool = False
+    # Whether a quoted value of several lines is one value even if its lines resemble rows.
+    multiline_values: bool | None = None
     # Text and identifier columns whose spellings are all meant: 7 and 007, or 250.0 and NA.
     verbatim_columns: tuple[str, ...] = ()
     # Text columns in which 470.0 is the code 470.

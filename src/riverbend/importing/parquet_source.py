@@ -37,6 +37,7 @@ class ParquetSource:
         text_names: set[str],
     ) -> None:
         self.path = path
+        self.notes: list[str] = []
         with pq.ParquetFile(path) as file:
             file_schema = file.schema_arrow
             self._int96_names = {item.path for item in file.schema if item.physical_type == "INT96"}

@@ -44,6 +44,10 @@ _READ_ERRORS = (
     zipfile.BadZipFile,
     pa.ArrowException,
 )
+_TRUNCATION = (
+    ". No line break follows this row, so the file may be truncated; export it again, or add the "
+    "line break if it is complete."
+)
 
 # A position within a chunk, and the text that follows it in a message.
 _Problem = tuple[int, str]
@@ -85,6 +89,7 @@ class TableReader:
         self.problems: list[str] = []
         paths_by_note = {note: f.source.path for f in reversed(self._files) for note in f.notes}
         self.notes = [f"{path}: {note}" for note, path in paths_by_note.items()]
+        self.notes += [f"{f.source.path}: {note}" for f in self._files for note in f.source.notes]
 
     def read_rows(
         self, pool: ThreadPool, on_bytes: Callable[[int], None]
@@ -155,7 +160,7 @@ class _FileReader:
             self.source = (
                 ParquetSource(file.path, source_names, set(defaults), self._text_names)
                 if stream.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
-                else CsvSource(file.path, source_names, set(defaults), mapping)
+                else CsvSource(file.path, source_names, set(defaults), mapping, schema.privacy_unit)
             )
         self._schema = schema
         self._mapping = mapping
@@ -224,6 +229,9 @@ class _FileReader:
                 problems.setdefault(*problem)
                 if row == column.ambiguous_row:
                     result.fatal_problems.append(problem)
+        if (position := batch.unterminated_position) is not None and position in problems:
+            problems[position] += _TRUNCATION
+            result.fatal_problems.append((position, problems[position]))
         arrays = {name: column.values for name, column in columns.items()}
         for name, value in self._constants.items():
             arrays[name] = value.take(np.zeros(len(is_valid), np.int8))
@@ -239,6 +247,15 @@ class _FileReader:
         result.problems = list(problems.items())
         result.skipped_row_count = len(rows) - len(result.rows) + batch.malformed_record_count
         return result
+
+
+def has_table_columns(file: DataFile, schema: Schema, mapping: Mapping) -> bool:
+    """Return whether file can be opened as a part of the table schema."""
+    try:
+        _FileReader(file, schema, mapping)
+    except InvalidRequestError:
+        return False
+    return True
 
 
 def _convert_constant(path: Path, column: Column, text: str, mapping: Mapping) -> pa.Array:

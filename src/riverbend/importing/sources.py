@@ -35,8 +35,10 @@ class SourceBatch:
     # The position at which the next batch starts.
     end_position: int
     malformed_record_count: int = 0
-    # The position and cause of the first records that are not rows of the table.
+    # The position and cause of the first records that are not rows of the table, and of the last.
     malformed_records: list[tuple[int, str]] = field(default_factory=list)
+    # The position of the file's last record, if no line break follows it.
+    unterminated_position: int | None = None
 
 
 @dataclass(frozen=True)

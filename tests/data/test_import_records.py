@@ -1,0 +1,145 @@
+"""Every input record is imported, or counted and reported, or the import is refused."""
+
+import csv
+import lzma
+import random
+
+import pyarrow as pa
+import pytest
+
+from riverbend.importing import csv_source
+from riverbend.importing.conversion import ColumnConverter
+from riverbend.importing.mapping import Mapping
+from riverbend.model.schema import load_schema
+from riverbend.system.errors import InvalidRequestError
+from tests.data.exports import create_value_schema, import_export, import_values
+from tests.data.samples import format_csv
+from tests.data.test_import import create_zip
+from tests.data.test_import_kinds import AGE
+
+FIRST_STREAM, SECOND_STREAM = lzma.compress(b"person,value\n1,50\n"), lzma.compress(b"2,60\n")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        '1,"laceration, 2\\"",50\n2,"routine",60\n',
+        '1,"a, b, 2\\"",50\n2,"",60\n3,"c",70\n',
+        '1,"a, b,50\n2,"c, d",60\n',
+        '1,"a, b,50\n2,5",60\n',
+        '1,",999\n2,",60\n',
+        '1,",50\n,",60\n',
+        'ab,",50\ncd,",60\n',
+    ],
+)
+@pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
+def test_unclosed_quote_is_refused(tmp_path, rows, line_break):
+    content = f"person,note,value\n9,,9\n{rows}".replace("\n", line_break)
+    with pytest.raises(InvalidRequestError, match="line 3: a quote is not closed"):
+        import_values(tmp_path, AGE, content)
+
+
+@pytest.mark.parametrize(
+    "note", ["12 Main St, Apt 4\nSpringfield, IL", 'Plan:\nrest, "fluids", review\nin a week']
+)
+@pytest.mark.parametrize("header", ["person note value", "person value note", "note value person"])
+def test_multiline_value_is_imported(tmp_path, note, header):
+    row = {"person": 1, "note": note, "value": 50}
+    content = format_csv([{name: row[name] for name in header.split()}])
+    assert import_values(tmp_path, AGE, content) == ["50"]
+
+
+def test_multiline_value_that_resembles_rows_needs_an_option(tmp_path):
+    content, mapping = 'person,note,value\n1,"a,50\n2,b",60\n', "multiline_values = true"
+    with pytest.raises(InvalidRequestError, match=mapping):
+        import_values(tmp_path, AGE, content)
+    assert import_values(tmp_path, AGE, content, mapping) == ["60"]
+    with pytest.raises(InvalidRequestError, match="a quote is not closed"):
+        import_values(tmp_path, AGE, content.replace(",b", ',"b'), mapping)
+
+
+@pytest.mark.parametrize("style", ["backslash", "unescaped", "unquoted", "doubled"])
+def test_random_notes_never_merge_rows(tmp_path, style):
+    source, schema = random.Random(0), create_value_schema(tmp_path, AGE)
+    quote = {"backslash": '\\"', "doubled": '""'}.get(style, '"')
+    for _ in range(150):
+        notes = ["".join(source.choices('",a', k=source.randrange(4))) for _ in range(3)]
+        notes = [n if style == "unquoted" else '"' + n.replace('"', quote) + '"' for n in notes]
+        content = "person,note,value\n" + "".join(f"{i},{n},{i}\n" for i, n in enumerate(notes))
+        try:
+            report = import_export(tmp_path, schema, content)
+        except InvalidRequestError:
+            assert style != "doubled", content
+        else:
+            assert report.row_count + report.skipped_row_count == len(notes), content
+
+
+def test_literal_quote_does_not_move_a_block_boundary_into_a_value(tmp_path, monkeypatch):
+    content = "person,note,value\n" + '1,5",50\n2,"a\nb",60\n' * 3
+    for block_bytes in range(20, 40):
+        monkeypatch.setattr(csv_source, "BLOCK_BYTES", block_bytes)
+        assert import_values(tmp_path, AGE, content) == ["50"] * 3 + ["60"] * 3
+
+
+@pytest.mark.parametrize("last_row", ["3", "3,ho"])
+def test_truncated_last_row_is_refused(tmp_path, last_row):
+    content = "person,value\n1,home\n" + "2\n2,other\n" * 30 + last_row
+    declaration = '"text", values = ["home"]'
+    with pytest.raises(InvalidRequestError, match=r"line 63.*may be truncated"):
+        import_values(tmp_path, declaration, content)
+    assert import_values(tmp_path, declaration, content + "\n") == ["home"]
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 4, 200_000])
+@pytest.mark.parametrize("mapping", ["", 'encoding = "cp1252"'])
+def test_every_xz_stream_is_imported(tmp_path, padding_bytes, mapping):
+    content = bytes(padding_bytes).join([FIRST_STREAM, SECOND_STREAM, b""])
+    assert import_values(tmp_path, AGE, {"a.xz": content}, mapping) == ["50", "60"]
+
+
+def test_damaged_later_xz_stream_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="cannot read"):
+        import_values(tmp_path, AGE, {"a.xz": FIRST_STREAM + b"\xfc" + SECOND_STREAM[1:]})
+
+
+def test_encrypted_zip_is_refused(tmp_path):
+    content = bytearray(create_zip("a.csv"))
+    content[content.rfind(b"PK\x01\x02") + 8] |= 1
+    with pytest.raises(InvalidRequestError, match="is encrypted"):
+        import_values(tmp_path, AGE, {"a.zip": content})
+
+
+def test_data_row_above_the_header_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="line 1: a data row precedes the header"):
+        import_values(tmp_path, AGE, "1,50\nperson,value\n2,60\n")
+
+
+def test_title_rows_are_counted(tmp_path):
+    content = "Report 2024,\n\nExported:,2024-01-31\nperson,value\n2,60\n"
+    [note] = import_export(tmp_path, create_value_schema(tmp_path, AGE), content).notes
+    assert note.endswith("ignored 2 rows above the header")
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_repeated_header_in_another_order_is_refused(tmp_path, quoting):
+    content = "person,value\n1,50\n" + format_csv([{"Value": 60, "Person": 2}], quoting=quoting)
+    with pytest.raises(InvalidRequestError, match="line 3: the header is repeated"):
+        import_values(tmp_path, AGE, content)
+
+
+@pytest.mark.parametrize("name", ["emergency_events.csv", "2024.csv", "ward/part.csv"])
+def test_second_file_of_a_single_table_is_not_ignored(tmp_path, name):
+    files = dict.fromkeys(["events.csv", name], "person,value\n1,50\n")
+    with pytest.raises(InvalidRequestError, match="may hold the table events"):
+        import_values(tmp_path, AGE, files)
+
+
+@pytest.mark.parametrize("name", ["synthea", "synthea_encounters"])
+def test_unrounded_synthea_amounts_are_rounded(name):
+    amounts = {
+        str(ColumnConverter(c, Mapping()).convert_column(pa.array(["731.4574999999998"])).values[0])
+        for table in load_schema(name).list_tables()
+        for c in table.columns
+        if c.type == "decimal"
+    }
+    assert amounts == {"731.46"}
