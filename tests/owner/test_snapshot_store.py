@@ -22,6 +22,7 @@ def test_a_restart_hashes_a_snapshot_only_after_a_reboot_or_a_change(tmp_path):
             mock.patch("riverbend.owner.snapshots.read_boot_id", return_value=boot_id),
             mock.patch("riverbend.owner.snapshots.verify_segment_hashes") as verify_hashes,
         ):
+            verify_hashes.return_value = b""
             assert asyncio.run(create_store(tmp_path).install_snapshot(path.name))
         return verify_hashes.called
 

@@ -16,6 +16,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import supervisor, tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.snapshots import SnapshotStore
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import read_values
@@ -45,6 +46,7 @@ class Study:
         cluster.load_data()
         self.config_path = str(cluster.get_config_path(NODE))
         [snapshot_path] = cluster.load_node_config(NODE).snapshot_directory.iterdir()
+        asyncio.run(SnapshotStore(cluster.load_node_config(NODE)).verify_installed_snapshots())
         self._cluster, self._snapshot_id = cluster, snapshot_path.name
         self._requests = {}
         self.code = ApprovedCode(lambda request_id, _: self._requests[request_id])

@@ -48,7 +48,7 @@ def compile_count(source):
 def test_a_costly_plan_gets_a_longer_slot(source, snapshot, tmp_path):
     statistic, plan = make_statistic(f"SELECT count(*) FROM {source}"), compile_count(source)
     code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
-    seconds = PlanCache(snapshot.directory, tmp_path).get_statistic(code).limits.patient_seconds
+    seconds = PlanCache(snapshot, tmp_path).get_statistic(code).limits.patient_seconds
     assert 0.5 <= seconds / MEASURED_SECONDS[source] <= 4
 
 
@@ -74,7 +74,7 @@ def test_the_slot_covers_the_largest_patient_whom_the_join_limit_admits(
 def test_a_new_generation_plans_a_statistic_again(snapshot, tmp_path):
     statistic, plan = make_statistic("SELECT count(*) FROM visits"), compile_count("visits")
     code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
-    plans = PlanCache(snapshot.directory, tmp_path)
+    plans = PlanCache(snapshot, tmp_path)
     prepared = [plans.get_statistic(code, item).prepared for item in (None, 0, 1, None, 1)]
     assert list(map(prepared.index, prepared)) == [0, 0, 2, 2, 2]
 

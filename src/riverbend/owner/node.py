@@ -38,6 +38,8 @@ _MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
 _MAX_STALL_SECONDS = 5.0
 _SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
+# How often a replica looks for damage that no scan has reported.
+_SNAPSHOT_RECHECK_SECONDS = 2.0
 # A replaced snapshot is deleted after this long, unless it has just been uploaded again.
 _SNAPSHOT_GRACE_SECONDS = 600.0
 
@@ -69,10 +71,12 @@ class OwnerNode(Node):
         self.replica.on_role_change = self._handle_role_change
         self.replica.on_restored = self.handle_applied
         self.workers.on_change = self.peers.on_status = self.compute.update_workers
+        self.workers.on_damage = self._repair_snapshot
+        self.workers.on_crash = self.snapshots.suspect_snapshot
 
     async def run_until_stopped(self) -> int:
         """Also verify the snapshots, while the replica verifies and replays its own files."""
-        self.start_task(self.snapshots.verify_installed_snapshots())
+        self.start_task(self._verify_snapshots())
         return await super().run_until_stopped()
 
     async def start_serving(self) -> None:
@@ -210,6 +214,20 @@ class OwnerNode(Node):
 
     def _list_missing_snapshots(self) -> list[str]:
         return [name for name in self._list_snapshot_ids() if not self.snapshots.has_snapshot(name)]
+
+    async def _verify_snapshots(self) -> None:
+        await self.snapshots.verify_installed_snapshots()
+        while True:
+            await asyncio.sleep(_SNAPSHOT_RECHECK_SECONDS)
+            for snapshot_id in await self.snapshots.recheck_snapshots():
+                self._repair_snapshot(snapshot_id)
+
+    def _repair_snapshot(self, snapshot_id: str) -> None:
+        """Leave a snapshot's jobs to the other replicas, until it is verified or fetched again."""
+        _logger.error("withdrew a damaged snapshot", extra={"snapshot_id": snapshot_id})
+        self.snapshots.withdraw_snapshot(snapshot_id)
+        self.compute.update_workers()
+        self._lacks_snapshot.set()
 
     async def _maintain_snapshots(self) -> None:
         """Verify or fetch each published snapshot."""

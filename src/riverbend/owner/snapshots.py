@@ -1,7 +1,8 @@
 """A replica's snapshot files: verification, upload, fetching from peers and removal.
 
 A snapshot is used only after every file has been checked against the manifest, since both its last
-change and the machine's boot. So a damaged disk costs a download and never a wrong answer.
+change and the machine's boot. That also gives the checksums with which workers verify each scan. So
+a damaged disk costs a download and never a wrong answer.
 """
 
 import asyncio
@@ -18,16 +19,17 @@ import msgspec
 
 from riverbend.owner.compute import tasks
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName, WriteSnapshotChunk
+from riverbend.storage.checksums import get_checksum_path, verify_segment_hashes
 from riverbend.storage.format import (
     MANIFEST_NAME,
     Manifest,
     SnapshotError,
+    list_file_versions,
     parse_manifest,
-    verify_segment_hashes,
 )
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
-from riverbend.system.files import read_boot_id, sync_path
+from riverbend.system.files import read_boot_id, replace_file, sync_path
 from riverbend.transport.endpoint import Endpoint
 
 _logger = logging.getLogger(__name__)
@@ -51,6 +53,8 @@ class SnapshotStore:
         self._directory.mkdir(exist_ok=True)
         self._verification_directory = config.verification_directory
         self._manifests: dict[str, Manifest] = {}
+        # The snapshots that have to be hashed again, whatever their files' times.
+        self._suspected_ids: set[str] = set()
         self._installation_lock = asyncio.Lock()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
@@ -84,6 +88,28 @@ class SnapshotStore:
                 self._manifests[snapshot_id] = manifest
         return snapshot_id in self._manifests
 
+    def suspect_snapshot(self, snapshot_id: str) -> None:
+        """Have recheck_snapshots hash a snapshot, which stays in use meanwhile."""
+        self._suspected_ids.add(snapshot_id)
+
+    def withdraw_snapshot(self, snapshot_id: str) -> None:
+        """Stop using a snapshot until install_snapshot has hashed it again."""
+        if self._manifests.pop(snapshot_id, None):
+            self.suspect_snapshot(snapshot_id)
+
+    async def recheck_snapshots(self) -> list[str]:
+        """Hash each snapshot that is suspected or has a changed file. Withdraw those that fail."""
+        damaged_ids = []
+        async with self._installation_lock:
+            for snapshot_id, manifest in list(self._manifests.items()):
+                path = self._directory / snapshot_id
+                try:
+                    await asyncio.to_thread(self._verify_files, snapshot_id, path, manifest)
+                except (OSError, SnapshotError):
+                    self.withdraw_snapshot(snapshot_id)
+                    damaged_ids.append(snapshot_id)
+        return damaged_ids
+
     def _install_files(self, snapshot_id: str) -> Manifest | None:
         final_path = self._directory / snapshot_id
         for path in (final_path, self._directory / f"{_STAGING_PREFIX}{snapshot_id}"):
@@ -106,25 +132,27 @@ class SnapshotStore:
 
     def _verify_files(self, snapshot_id: str, path: Path, manifest: Manifest) -> None:
         """Hash the files, which takes seconds, unless an earlier process of this boot has."""
-        statuses = [(path / segment.file_name).stat() for segment in manifest.segments]
-        versions = [(item.st_dev, item.st_ino, item.st_ctime_ns) for item in statuses]
         boot_id = read_boot_id()
-        record = boot_id + msgspec.json.encode(versions)
+        record = boot_id + msgspec.json.encode(list_file_versions(path, manifest))
         record_path = self._verification_directory / snapshot_id
-        with contextlib.suppress(OSError):
-            if boot_id and record_path.read_bytes() == record:
-                return
-        verify_segment_hashes(path, manifest)
-        with contextlib.suppress(OSError):
-            self._verification_directory.mkdir(exist_ok=True)
-            record_path.write_bytes(record)
+        checksum_path = get_checksum_path(self._verification_directory, snapshot_id)
+        if boot_id and snapshot_id not in self._suspected_ids and checksum_path.exists():
+            with contextlib.suppress(OSError):
+                if record_path.read_bytes() == record:
+                    return
+        record_path.unlink(missing_ok=True)
+        self._suspected_ids.discard(snapshot_id)
+        checksums = verify_segment_hashes(path, manifest)
+        self._verification_directory.mkdir(exist_ok=True)
+        replace_file(checksum_path, checksums)
+        record_path.write_bytes(record)
 
     async def write_chunk(self, chunk: WriteSnapshotChunk) -> None:
         """Write into the staging directory. The manifest is written last."""
         path = self._directory / f"{_STAGING_PREFIX}{chunk.snapshot_id}" / chunk.file_name
 
         def write() -> None:
-            path.parent.mkdir(exist_ok=True)
+            path.parent.mkdir(parents=True, exist_ok=True)
             with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 # Without holes, verifying a file takes no more time or memory than its upload.
                 if chunk.offset > (size := file.seek(0, os.SEEK_END)):
@@ -170,6 +198,9 @@ class SnapshotStore:
             return False
         for segment in manifest.segments:
             async for chunk in read_chunks(segment.file_name):
+                # No later copy would shorten the staged file.
+                if chunk.offset + len(chunk.data) > segment.size:
+                    return False
                 await self.write_chunk(chunk)
         await self.write_chunk(WriteSnapshotChunk(snapshot_id, MANIFEST_NAME, 0, content))
         return await self.install_snapshot(snapshot_id)
@@ -180,6 +211,7 @@ class SnapshotStore:
         async with self._installation_lock:
             self._manifests.pop(snapshot_id, None)
             (self._verification_directory / snapshot_id).unlink(missing_ok=True)
+            get_checksum_path(self._verification_directory, snapshot_id).unlink(missing_ok=True)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     def get_age_seconds(self, snapshot_id: str) -> float:

@@ -50,14 +50,11 @@ the patients that have rows, for whom there are two more arrays:
 """
 
 import hashlib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from riverbend.model.schema import Schema
-from riverbend.system.cores import count_cores
-from riverbend.system.files import hash_file
 
 FORMAT_VERSION = 2
 # Version 2 only adds to version 1.
@@ -68,7 +65,6 @@ FILE_PADDING = 512
 MAX_PLANE_COUNT = 3
 # The name suffix of the derived column that holds order_column as months since January 1970.
 MONTH_SUFFIX = ".month"
-_MAX_HASHING_THREADS = 32
 PATIENTS_NAME = "#patients"
 PATIENT_NUMBERS_NAME = "#patient_numbers"
 VALIDITY_SUFFIX = "#valid"
@@ -179,13 +175,8 @@ def parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
         raise ValueError(str(error)) from None
 
 
-def verify_segment_hashes(directory: Path, manifest: Manifest) -> None:
-    """Raise SnapshotError unless each segment file in directory has its SHA-256.
-
-    The files are hashed in parallel: one core needs over 3 s for 150 million rows.
-    """
-    paths = [directory / segment.file_name for segment in manifest.segments]
-    with ThreadPoolExecutor(min(count_cores(), _MAX_HASHING_THREADS)) as pool:
-        for segment, digest in zip(manifest.segments, pool.map(hash_file, paths), strict=True):
-            if digest != segment.sha256:
-                raise SnapshotError(f"the SHA-256 of {segment.file_name} is wrong")
+def list_file_versions(directory: Path, manifest: Manifest) -> list[tuple[int, int, int]]:
+    """Return the device, inode and change time of each of a snapshot's files."""
+    names = [MANIFEST_NAME, *(segment.file_name for segment in manifest.segments)]
+    statuses = [(directory / name).stat() for name in names]
+    return [(item.st_dev, item.st_ino, item.st_ctime_ns) for item in statuses]

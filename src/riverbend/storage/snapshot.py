@@ -15,13 +15,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.model.schema import Column
+from riverbend.storage.checksums import verify_segment_hashes
 from riverbend.storage.format import (
     MANIFEST_NAME,
     Manifest,
     SnapshotError,
     StoredColumn,
     parse_manifest,
-    verify_segment_hashes,
 )
 from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals
 from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals

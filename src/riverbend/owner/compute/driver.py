@@ -233,6 +233,8 @@ class ComputeDriver:
         if not reply.cancelled():
             try:
                 outcome = attempt.task.decode_reply(reply.result())
+            except tasks.DamagedSnapshotError as error:
+                outcome = UnavailableError(str(error))
             except RiverbendError as error:
                 outcome = error
         # With the loop's rounded time, the padding would not cancel a fraction of a millisecond.

@@ -14,7 +14,7 @@ from riverbend.protocol.encoding import decode
 from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
 from riverbend.query.render.evaluation import get_memory_database
-from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
 from riverbend.system.errors import InvalidRequestError
 
@@ -27,6 +27,7 @@ class PlannedStatistic(NamedTuple):
     """Nothing here belongs to one request."""
 
     code: tasks.Code
+    plan: Plan
     prepared: PreparedStatistic
     limits: tasks.PlanLimits
     generation: int
@@ -45,11 +46,9 @@ def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[
 class PlanCache:
     """The most recently used statistics of one snapshot, which stays mapped while this exists."""
 
-    def __init__(self, directory: Path, plan_directory: Path) -> None:
+    def __init__(self, snapshot: Snapshot, plan_directory: Path) -> None:
         self._plan_directory = plan_directory
-        self.snapshot = open_snapshot(directory)
-        # Page faults during a scan would count as its CPU time, and raise its slot.
-        self.snapshot.prefault()
+        self.snapshot = snapshot
         self._statistics = LruCache[bytes, PlannedStatistic](_MAX_PLAN_COUNT)
 
     def get_statistic(self, encoded_code: bytes, generation: int | None = None) -> PlannedStatistic:
@@ -73,4 +72,5 @@ class PlanCache:
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
         limits = tasks.PlanLimits(plan.patient_seconds, run_count)
-        return PlannedStatistic(code, prepare_statistic(plan, self.snapshot), limits, generation)
+        prepared = prepare_statistic(plan, self.snapshot)
+        return PlannedStatistic(code, plan, prepared, limits, generation)

@@ -1,6 +1,7 @@
 """Keeps a replica's worker processes running, and replaces one that does not answer."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Callable
 
@@ -19,11 +20,16 @@ _PLANNING_SECONDS = 5.0
 
 
 class WorkerSupervisor:
-    """on_change is called when a worker has started or exited."""
+    """on_change is called when a worker has started or exited.
+
+    on_damage and on_crash get the id of a snapshot that a worker found damaged, or exited on.
+    """
 
     def __init__(self, template: ChildTemplate, code: ApprovedCode, worker_count: int) -> None:
         self.worker_count = worker_count
         self.on_change: Callable[[], None] = lambda: None
+        self.on_damage: Callable[[str], None] = lambda _: None
+        self.on_crash: Callable[[str], None] = lambda _: None
         self._template = template
         self._code = code
         self._connections: dict[int, Connection] = {}
@@ -57,7 +63,18 @@ class WorkerSupervisor:
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
         reply = connection.call(encode(assignment))
         reply.add_done_callback(lambda _: timer.cancel())
+        if not isinstance(task, tasks.VerifyIntegration):
+            report_fault = functools.partial(self._report_fault, task.snapshot_id)
+            reply.add_done_callback(report_fault)
         return reply
+
+    def _report_fault(self, snapshot_id: str, reply: "asyncio.Future[bytes]") -> None:
+        error = None if reply.cancelled() else reply.exception()
+        if isinstance(error, tasks.DamagedSnapshotError):
+            self.on_damage(snapshot_id)
+        elif isinstance(error, UnavailableError):
+            # Reading a mapped page that the disk cannot supply ends a worker with SIGBUS.
+            self.on_crash(snapshot_id)
 
     def _kill_worker(self, connection: Connection, timeout_seconds: float) -> None:
         _logger.error("killing a silent worker", extra={"timeout_seconds": timeout_seconds})

@@ -26,6 +26,10 @@ class ExecutionError(RiverbendError):
     """A worker could not execute a plan. The message never depends on the data."""
 
 
+class DamagedSnapshotError(RiverbendError):
+    """A worker could not read its replica's copy of a snapshot, or found it damaged."""
+
+
 class Code(msgspec.Struct, frozen=True, array_like=True):
     """The part of a request that determines its plan."""
 
@@ -69,7 +73,7 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
 
     candidates: list[Candidate]
     exact_values: bytes
-    # The times of the scan alone. The time of the rest does not depend on the data.
+    # The times of the scan and its verification. The time of the rest does not depend on the data.
     cpu_seconds: _Seconds
     wall_seconds: _Seconds
     # How long the worker has waited for a core since its previous task.

@@ -23,15 +23,18 @@ from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
+from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import RECURSION_LIMIT
+from riverbend.storage.checksums import get_checksum_path
+from riverbend.storage.format import SnapshotError
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
-from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
@@ -105,7 +108,7 @@ class _Worker:
         self._config = config
         self._credentials = credentials
         # By dataset, for the snapshot that was used last.
-        self._plans: dict[str, PlanCache] = {}
+        self._snapshots: dict[str, tuple[ScanVerifier, PlanCache]] = {}
         self._core_wait_seconds = 0.0
         node.on_message = self._handle_message
 
@@ -128,16 +131,30 @@ class _Worker:
             validate_draft(request.draft)
             compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
-        plans = self._plans.get(task.dataset)
-        if plans is None or plans.snapshot.directory.name != task.snapshot_id:
-            directory = self._config.snapshot_directory / task.snapshot_id
-            plans = self._plans[task.dataset] = PlanCache(directory, plan_directory)
-        if isinstance(task, tasks.PlanStatistic):
-            return plans.get_statistic(code).limits
-        return self._compute_partials(task, code, plans)
+        try:
+            verifier, plans = self._open_snapshot(task.dataset, task.snapshot_id)
+            if isinstance(task, tasks.PlanStatistic):
+                return plans.get_statistic(code).limits
+            return self._compute_partials(task, code, verifier, plans)
+        except (SnapshotError, OSError, MemoryError, UnavailableError) as error:
+            # These are faults of this replica. Its plans may hold values from unverified bytes.
+            self._snapshots.pop(task.dataset, None)
+            message = f"cannot compute on snapshot {task.snapshot_id}: {type(error).__name__}"
+            if isinstance(error, SnapshotError | OSError):
+                raise tasks.DamagedSnapshotError(message) from None
+            raise UnavailableError(message) from None
+
+    def _open_snapshot(self, dataset: str, snapshot_id: str) -> tuple[ScanVerifier, PlanCache]:
+        verifier, _ = self._snapshots.get(dataset, (None, None))
+        if verifier is None or verifier.snapshot.id != snapshot_id or verifier.has_changed():
+            directory = self._config.verification_directory
+            checksum_path = get_checksum_path(directory, snapshot_id)
+            verifier = ScanVerifier(self._config.snapshot_directory / snapshot_id, checksum_path)
+            self._snapshots[dataset] = verifier, PlanCache(verifier.snapshot, directory)
+        return self._snapshots[dataset]
 
     def _compute_partials(
-        self, task: tasks.ComputePartials, code: bytes, plans: PlanCache
+        self, task: tasks.ComputePartials, code: bytes, verifier: ScanVerifier, plans: PlanCache
     ) -> tasks.Computed:
         statistic = plans.get_statistic(code, task.plan_generation)
         release = statistic.code.release
@@ -147,7 +164,13 @@ class _Worker:
             exact_values = _add_parts(task, release.value_count)
         else:
             wall_time, cpu_time = time.monotonic(), time.thread_time()
-            exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
+            try:
+                exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
+            finally:
+                # Damage can also be the cause of an exception or an interrupt.
+                verifier.verify_scan(
+                    statistic.plan, statistic.prepared, task.part_index, task.part_count
+                )
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
         times = cpu_seconds, wall_seconds, wait_seconds

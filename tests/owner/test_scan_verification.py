@@ -1,0 +1,119 @@
+"""A scan's values depend only on bytes that are verified after it."""
+
+import mmap
+import os
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.engine import draw_parameters
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.synthetic import generate_batches
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.owner.compute.scan_verifier import ScanVerifier
+from riverbend.query.compiler import compile_statistic
+from riverbend.storage.checksums import PAGE_BYTES, PageChecksums, verify_segment_hashes
+from riverbend.storage.format import ARRAY_ALIGNMENT, SnapshotError
+from riverbend.storage.snapshot import Snapshot, open_snapshot
+from riverbend.storage.writer import write_snapshot
+from riverbend.system.errors import UnavailableError
+from tests.engine.cases import REQUEST_PATHS, ROOT
+from tests.examples import OMOP_EXAMPLE_PATHS
+from tests.query.harness import make_statistic
+
+PATHS = {
+    "visits": [*REQUEST_PATHS, *sorted(ROOT.glob("benchmarks/unseen/**/*.toml"))],
+    "omop": OMOP_EXAMPLE_PATHS,
+}
+PART_COUNT = 3
+
+
+def open_verifier(directory, schema_name="visits", row_count=5000):
+    schema = load_schema(schema_name)
+    batches = {
+        table.table: generate_batches(schema, row_count, 0, table=table.table)
+        for table in schema.list_tables()
+    }
+    snapshot_id = write_snapshot(batches, schema, directory, segment_row_count=row_count // 2)
+    snapshot = open_snapshot(directory / snapshot_id)
+    path = directory / "checksums"
+    path.write_bytes(verify_segment_hashes(snapshot.directory, snapshot.manifest))
+    return ScanVerifier(snapshot.directory, path)
+
+
+def verify_mean_age(verifier):
+    plan = compile_statistic(make_statistic("SELECT avg(age) FROM visits"), load_schema("visits"))
+    verifier.verify_scan(plan, prepare_statistic(plan, verifier.snapshot), 0, 1)
+
+
+def copy_verified_bytes(verifier, plan, prepared, part_index, monkeypatch):
+    """Return a snapshot with the bytes that the verifier checks, and random bytes elsewhere."""
+    snapshot, generator, mappings = verifier.snapshot, random.Random(part_index), {}
+    for segment in snapshot.manifest.segments:
+        mappings[segment.file_name] = mmap.mmap(-1, segment.size)
+        mappings[segment.file_name][:] = generator.randbytes(segment.size)
+
+    def copy_range(_, segment, mapping, start, end):
+        end += -end % ARRAY_ALIGNMENT
+        mappings[segment.file_name][start:end] = mapping[start:end]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(PageChecksums, "verify_range", copy_range)
+        verifier._verify_ranges(verifier._list_cached_ranges())
+        verifier.verify_scan(plan, prepared, part_index, PART_COUNT)
+    return Snapshot(snapshot.directory, snapshot.id, snapshot.manifest, list(mappings.values()))
+
+
+@pytest.mark.parametrize("schema_name", PATHS)
+def test_unverified_bytes_do_not_affect_a_part(schema_name, tmp_path, monkeypatch):
+    verifier = open_verifier(tmp_path, schema_name, 30_000)
+    for index, path in enumerate(PATHS[schema_name]):
+        statistic = load_request_draft(path).statistic
+        plan = compile_statistic(statistic, verifier.snapshot.schema)
+        plan = replace(plan, duckdb_reason="test") if index % 12 == 11 else plan
+        prepared = prepare_statistic(plan, verifier.snapshot)
+        for part_index in range(PART_COUNT):
+            batch = [draw_parameters(statistic, random.Random(n)) for n in range(part_index + 1)]
+            expected = prepared.execute_batch(batch, part_index, PART_COUNT)
+            copy = copy_verified_bytes(verifier, plan, prepared, part_index, monkeypatch)
+            values = prepare_statistic(plan, copy).execute_batch(batch, part_index, PART_COUNT)
+            np.testing.assert_array_equal(values, expected, f"{path}, part {part_index}")
+
+
+def test_a_flipped_bit_is_found_in_exactly_the_ranges_that_include_its_page(tmp_path):
+    snapshot = open_verifier(tmp_path).snapshot
+    checksums = PageChecksums(snapshot.manifest, (tmp_path / "checksums").read_bytes())
+    segment = snapshot.segments[1]
+    size = segment.description.size
+    for offset in (0, PAGE_BYTES - 1, PAGE_BYTES, size - 1):
+        content = bytearray(segment.mapping)
+        content[offset] ^= 1
+        checksums.verify_range(segment.description, content, 0, offset - offset % PAGE_BYTES)
+        for start, end in ((0, size), (offset, offset + 1)):
+            with pytest.raises(SnapshotError, match="checksum"):
+                checksums.verify_range(segment.description, content, start, end)
+
+
+def test_damage_that_changes_no_file_time_fails_the_scan(tmp_path, monkeypatch):
+    verifier = open_verifier(tmp_path)
+    monkeypatch.setattr(verifier, "has_changed", lambda: False)
+    verify_mean_age(verifier)
+    segment = verifier.snapshot.segments[0]
+    with segment.path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(64), segment.description.arrays["age"].byte_offset)
+    with pytest.raises(SnapshotError, match="checksum"):
+        verify_mean_age(verifier)
+
+
+def test_damage_that_is_overwritten_before_the_verification_fails_the_scan(tmp_path):
+    verifier = open_verifier(tmp_path)
+    segment = verifier.snapshot.segments[0]
+    change_time = segment.path.stat().st_ctime_ns
+    with segment.path.open("r+b") as file:
+        while segment.path.stat().st_ctime_ns == change_time:
+            os.pwrite(file.fileno(), segment.mapping[:64], 0)
+    with pytest.raises(UnavailableError, match="changed during the scan"):
+        verify_mean_age(verifier)
