@@ -29,8 +29,8 @@ LEAKS = {
         "queued",
         Scheduler,
         "finish_attempt",
-        "[attempt.worker] = base_time + job.padded_seconds",
-        "[attempt.worker] = now",
+        "job.base_time = attempt, outcome, base_time",
+        "job.base_time, self._idle_times[attempt.worker] = attempt, outcome, base_time, now",
     ),
     "a reply prevents the hedge": (
         "hedge",

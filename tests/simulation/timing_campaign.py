@@ -79,8 +79,12 @@ class _RecordingScheduler(Scheduler):
 
     def finish_attempt(self, attempt, outcome, now):
         super().finish_attempt(attempt, outcome, now)
-        attempt.job.end_time = round(attempt.job.end_time, _CLOCK_DIGITS)
         self._idle_times[attempt.worker] = round(self._idle_times[attempt.worker], _CLOCK_DIGITS)
+
+    def _pad_job(self, job):
+        super()._pad_job(job)
+        job.end_time = round(job.end_time, _CLOCK_DIGITS)
+        self._idle_times[job.first_finished.worker] = job.end_time
 
     def _draw_padded_seconds(self, attempt, cpu_seconds):
         batch, seconds = attempt.job.batch, super()._draw_padded_seconds(attempt, cpu_seconds)
@@ -89,8 +93,8 @@ class _RecordingScheduler(Scheduler):
     def _draw_slower_seconds(self, attempt, scan_seconds):
         job, seconds = attempt.job, super()._draw_slower_seconds(attempt, scan_seconds)
         noise_scale = _SLOWER_ATTEMPT_NOISE_FACTOR * job.batch.noise_scale
-        seconds = max(seconds, job.padded_seconds)
-        return self._record_draw(attempt, seconds, job.padded_seconds, noise_scale)
+        min_seconds = min(job.padded_seconds, attempt.task.timeout_seconds)
+        return self._record_draw(attempt, max(seconds, min_seconds), min_seconds, noise_scale)
 
     def _record_draw(self, attempt, seconds, min_seconds, noise_scale):
         task, key = attempt.task, (round(attempt.start_time, 4), attempt.worker)

@@ -33,6 +33,8 @@ _IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
+# Under the code's digest alone, the log has the overruns of releases before 0.3.
+_SLOT_KEY_SUFFIX = b"/3"
 
 
 class _SlotKey(NamedTuple):
@@ -181,8 +183,10 @@ class ComputeDriver:
         work.required_worker = worker
         limits: tasks.PlanLimits = await self._run_work(work)
         if key not in self._slots:
-            seconds, count = self._state.slots.get_slot(key.year, key.dataset, key.code_digest)
+            get_slot = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
+            seconds, count = get_slot(key.code_digest + _SLOT_KEY_SUFFIX)
             slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
+            _, slot.earlier_overrun_count = get_slot(key.code_digest)
             self._slots[key], self._slot_keys[slot] = slot, key
 
     async def _run_work(self, work: Work) -> Any:
@@ -206,7 +210,8 @@ class ComputeDriver:
                 case Attempt():
                     self._start_attempt(effect)
                 case StoreOverrun(slot) if key := self._slot_keys.get(slot):
-                    fields = key.dataset, key.code_digest, round(slot.seconds * 1e6)
+                    digest = key.code_digest + _SLOT_KEY_SUFFIX
+                    fields = key.dataset, digest, round(slot.seconds * 1e6)
                     self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
                 case Release(work, outcome) if work in self._futures:
                     error = outcome if isinstance(outcome, RiverbendError) else None

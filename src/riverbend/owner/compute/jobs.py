@@ -40,7 +40,7 @@ class Work:
 
 @dataclass(slots=True, eq=False)
 class Batch:
-    """The fields from part_count to noise_scale are set when the first job starts."""
+    """The fields from part_count to max_cpu_seconds are set when the first job starts."""
 
     works: list[Work]
     slot: Slot | None
@@ -53,6 +53,8 @@ class Batch:
     # The duration of each part unless it overruns, and what it would be for a single run.
     job_seconds: float = 0.0
     single_job_seconds: float = 0.0
+    max_cpu_seconds: float = 0.0
+    # 0 until a part is due, which is when its duration has passed. That also fixes job_seconds.
     noise_scale: float = 0.0
     started_part_count: int = 0
     overrun_seconds: float = 0.0
@@ -71,11 +73,15 @@ class Job:
     works: list[Work]
     task: tasks.Task
     attempts: list["Attempt"] = field(default_factory=list)
+    # The attempts that were lost, and the hedges that timed out while an earlier attempt ran.
+    ended_attempts: list["Attempt"] = field(default_factory=list)
     lost_attempt_count: int = 0
     # When another attempt is due.
     hedge_time: float = math.inf
     first_finished: "Attempt | None" = None
     outcome: object = None
+    # When the reply would have arrived if the scan had taken no time. Padding counts from then.
+    base_time: float = 0.0
     padded_seconds: float = 0.0
     end_time: float = math.inf
 

@@ -7,6 +7,7 @@ worker, and its result is withheld, until its padded time has passed. See docs/s
 import bisect
 import math
 import random
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
@@ -43,7 +44,7 @@ _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
 # The slower attempts of a job count as no overrun, so their noise is this many times wider.
-_SLOWER_ATTEMPT_NOISE_FACTOR = 4
+_SLOWER_ATTEMPT_NOISE_FACTOR = 8
 # A worker gets no job for this long after it has lost one, or finished one after its hedge.
 _LOSS_BACKOFF_SECONDS, _SLOWNESS_BACKOFF_SECONDS = 0.2, 1.0
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
@@ -95,25 +96,33 @@ class Scheduler:
         job, batch = attempt.job, attempt.job.batch
         if isinstance(outcome, UnavailableError):
             self._idle_times[attempt.worker] = now + _LOSS_BACKOFF_SECONDS
-            job.attempts.remove(attempt)
+            job.ended_attempts.append(attempt)
+            job.attempts = [item for item in job.attempts if item not in job.ended_attempts]
             job.lost_attempt_count += 1
             if not job.attempts and job.lost_attempt_count >= _MAX_ATTEMPT_COUNT:
                 job.outcome, job.end_time = outcome, -math.inf
             job.hedge_time = -math.inf
             return
-        # Padding counts from when the reply would have arrived if the scan had taken no time.
         scan_seconds = outcome.wall_seconds if isinstance(outcome, tasks.Computed) else 0.0
         base_time = max(now - scan_seconds, attempt.start_time) if batch.slot else self._now
+        task = attempt.task
+        timeout_seconds = task.timeout_seconds if isinstance(task, tasks.ComputePartials) else 0.0
+        # The deadline interrupts all attempts at once. If a hedge's reply could then come first,
+        # it would show that the earlier attempt had not finished.
+        has_timed_out = batch.slot and scan_seconds >= timeout_seconds
+        if not job.first_finished and (attempt is job.attempts[0] or not has_timed_out):
+            job.first_finished, job.outcome, job.base_time = attempt, outcome, base_time
+            if not _awaits_noise_scale(batch) or not isinstance(outcome, tasks.Computed):
+                self._pad_job(job)
+            return
         if not job.first_finished:
-            if batch.slot and isinstance(outcome, tasks.Computed):
-                job.padded_seconds = self._draw_padded_seconds(attempt, outcome.cpu_seconds)
-            job.first_finished, job.outcome = attempt, outcome
-            job.end_time = base_time + job.padded_seconds
-        self._idle_times[attempt.worker] = base_time + job.padded_seconds
-        if attempt is not job.first_finished and isinstance(outcome, tasks.Computed):
-            seconds = max(self._draw_slower_seconds(attempt, scan_seconds), job.padded_seconds)
-            self._idle_times[attempt.worker] = base_time + seconds
-        if attempt.start_time < job.first_finished.start_time and not self._is_contended():
+            job.ended_attempts.append(attempt)
+        seconds = min(job.padded_seconds, timeout_seconds)
+        if isinstance(outcome, tasks.Computed):
+            seconds = max(self._draw_slower_seconds(attempt, scan_seconds), seconds)
+        self._idle_times[attempt.worker] = base_time + seconds
+        first_time = (job.first_finished or attempt).start_time
+        if attempt.start_time < first_time and not self._is_contended():
             idle_time = max(self._idle_times[attempt.worker], now)
             self._idle_times[attempt.worker] = idle_time + _SLOWNESS_BACKOFF_SECONDS
 
@@ -122,14 +131,19 @@ class Scheduler:
         self._now, self.wake_time, self._effects = now, math.inf, []
         if not self._has_pending_work:
             self._progress_time = now
-        for job in [job for job in self._jobs if job.end_time <= now]:
-            self._complete_job(job)
+        while True:
+            for job in [job for job in self._jobs if job.end_time <= now]:
+                self._complete_job(job)
+            if not self._assign_noise_scale():
+                break
         self._idle_times = {worker: time for worker, time in self._idle_times.items() if time > now}
         # A withheld reply must not prevent a hedge, whose absence would reveal the reply.
         for job in [job for job in self._jobs if job.hedge_time <= now]:
             self._repeat_job(job)
         while self._queue and self._start_next_job():
             pass
+        # This sets wake_time for the jobs that have just started.
+        self._assign_noise_scale()
         entries: list[Job | Batch] = [*self._jobs, *self._queue]
         self._has_pending_work = any(not entry.works[0].required_worker for entry in entries)
         if not entries:
@@ -164,6 +178,45 @@ class Scheduler:
     def _queue_batch(self, batch: Batch) -> None:
         if batch.is_needed():
             bisect.insort(self._queue, batch, key=lambda item: item.works[0].arrival_time)
+
+    def _count_due_batches(self) -> Counter[Slot | None]:
+        """Return, by slot, how many batches have a noise scale and may still overrun."""
+        batches = {*self._queue, *(job.batch for job in self._jobs)}
+        return Counter(b.slot for b in batches if b.noise_scale and not b.overrun_seconds)
+
+    def _assign_noise_scale(self) -> bool:
+        """Give the next noise level to one batch that is due. Return False if there is none.
+
+        A batch reveals nothing before it is due, so it needs no level until then. One that does
+        not overrun returns its level at once, and concurrent batches all use the lowest.
+        """
+        jobs = [job for job in self._jobs if job.attempts and _awaits_noise_scale(job.batch)]
+        due_counts = self._count_due_batches() if jobs else Counter()
+        for job in jobs:
+            batch, start_time = job.batch, job.attempts[0].start_time
+            slot, run_count = batch.slot, batch.distinct_run_count
+            assert slot
+            margin_seconds = slot.get_margin_seconds(run_count, due_counts[slot])
+            seconds = batch.scan_seconds / batch.part_count + margin_seconds
+            if self._has_passed(start_time + seconds):
+                delay_seconds = self._now - start_time - batch.job_seconds
+                batch.noise_scale = slot.get_noise_scale(run_count, due_counts[slot])
+                batch.job_seconds = seconds
+                for part in [item for item in jobs if item.batch is batch]:
+                    part.hedge_time += delay_seconds
+                    if part.first_finished:
+                        self._pad_job(part)
+                return True
+        return False
+
+    def _pad_job(self, job: Job) -> None:
+        """Set when a job that has its first reply completes, and frees that worker."""
+        assert job.first_finished
+        if job.batch.slot and isinstance(job.outcome, tasks.Computed):
+            cpu_seconds = job.outcome.cpu_seconds
+            job.padded_seconds = self._draw_padded_seconds(job.first_finished, cpu_seconds)
+        job.end_time = job.base_time + job.padded_seconds
+        self._idle_times[job.first_finished.worker] = job.end_time
 
     def _draw_padded_seconds(self, attempt: Attempt, cpu_seconds: float) -> float:
         batch = attempt.job.batch
@@ -259,6 +312,8 @@ class Scheduler:
             job.hedge_time = math.inf
             if not job.attempts:
                 self._jobs.remove(job)
+        elif job.attempts and _awaits_noise_scale(job.batch):
+            return
         elif workers := self._list_idle_workers(job.works[0]):
             replicas = {attempt.worker.replica for attempt in job.attempts}
             self._start_attempt(job, min(workers, key=lambda worker: worker.replica in replicas))
@@ -363,17 +418,13 @@ class Scheduler:
         if batch.accepts_runs and slot.is_measured:
             max_count = min(_BATCH_FACTOR * part_seconds, remaining_seconds) / seconds
             self._add_runs(batch, slot, min(max_count, part_seconds / slot.get_margin_seconds(1)))
-        batches = {*self._queue, *(job.batch for job in self._jobs)}
-        open_count = len(
-            [item for item in batches if item.slot is slot and item.started_part_count]
-        )
-        run_count, spare_count = (
-            batch.distinct_run_count,
-            (idle_count + 1) // (len(self._queue) + 1),
-        )
-        batch.noise_scale = slot.get_noise_scale(run_count, open_count)
+        run_count = batch.distinct_run_count
+        spare_count = (idle_count + 1) // (len(self._queue) + 1)
         batch.scan_seconds = slot.get_scan_seconds(run_count)
         batch.part_count, batch.job_seconds = slot.split_scan(run_count, part_seconds, spare_count)
+        seconds = batch.scan_seconds / batch.part_count
+        seconds += slot.get_margin_seconds(run_count, self._count_due_batches()[slot])
+        batch.max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * seconds
 
     def _add_runs(self, batch: Batch, slot: Slot, max_distinct_count: float) -> None:
         parameters = {batch.works[0].parameters}
@@ -408,6 +459,10 @@ class Scheduler:
             job.hedge_time = self._now + seconds + len(job.attempts) * self._hedge_seconds
 
 
+def _awaits_noise_scale(batch: Batch) -> bool:
+    return bool(batch.slot) and not batch.noise_scale
+
+
 def _build_task(batch: Batch) -> tasks.Task:
     """Return the task of the batch's next part."""
     run_tasks = [work.task for work in batch.works if isinstance(work.task, tasks.ComputePartials)]
@@ -421,6 +476,6 @@ def _build_task(batch: Batch) -> tasks.Task:
         part_count=batch.part_count,
         exact_parts=[part.exact_values for part in parts],
         part_versions=[part.engine_version for part in parts],
-        max_cpu_seconds=_CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * batch.job_seconds,
+        max_cpu_seconds=batch.max_cpu_seconds or _CPU_LIMIT_SECONDS,
         plan_generation=slot.plan_generation if slot else 0,
     )

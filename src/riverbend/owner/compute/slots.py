@@ -9,10 +9,15 @@ import math
 import random
 from dataclasses import dataclass, field
 
-# After k overruns, the noise scale per run is _SCALE_STEP * (_FIRST_LEVEL + k) * patient_seconds.
+# A noise level has a scale per run, in units of patient_seconds, and a margin, in scales. In both
+# series of levels, the scales to the power -2 add up to less than 0.127. The margin of this series
+# gains one scale per level, so that noise alone soon stops causing overruns.
 _SCALE_STEP, _FIRST_LEVEL = 1.5, 4
-# A duration includes a margin of this many noise scales.
-_MARGIN_SCALES = 7
+_MIN_MARGIN_SCALES, _MARGIN_SCALES = 7, 12
+# Above this patient_seconds, a few levels take a margin past a deadline. So the first two levels
+# use most of that sum, and noise alone causes an overrun in only 1 of 10,000 and 75,000 scans.
+_COSTLY_PATIENT_SECONDS = 0.001
+_FIRST_COSTLY_LEVELS, _COSTLY_SCALE_STEP = ((3.5, 12), (6.5, 14)), 5
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16
 # Runs of a batch share reads and average out their parameters, so n of them cost n to this power,
@@ -33,6 +38,15 @@ def _weigh_runs(run_count: int) -> float:
     return max(math.pow(run_count, _BATCH_EXPONENT), _MIN_RUN_SHARE * run_count)
 
 
+def _get_level(level: int, patient_seconds: float) -> tuple[float, int]:
+    """Return the scale and the margin of a noise level."""
+    if patient_seconds <= _COSTLY_PATIENT_SECONDS:
+        return _SCALE_STEP * (_FIRST_LEVEL + level), min(_MIN_MARGIN_SCALES + level, _MARGIN_SCALES)
+    if level < len(_FIRST_COSTLY_LEVELS):
+        return _FIRST_COSTLY_LEVELS[level]
+    return _COSTLY_SCALE_STEP * (level + 0.5), _MARGIN_SCALES
+
+
 @dataclass(slots=True, eq=False)
 class Slot:
     """What the scheduler knows of one statistic's cost. run_count counts distinct parameters."""
@@ -50,15 +64,20 @@ class Slot:
     plan_generation: int = 0
     # The workers that have built the statistic's lookup tables, and so scan faster.
     used_workers: set[tuple[str, int]] = field(default_factory=set)
+    # The year's overruns under releases before 0.3, which had other noise levels.
+    earlier_overrun_count: int = 0
 
-    def get_noise_scale(self, run_count: int, open_batch_count: int = 0) -> float:
-        """Return the scale for a new batch. Each open batch may still overrun, so it counts."""
-        level = _FIRST_LEVEL + self.overrun_count + open_batch_count
-        return _SCALE_STEP * level * self.patient_seconds * run_count
+    def get_noise_scale(self, run_count: int, due_batch_count: int = 0) -> float:
+        """Return the scale for a batch. Each other due batch may still overrun, so it counts."""
+        scale, _ = _get_level(self.overrun_count + due_batch_count, self.patient_seconds)
+        # This fits the whole series into what the earlier overruns have left of its sum.
+        scale *= math.sqrt(1 + self.earlier_overrun_count / (_FIRST_LEVEL - 0.5))
+        return scale * self.patient_seconds * run_count
 
-    def get_margin_seconds(self, run_count: int) -> float:
+    def get_margin_seconds(self, run_count: int, due_batch_count: int = 0) -> float:
         """Return the margin of each part of a batch. One part holds all of a patient's rows."""
-        return _MARGIN_SCALES * self.get_noise_scale(run_count)
+        _, scale_count = _get_level(self.overrun_count + due_batch_count, self.patient_seconds)
+        return scale_count * self.get_noise_scale(run_count, due_batch_count)
 
     def get_scan_seconds(self, run_count: int) -> float:
         """Return the time that the parts of a batch divide among them."""
