@@ -16,6 +16,7 @@ from typing import NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
+from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.request_file import validate_draft
@@ -62,6 +63,12 @@ def _interrupt_scan(*_: object) -> NoReturn:
     raise _ScanInterrupt
 
 
+def _check_interrupt() -> None:
+    """Raise _ScanInterrupt again, since DuckDB replaces it with an exception of its own."""
+    if signal.getsignal(signal.SIGALRM) is not _interrupt_scan:
+        raise _ScanInterrupt
+
+
 def _ignore_timers() -> None:
     for signal_number in (signal.SIGALRM, signal.SIGPROF):
         signal.signal(signal_number, lambda *_: None)
@@ -81,12 +88,12 @@ def _scan_rows(
             ):
                 signal.signal(signal_number, _interrupt_scan)
                 signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
-            return statistic.prepared.execute_batch(batch, task.part_index, task.part_count)
+            return execute_with_recovery(
+                statistic.prepared, batch, task.part_index, task.part_count, _check_interrupt
+            )
         except Exception:
-            # DuckDB replaces the exception of a signal handler with one of its own.
-            if signal.getsignal(signal.SIGALRM) is _interrupt_scan:
-                raise
-            return []
+            _check_interrupt()
+            raise
         finally:
             _ignore_timers()
     except _ScanInterrupt:
