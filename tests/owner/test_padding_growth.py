@@ -59,10 +59,10 @@ def test_evidence_of_all_overruns_of_a_year_is_bounded(patient_seconds, earlier_
 
 
 def test_hedge_that_times_out_first_does_not_prevent_the_overrun():
-    hospital, slot = HospitalModel(), create_slot(seconds=0.3)
+    hospital, slot = HospitalModel(), create_slot(0.001, 0.06)
     hospital.slowdowns = dict.fromkeys(hospital.workers, math.inf)
-    hospital.submit_run(slot, 1.0, timeout_seconds=0.4)
-    hospital.run_for(0.4)
+    hospital.submit_run(slot, 1.0, timeout_seconds=0.15)
+    hospital.run_for(0.15)
     first_attempt, hedge = hospital.attempts
     for attempt in (hedge, first_attempt):
         outcome = Computed([], b"", attempt.task.timeout_seconds, attempt.task.timeout_seconds)
