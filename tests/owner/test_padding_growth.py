@@ -59,7 +59,7 @@ def test_evidence_of_all_overruns_of_a_year_is_bounded(patient_seconds, earlier_
 
 
 def test_hedge_that_times_out_first_does_not_prevent_the_overrun():
-    hospital, slot = HospitalModel(), create_slot(0.001, 0.06)
+    hospital, slot = HospitalModel(), create_slot(0.07, 0.07)
     hospital.slowdowns = dict.fromkeys(hospital.workers, math.inf)
     hospital.submit_run(slot, 1.0, timeout_seconds=0.15)
     hospital.run_for(0.15)
