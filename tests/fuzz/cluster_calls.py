@@ -122,6 +122,7 @@ class CallGenerator:
             owner_calls.ListDebits(DATASET, "rika", self._request_id, None, 10),
             owner_calls.GetSpending(DATASET),
             owner_calls.ListBudgets(),
+            owner_calls.GetDatasetSchema(DATASET),
             owner_calls.ListRequestDatasets(self._request_id),
             owner_calls.GetDecisions(self._request_id, DATASET),
             owner_calls.GetIntegratedRequest(self._request_id),

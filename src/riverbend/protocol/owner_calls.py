@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from riverbend.model.schema import Schema
 from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
@@ -178,6 +179,20 @@ class RemoveDataOwner(Call[None], frozen=True):
 
     nonce: Nonce
     name: Name
+
+
+class DatasetSchema(msgspec.Struct, frozen=True):
+    """The schema of a dataset's current snapshot."""
+
+    schema: Schema
+    # After a restore, the schema is the backup's until the hospital has reached the hub.
+    may_be_stale: bool
+
+
+class GetDatasetSchema(Call[DatasetSchema | None], frozen=True):
+    """Read a dataset's schema, or None if the hospital has no such dataset."""
+
+    dataset: Name
 
 
 class WriteSnapshotChunk(Call[None], frozen=True):
