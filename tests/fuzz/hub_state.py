@@ -12,6 +12,7 @@ from riverbend.hub.catalog import Catalog
 from riverbend.hub.gateway.reports import _split_report
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.rules import LEGACY_RULES_VERSION, RULES_VERSION
 from riverbend.hub.state.run import Run
 from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
@@ -141,6 +142,15 @@ def build_report(rng, session, dataset, request_ids, run_ids):
     ]
     outcome = rng.choice(["integrated", "rejected", "withdrawn", "expired"])
     subject_id = rng.choice(run_ids if outcome == "expired" else request_ids)
+    if rng.random() < 0.2:
+        owner = rng.choice(OWNERS)
+        outcome, subject_id = rng.choice(
+            [
+                ("owner_excluded", f"{rng.choice(run_ids)}/{owner}"),
+                ("hospital_removed", f"{owner}/{rng.randrange(5)}"),
+                ("hospital_admitted", f"{owner}/{rng.randrange(9)}"),
+            ]
+        )
     return hub_calls.Report(
         session=session,
         receipt=Signed(b"receipt", b"", b""),
@@ -161,14 +171,16 @@ def generate_input(rng, state):
     run_ids = [run_id for run_id in RUN_IDS if state.runs.find_entry(run_id)] + RUN_IDS[-1:]
     report = build_report(rng, record.session, f"{owner}/visits", REQUEST_IDS, run_ids)
     is_set = rng.random() < 0.5
+    change_number = rng.choice([0, state.store.get_setting("last_change_number")])
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
         (Submission(Unsigned("run", rng.choice(RUNS)), rng.choice([b"", b"a"]), is_set), 6),
         (commands.StartSession(owner, rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
-        (commands.SetOwnerMembership(owner, rng.random() < 0.3, is_set), 1),
-        (commands.FinishRemoval(owner), 1),
+        (commands.DrawChangeNumber(rng.randrange(3)), 1),
+        (commands.SetOwnerMembership(owner, rng.random() < 0.3, is_set, change_number), 1),
+        (commands.FinishRemoval(owner, change_number), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("abc"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_input, strict=True))[0]
@@ -203,7 +215,7 @@ def apply_random_commands(pair, blobs, rng, command_count):
             pair.apply_command(blobs.generate_loss())
         elif choice < 0.03:
             pair.begin_epoch()
-            pair.apply_command(commands.OpenStore(STORE, 0, 1))
+            pair.apply_command(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
         value = generate_input(rng, pair.state)
         value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
         due_run_ids = rng.sample(RUN_IDS, rng.choice([0, 0, 0, 2]))
@@ -224,7 +236,9 @@ def run_case(rng):
         report = hub_calls.Report(record.session, number=record.report_number + 1, **fields)
         pair.apply_command(build_command(OwnerReport(owner, report), pair, blobs))
 
-    pair.apply_command(commands.OpenStore(STORE, 0, 1))
+    pair.apply_command(
+        commands.OpenStore(STORE, 0, 1, rng.choice([LEGACY_RULES_VERSION, RULES_VERSION]))
+    )
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
         pair.apply_command(commands.StartSession(owner, b""))
         apply_report(owner, schemas={dataset: load_default_schema()}, is_complete=True)

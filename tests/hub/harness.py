@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.rules import RULES_VERSION
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
@@ -48,7 +49,7 @@ class HubHarness:
         self._open_state()
         self.indexes = itertools.count(1)
         self.sessions = {}
-        self.apply(commands.OpenStore(STORE, 0, 1))
+        self.apply(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
         for owner in "ab":
             self.reconnect(owner, schemas={f"{owner}/visits": load_default_schema()})
         self.request = wrap_document(build_request(DATASETS, max_runs=2))
@@ -69,10 +70,11 @@ class HubHarness:
         self.state.open(self.database)
 
     def restore(self, backup):
+        self.database = sqlite3.connect(":memory:", isolation_level=None)
         self.database.deserialize(backup)
         self._open_state()
         self.state.begin_epoch()
-        self.apply(commands.OpenStore(STORE, 0, 1))
+        self.apply(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
 
     def apply(self, command):
         return self.state.apply(next(self.indexes), encode(command))
@@ -98,6 +100,12 @@ class HubHarness:
     def report(self, owner, **fields):
         group = commands.ReportGroup(None, [self.build_report(owner, **fields)])
         return self.apply_batch(report_groups=[encode(group)]).report_groups[0][0]
+
+    def set_membership(self, owner, is_removed, awaits_deliveries=False):
+        number = self.apply(commands.DrawChangeNumber(0))
+        command = commands.SetOwnerMembership(owner, is_removed, awaits_deliveries, number)
+        self.apply(command)
+        return command
 
     def list_notices(self, owner):
         return [entry for _, entry in self.state.notices.list_notices(owner, 0, 100)]

@@ -1,11 +1,20 @@
 """The batch period, and when a batch starts."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from riverbend.consensus.node import MAX_COMMAND_BYTES
 from riverbend.hub.batching import Batcher
+from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.pacing import BatchPacer
+from riverbend.hub.proposals import BatchProposer
+from riverbend.hub.state import commands
+from riverbend.protocol.encoding import encode
+from tests.hub.harness import HubHarness, build_run
+from tests.owner.state_harness import wrap_document
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.fakes import install_fakes
 from tests.simulation.scheduler import Simulation
@@ -51,3 +60,24 @@ def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():
             loop.call_later(time, batcher.submit_input, time, is_urgent)
         simulation.run_for(30)
     assert batches == [(0, [0]), (10, [1, 2]), (12, [10.5, 11])]
+
+
+def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log():
+    hub, command_sizes = HubHarness().integrate(), []
+    run = replace(build_run(hub.request_id), parameters={"codes": ["x" * 200] * 300})
+    admission = commands.Admission.from_document(wrap_document(run), run, 0, 0)
+
+    async def commit_command(command):
+        command_sizes.append(len(encode(command)))
+        return hub.apply(command)
+
+    async def submit_runs():
+        deadlines = Deadlines(hub.state, lambda: True, lambda: 0)
+        proposer = BatchProposer("hub-2", hub.state, deadlines, commit_command, lambda: 0)
+        gateway = Batcher(proposer.admit_runs, 0)
+        byte_count = admission.count_bytes()
+        calls = [gateway.submit_input(admission, False, byte_count) for _ in range(600)]
+        return await asyncio.gather(*calls)
+
+    assert {entry.run.id for entry in asyncio.run(submit_runs())} == {admission.run_id}
+    assert max(command_sizes) < MAX_COMMAND_BYTES < sum(command_sizes)

@@ -143,12 +143,12 @@ def test_a_claim_on_an_unknown_run_is_refused_if_its_envelope_never_left():
     assert hub.reconnect("b", answers=build_query(run, may_have_left=False)) == [Outcome.REFUSED]
 
 
-def test_a_debit_whose_value_was_discarded_after_a_power_loss_is_refused():
+def test_a_debit_whose_value_was_discarded_is_refused_if_its_envelope_never_left():
     hub = HubHarness().integrate()
     run = hub.admit_run()
     hub.restore(hub.create_backup())
     hub.close_run(run)
-    decline = Answer(run.id, decline_reason="restored", may_have_left=True)
+    decline = Answer(run.id, decline_reason="restored", may_have_left=False)
     assert hub.reconnect("b", answers=[decline]) == [Outcome.REFUSED]
 
 

@@ -33,7 +33,7 @@ from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.promise_checker import PromiseChecker
 from tests.simulation.scheduler import Simulation
 
-_EXCLUSIONS_BY_HUB = ("deadline", "revoked")
+_EXCLUSIONS_BY_HUB = ("deadline", "removed", "revoked")
 RARE_PATHS = (
     "blob lost on every disk",
     "complete result lost",
@@ -57,6 +57,7 @@ class HubLossChecker(PromiseChecker):
         super().__init__(deployment)
         self.is_hub_healthy = False
         self.loss_count = 0
+        self.was_network_empty = False
         # The runs that were open in a hub which started while one of its clocks was wrong.
         self._misjudged_run_ids = set()
         # What clients were shown: by request id, and by run id.
@@ -80,6 +81,7 @@ class HubLossChecker(PromiseChecker):
             return
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
+        self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
                 self._path_counts[f"verdict {outcome.name}"] += 1
@@ -167,7 +169,8 @@ class HubLossChecker(PromiseChecker):
                 self._declines.setdefault(key, answer)
             if is_intact and key in self._declines:
                 assert answer == self._declines[key], f"a decline became {answer}"
-            if answer == "deadline" and self._witnesses[run_id]:
+            subject_id = {"deadline": run_id, "removed": f"{run_id}/{owner}"}.get(answer)
+            if subject_id and self._witnesses[subject_id]:
                 self._late_pairs.add(key)
 
     def check_final_state(self):
@@ -189,6 +192,10 @@ class HubLossChecker(PromiseChecker):
             is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
+    def are_members_synced(self):
+        leader = self._deployment.groups["hub"].find_leader()
+        return leader and self._deployment.get_leader_state("hub").owners.are_all_synced()
+
     def has_only_final_runs(self):
         leader = self._deployment.groups["hub"].find_leader()
         return leader and not self._deployment.get_leader_state("hub").runs.unfinished
@@ -200,6 +207,8 @@ class HubLossWorkload(NetworkWorkload):
     def __init__(self, deployment):
         super().__init__(deployment)
         self._submissions = []
+        self._expected_removals = {}
+        self._started_change_count = self._finished_change_count = 0
 
     def _start_operation(self, coroutine):
         async def run_operation():
@@ -210,6 +219,33 @@ class HubLossWorkload(NetworkWorkload):
                 await coroutine
 
         super()._start_operation(run_operation())
+
+    def start_membership_change(self, owner, is_removed):
+        self._deployment.client_process.activate()
+        self._start_operation(self._change_membership(owner, is_removed))
+
+    async def _change_membership(self, owner, is_removed):
+        """Expect the change to last if no other change of any hospital overlaps it."""
+        self._expected_removals.pop(owner, None)
+        self._started_change_count += 1
+        count = self._started_change_count
+        is_alone = self._finished_change_count == count - 1
+        try:
+            await self.set_membership(owner, is_removed)
+            if is_alone and count == self._started_change_count:
+                self._expected_removals[owner] = is_removed
+        except ConflictError:
+            assert not is_alone or count < self._started_change_count, "a lone change was refused"
+        finally:
+            self._finished_change_count += 1
+
+    def check_membership(self):
+        """A change needs another member as its witness, and that member's ledger."""
+        if self._checker.restore_counts.total() or self._checker.was_network_empty:
+            return
+        removed_names = self._deployment.get_leader_state("hub").owners.removed_names
+        for owner, is_removed in self._expected_removals.items():
+            assert (owner in removed_names) == is_removed, "a change of membership was undone"
 
     async def _call(self, credentials, group, call):
         checker = self._checker
@@ -280,13 +316,12 @@ class HubLossWorkload(NetworkWorkload):
 class HubLossInjector(NetworkFaultInjector):
     """Adds restores of the whole hub. Two thirds of the seeds restore no whole hospital."""
 
-    def __init__(self, deployment):
+    def __init__(self, deployment, workload):
         super().__init__(deployment)
+        self._workload = workload
         self._restores_owners = self._simulation.draw_chance(1 / 3)
         for index, fault in enumerate(self._faults):
-            is_restore = fault.__name__.startswith("_restore") and not self._restores_owners
-            # A restored hub forgets removals, which an operator must then repeat.
-            if is_restore or fault.__name__.startswith("_remove"):
+            if fault.__name__.startswith("_restore") and not self._restores_owners:
                 self._weights[index] = 0
         self._hub_backups = []
         self._cut_probability = self._random.choice([0.02, 0.2])
@@ -319,6 +354,13 @@ class HubLossInjector(NetworkFaultInjector):
                 self._simulation.schedule(0, self._back_up_hub)
             self._simulation.schedule(2.2, self._lose_hub, owner)
             self._simulation.schedule(2.3, network.blocked_links.difference_update, links)
+
+    def _remove_owner(self, owner, is_removed=True):
+        if self._is_running:
+            self._workload.start_membership_change(owner, is_removed)
+            if is_removed:
+                delay_seconds = self._draw_outage_seconds()
+                self._simulation.schedule(delay_seconds, self._remove_owner, owner, False)
 
     def _back_up_hub(self):
         self._hub_backups.append(self._deployment.create_backup("hub"))
@@ -356,6 +398,8 @@ class HubLossInjector(NetworkFaultInjector):
                 self._restore_owner(owner)
             if owner != first_owner and self._simulation.draw_chance(0.6):
                 self._partition_owner(owner)
+            if self._simulation.draw_chance(0.1):
+                self._simulation.schedule(self._random.random(), self._remove_owner, owner)
 
 
 def _check_convergence(deployment, workload):
@@ -365,6 +409,8 @@ def _check_convergence(deployment, workload):
         wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
     wait_until(simulation, lambda: not any(item.has_lost_blobs for item in hub_replicas), "repairs")
     wait_until(simulation, workload.is_idle, "the replies to earlier calls")
+    wait_until(simulation, checker.are_members_synced, "the sync of every member")
+    workload.check_membership()
     wait_until(simulation, checker.has_only_final_runs, "the end of every run")
     wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
     wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
@@ -383,7 +429,8 @@ def run_seed(seed):
         install_fakes(simulation),
         contextlib.closing(Deployment(simulation, HubLossChecker)) as deployment,
     ):
-        workload, faults = HubLossWorkload(deployment), HubLossInjector(deployment)
+        workload = HubLossWorkload(deployment)
+        faults = HubLossInjector(deployment, workload)
         deployment.start()
         wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
         faults.start()

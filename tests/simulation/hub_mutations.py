@@ -7,6 +7,7 @@ from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
@@ -69,7 +70,7 @@ HUB_BUGS = {
         "settled without the hub's acceptance",
         (
             VerdictRule,
-            "apply_answer",
+            "_decide_answer",
             "_get_outcome(owner not in entry.refused_owners)",
             "Outcome.UNKNOWN_RUN",
         ),
@@ -100,7 +101,7 @@ HUB_LOSS_BUGS = {
         (
             RequestTable,
             "_announce_outcome",
-            "self._confirm_without_witness(request_id)",
+            "self._replace_witnesses(request_id)",
             "self.set_outcome(request_id, entry.outcome)",
         ),
     ),
@@ -141,10 +142,18 @@ HUB_LOSS_BUGS = {
         "a decline became",
         (
             VerdictRule,
-            "apply_answer",
+            "_decide_answer",
             "if run and owner not in run.owners:",
             "if run and owner not in run.owners or answer.decline_reason and not is_synced:",
         ),
+    ),
+    "forgetting the removals of a lost history": (
+        "change of membership was undone",
+        (MembershipTable, "_apply_entry", "key > (change.number, change.is_removed)", "False"),
+    ),
+    "excluding a removed hospital that may have contributed": (
+        "released partial has no debit|contributor was excluded|complete run became",
+        (VerdictRule, "_exclude_removed_owner", "self.may_have_ended(run)", "False"),
     ),
     "ignoring a witness": (
         "refusal became a charge",

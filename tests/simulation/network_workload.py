@@ -7,6 +7,7 @@ import functools
 from msgspec.structs import replace
 
 from riverbend.client.changes import make_change
+from riverbend.client.membership import change_membership
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.statistic import Statistic
 from riverbend.protocol import hub_calls, owner_calls
@@ -308,7 +309,12 @@ class NetworkWorkload:
 
     async def _call_for_run(self, researcher, run_id, call):
         earlier_answers = dict(self._checker.answers.get(run_id, {}))
-        status = await self._call(researcher, "hub", call)
+        try:
+            status = await self._call(researcher, "hub", call)
+        except ConflictError:
+            if run_id not in self._checker.lost_run_ids:
+                raise
+            return None
         self._checker.check_run_status(run_id, status, earlier_answers)
         return status
 
@@ -420,12 +426,15 @@ class NetworkWorkload:
             listed_ids = {row.hold.run_id for row in rows}
             assert earlier_ids <= listed_ids, "a read omits a committed debit"
 
+    async def set_membership(self, owner, is_removed):
+        await change_membership(functools.partial(self._call, _ADMIN, "hub"), owner, is_removed)
+
     # After the faults
 
     async def check_progress(self):
         """Require that a new request is integrated, and that every owner contributes to its run."""
         for owner in self._deployment.owners:
-            await self._call(_ADMIN, "hub", hub_calls.SetOwnerRemoved(owner, False))
+            await self.set_membership(owner, is_removed=False)
         changes = {"budget": 10 * _BUDGET, "request_cap": None, "researcher_cap": None}
         await asyncio.gather(*(self.set_policy(item, changes) for item in self._deployment.owners))
         request_id = await self._integrate_request()

@@ -69,6 +69,7 @@ class PromiseChecker:
         # (run id, owner) of each acceptance. A removal can still refuse its delivery.
         self._accepted_keys = set()
         self._unfinished_ids = {}
+        self.lost_run_ids = set()
         self._receipted_hashes = set()
         self._sent_commitments = set()
         # By (owner, session, report number).
@@ -186,9 +187,26 @@ class PromiseChecker:
                 if partial and outcome == hub_calls.Outcome.REFUSED:
                     self._path_counts["claim refused after its blob was synced"] += 1
             for answer, outcome in zip(report.answers, outcomes, strict=True):
+                self._observe_verdict(owner, answer, outcome, state)
                 is_archived = state.runs.find_entry(answer.run_id).archived_record
                 if is_archived and outcome == hub_calls.Outcome.REFUSED:
                     self._path_counts["claim on an archived run refused"] += 1
+
+    def _observe_verdict(self, owner, answer, outcome, state):
+        """A run is lost only if an owner has lost a value that an earlier epoch may have shown."""
+        run_id, is_charged = answer.run_id, outcome == hub_calls.Outcome.UNKNOWN_RUN
+        if is_charged and run_id not in self.lost_run_ids:
+            is_valueless = answer.decline_reason == "restored" and answer.may_have_left
+            last_sequence = state.store.get_setting("last_inherited_sequence")
+            is_inherited = state.runs.find_entry(run_id).sequence <= last_sequence
+            assert is_valueless and is_inherited, "a run was lost without a cause"
+            self.lost_run_ids.add(run_id)
+            del self._unfinished_ids[run_id]
+        if is_charged:
+            self._accepted_keys.add((run_id, owner))
+        elif run_id in self.lost_run_ids and outcome == hub_calls.Outcome.REFUSED:
+            assert self.answers[run_id][owner] != "delivered", "a delivered partial was refused"
+            self.answers[run_id][owner] = "refused"
 
     def _observe_admission(self, run):
         run_id = run.compute_id()
@@ -546,7 +564,7 @@ class PromiseChecker:
             }
             released = {key[0]: item for key, item in self._released_values.items() if owner in key}
             assert released.keys() <= charged.keys(), "a released partial has no debit"
-            for run_id in charged.keys() - released.keys():
+            for run_id in charged.keys() - released.keys() - self.lost_run_ids:
                 answer = self.answers[run_id][owner]
                 # A strict envelope that may have left stays charged.
                 is_strict_removal = answer == "removed" and not model.debits[run_id].hold.is_escrow

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
 from riverbend.client.changes import make_change
+from riverbend.client.membership import change_membership
 from riverbend.client.researcher import Epsilon
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name, parse_dataset_names
@@ -156,4 +157,4 @@ class OperatorClient(BaseClient):
 
     async def set_hospital_removed(self, hospital: str, is_removed: bool = True) -> None:
         """Unlist a hospital's datasets and exclude it from new runs, or admit it again."""
-        await self.call_hub(hub_calls.SetOwnerRemoved(hospital, is_removed))
+        await change_membership(self.call_hub, hospital, is_removed)

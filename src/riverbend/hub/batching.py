@@ -1,6 +1,8 @@
 """Combines concurrent operations into batches."""
 
 import asyncio
+import bisect
+import itertools
 import math
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar
@@ -11,6 +13,8 @@ from riverbend.system.timers import Timer
 
 # An urgent input shortens the period to this share.
 _URGENT_PERIOD_SHARE = 0.2
+# Far below the limit on a log command, and so on the messages that carry a batch to the replica.
+MAX_BATCH_BYTES = 4 * 2**20
 Input = TypeVar("Input")
 Output = TypeVar("Output")
 
@@ -19,7 +23,8 @@ class Batcher(Generic[Input, Output]):
     """Starts a batch at once when idle, and otherwise one per period_seconds.
 
     process_batch returns one output or error per input. An error that it raises fails them all.
-    Batches start in order, and at most max_concurrent_count are in progress.
+    Batches start in order, and at most max_concurrent_count are in progress. A batch of several
+    inputs has at most MAX_BATCH_BYTES, and the inputs past that start the next one without delay.
     """
 
     def __init__(
@@ -36,16 +41,20 @@ class Batcher(Generic[Input, Output]):
         self._loop = asyncio.get_running_loop()
         self._inputs: list[Input] = []
         self._futures: list[asyncio.Future[Output]] = []
+        self._byte_counts: list[int] = []
         self._batches: dict[asyncio.Task[Any], list[asyncio.Future[Output]]] = {}
         self._start_time = -math.inf
         self._timer = Timer(self._start_batch)
-        self._is_urgent = False
+        self._is_urgent = self._is_split = False
 
-    def submit_input(self, value: Input, is_urgent: bool = False) -> "asyncio.Future[Output]":
+    def submit_input(
+        self, value: Input, is_urgent: bool = False, byte_count: int = 0
+    ) -> "asyncio.Future[Output]":
         """Add value to the next batch, and return the future of its output."""
         future: asyncio.Future[Output] = self._loop.create_future()
         self._inputs.append(value)
         self._futures.append(future)
+        self._byte_counts.append(byte_count)
         self._is_urgent |= is_urgent
         if is_urgent or len(self._inputs) == 1:
             self._schedule_batch()
@@ -56,7 +65,7 @@ class Batcher(Generic[Input, Output]):
             return
         period_share = _URGENT_PERIOD_SHARE if self._is_urgent else 1
         due_time = self._start_time + self.period_seconds * period_share
-        if due_time > self._loop.time():
+        if due_time > self._loop.time() and not self._is_split:
             self._timer.schedule_at(due_time)
         else:
             self._timer.schedule_soon()
@@ -64,10 +73,15 @@ class Batcher(Generic[Input, Output]):
     def _start_batch(self) -> None:
         self._is_urgent = False
         self._start_time = self._loop.time()
-        task = self._loop.create_task(self._process_batch(self._inputs))
+        totals = list(itertools.accumulate(self._byte_counts))
+        count = max(bisect.bisect(totals, MAX_BATCH_BYTES), 1)
+        task = self._loop.create_task(self._process_batch(self._inputs[:count]))
         task.add_done_callback(self._finish_batch)
-        self._batches[task] = self._futures
-        self._inputs, self._futures = [], []
+        self._batches[task] = self._futures[:count]
+        del self._inputs[:count], self._futures[:count], self._byte_counts[:count]
+        self._is_split = bool(self._inputs)
+        if self._is_split:
+            self._schedule_batch()
 
     def _finish_batch(self, task: "asyncio.Task[Any]") -> None:
         futures = self._batches.pop(task)

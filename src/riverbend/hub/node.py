@@ -17,6 +17,7 @@ from riverbend.hub.maintenance_api import MaintenanceApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
+from riverbend.hub.state.commands import OpenStore
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Run
 from riverbend.node.base import Node, get_unix_milliseconds
@@ -99,6 +100,8 @@ class HubNode(Node):
 
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
+        if self.state.rules.is_legacy and not isinstance(command, OpenStore):
+            await self._proposer.open_store()
         started_at = self._loop.time()
         result = await super().commit_command(command)
         duration_seconds = self._loop.time() - started_at
@@ -194,6 +197,7 @@ class HubNode(Node):
     def _handle_epoch(self) -> None:
         self._deadlines.track_runs()
         self._deadlines.trust_wall_clock()
+        self._admission.record_epoch()
         self._proposer.end_session()
         self._feed.record_reset()
 

@@ -9,6 +9,7 @@ from riverbend.hub.batching import Batcher
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import BatchResult, HubState
+from riverbend.hub.state.rules import RULES_VERSION
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Command
 from riverbend.protocol.hub_calls import Outcome
@@ -16,7 +17,6 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 
 # Batches grow while this many await their commit.
 _MAX_CONCURRENT_BATCH_COUNT = 4
-_MAX_BATCH_BYTES = 8 * 2**20
 # Admissions, or an encoded ReportGroup.
 _BatchPart = list[commands.Admission] | bytes
 
@@ -67,7 +67,9 @@ class BatchProposer:
         """Commit a new incarnation, which voids every earlier acknowledgment of the store."""
         for _ in range(2):
             previous_incarnation = self._state.blobs.get_store(self.session.name).incarnation
-            command = commands.OpenStore(self.session, previous_incarnation, _draw_nonce())
+            command = commands.OpenStore(
+                self.session, previous_incarnation, _draw_nonce(), RULES_VERSION
+            )
             await self._commit_command(command)
             if self.get_incarnation() == command.incarnation:
                 return
@@ -77,7 +79,9 @@ class BatchProposer:
         self, admissions: list[commands.Admission]
     ) -> list[RunEntry | RiverbendError]:
         """Commit admissions, and return the result of each."""
-        results: list[RunEntry | RiverbendError] = await self._batches.submit_input(admissions)
+        results: list[RunEntry | RiverbendError] = await self._batches.submit_input(
+            admissions, byte_count=sum(item.count_bytes() for item in admissions)
+        )
         return results
 
     async def commit_reports(
@@ -85,7 +89,7 @@ class BatchProposer:
     ) -> list[list[Outcome] | RiverbendError]:
         """Commit a ReportGroup, and return the result of each report."""
         results: list[list[Outcome] | RiverbendError] = await self._batches.submit_input(
-            encoded_group, is_urgent
+            encoded_group, is_urgent, len(encoded_group)
         )
         return results
 
@@ -95,17 +99,6 @@ class BatchProposer:
     async def _commit_parts(self, parts: list[_BatchPart]) -> list[object]:
         self._batches.period_seconds = self._compute_period()
         await self.open_store()
-        chunks: list[list[_BatchPart]] = [[]]
-        byte_count = 0
-        for part in parts:
-            if byte_count > _MAX_BATCH_BYTES:
-                chunks.append([])
-                byte_count = 0
-            chunks[-1].append(part)
-            byte_count += len(part) if isinstance(part, bytes) else sum(len(a.signed) for a in part)
-        return [result for chunk in chunks for result in await self._commit_batch(chunk)]
-
-    async def _commit_batch(self, parts: list[_BatchPart]) -> list[object]:
         self._batch_number += 1
         batch = commands.ApplyBatch(
             self.session,

@@ -11,6 +11,7 @@ from riverbend.hub.catalog import Catalog
 from riverbend.hub.link import MAX_FEED_AGE_SECONDS
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.membership import build_overtaken_error
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.node.store import Command
@@ -30,7 +31,8 @@ from riverbend.transport.identity import Identity, Role
 _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
 # A read waits this long for a hospital to report an outcome or decision that the hub may have lost.
 _OUTCOME_WAIT_SECONDS = 2.0
-_DELIVERY_WAIT_SECONDS = 5.0
+# A removal waits this long for a witness, and for the hospital's accepted claims.
+_MEMBERSHIP_WAIT_SECONDS = 5.0
 _OUTCOME_POLL_SECONDS = 0.1
 
 
@@ -69,6 +71,7 @@ class RequestApi:
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
         register(hub_calls.ListUndeliveredRuns, ["owner"], self._list_undelivered_runs)
         register(hub_calls.PublishRevocations, ["admin", "owner"], self._publish_revocations)
+        register(hub_calls.StartMembershipChange, ["admin"], self._start_membership_change)
         register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
 
     async def _find_request(self, caller: Identity, request_id: str) -> int:
@@ -81,6 +84,8 @@ class RequestApi:
         loop = asyncio.get_running_loop()
         expiry_time = loop.time() + _OUTCOME_WAIT_SECONDS
         while doubt := self._state.requests.find_doubt(request_id):
+            if self._state.requests.is_withdrawal_suspended(request_id):
+                return
             if loop.time() >= expiry_time:
                 raise doubt
             await self.waiters.wait_for_key(request_id, _OUTCOME_POLL_SECONDS)
@@ -98,6 +103,11 @@ class RequestApi:
         await self._commit_command(commands.StartWithdrawal(call.request_id))
         await self._wait_until_certain(call.request_id)
         state = self._state.requests.find_state(call.request_id)
+        if self._state.requests.is_withdrawal_suspended(call.request_id):
+            raise UnavailableError(
+                "the request's hospitals were removed, and none can record the withdrawal; it "
+                "takes effect when one of them is admitted again"
+            )
         if state == "pending":
             raise UnavailableError("the hub restarted before a hospital recorded the withdrawal")
         if state != "withdrawn":
@@ -179,19 +189,48 @@ class RequestApi:
             # By then every gateway of a connected replica has the list, or checks its feed first.
             await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
 
-    async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
+    async def _check_owner(self, owner: str) -> None:
         await self._read_barrier()
         owners = self._state.owners
-        if call.owner not in owners.records and call.owner not in owners.removed_names:
-            raise NotFoundError(f"no hospital {quote_value(call.owner)} has joined the network")
-        command = commands.SetOwnerMembership(call.owner, call.is_removed, awaits_deliveries=True)
-        await self._commit_command(command)
+        if owner not in owners.records and owner not in owners.removed_names:
+            raise NotFoundError(f"no hospital {quote_value(owner)} has joined the network")
+
+    async def _start_membership_change(
+        self, _caller: Identity, call: hub_calls.StartMembershipChange
+    ) -> object:
+        await self._check_owner(call.owner)
+        return await self._commit_command(commands.DrawChangeNumber(get_unix_milliseconds()))
+
+    async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
+        owner, state = call.owner, self._state
+        await self._check_owner(owner)
+        await self._commit_command(
+            commands.SetOwnerMembership(owner, call.is_removed, True, call.number)
+        )
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()
+        while self._is_change_in_progress(call, loop.time() - started_at):
+            await asyncio.sleep(_OUTCOME_POLL_SECONDS)
+            await self._read_barrier()
         if call.is_removed:
-            # A healthy hospital sends these envelopes anyway, and would stay charged for them.
-            loop = asyncio.get_running_loop()
-            expiry_time = loop.time() + _DELIVERY_WAIT_SECONDS
-            verdicts = self._state.verdicts
-            while loop.time() < expiry_time and verdicts.list_undelivered_run_ids(call.owner):
-                await asyncio.sleep(_OUTCOME_POLL_SECONDS)
-                await self._read_barrier()
-            await self._commit_command(commands.FinishRemoval(call.owner))
+            await self._commit_command(commands.FinishRemoval(owner, call.number))
+        change = state.membership.get_change(owner)
+        if change.is_removed != call.is_removed:
+            raise build_overtaken_error(owner)
+        if change.number != call.number:
+            raise ConflictError(hub_calls.STALE_MEMBERSHIP_MESSAGE)
+        is_in_effect = call.is_removed == (owner in state.owners.removed_names)
+        if not (is_in_effect and state.membership.is_durable(owner)):
+            effect = "is removed" if call.is_removed else "awaits its admission"
+            raise UnavailableError(f"{owner} {effect}, but no other hospital has recorded that yet")
+
+    def _is_change_in_progress(self, call: hub_calls.SetOwnerRemoved, age_seconds: float) -> bool:
+        owner, state = call.owner, self._state
+        change = state.membership.get_change(owner)
+        if age_seconds >= _MEMBERSHIP_WAIT_SECONDS or change.number != call.number:
+            return False
+        if call.is_removed and not change.is_known_to_owner and age_seconds < _OUTCOME_WAIT_SECONDS:
+            return True
+        # A healthy hospital sends these envelopes anyway, and would stay charged for them.
+        has_deliveries = call.is_removed and bool(state.verdicts.list_undelivered_run_ids(owner))
+        return has_deliveries or not state.membership.is_durable(owner)

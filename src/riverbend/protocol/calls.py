@@ -20,6 +20,10 @@ class Call(msgspec.Struct, Generic[Reply], frozen=True, tag=True, array_like=Tru
         reply: Reply = decode_union(body, _get_reply_type(type(self)))
         return reply
 
+    def is_refusal_final(self, error: BaseException) -> bool:
+        """Return whether error, in reply to one copy of this call, shows that no copy applies."""
+        return True
+
 
 @functools.cache
 def _get_reply_type(call_type: Any) -> Any:

@@ -13,6 +13,7 @@ from riverbend.model.schema import Schema
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import OutcomeEntry, Policy
+from riverbend.system.errors import NotFoundError, PermissionDeniedError
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
@@ -33,6 +34,10 @@ FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 RESTORED_REASON = "restored"
 # The decline of an owner whose debit for the run has its verdict already.
 ANSWERED_REASON = "already_answered"
+# The ConflictError of a SetOwnerRemoved that must start again.
+STALE_MEMBERSHIP_MESSAGE = "an equal change, or a restart of the hub, overtook this one"
+# The start of the ConflictError for a run that was admitted, and whose result is gone.
+LOST_RESULT_MESSAGE = "the hub lost the result"
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -131,6 +136,10 @@ class SubmitRequest(Call[None], frozen=True):
 
     request: Signed
 
+    def is_refusal_final(self, error: BaseException) -> bool:
+        # A dataset can be unlisted for one copy, and listed for another.
+        return False
+
 
 class GetRequestDocument(Call[Signed], frozen=True):
     """Fetch a request's immutable, signed document."""
@@ -169,6 +178,9 @@ class WithdrawRequest(Call[None], frozen=True):
 
     request_id: Name
 
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return not isinstance(error, NotFoundError | PermissionDeniedError)
+
 
 class ResolveId(Call[str], frozen=True):
     """Expand a unique prefix of an id that the caller may see."""
@@ -190,6 +202,11 @@ class SubmitRun(Call[RunStatus], frozen=True):
     non_text_parameters: list[Name] = []
     # Whether this submission generated the idempotency key, so that nobody has seen a result.
     is_key_new: bool = False
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        # A restore of the hub, or the caller's revocation, can follow another copy's admission.
+        is_lost = self.is_key_new and str(error).startswith(LOST_RESULT_MESSAGE)
+        return not (is_lost or isinstance(error, NotFoundError | PermissionDeniedError))
 
 
 class GetRunStatus(Call[RunStatus], frozen=True):
@@ -221,11 +238,22 @@ class PublishRevocations(Call[None], frozen=True):
     revocation_list: bytes
 
 
+class StartMembershipChange(Call[Count], frozen=True):
+    """Draw the number of a SetOwnerRemoved of owner."""
+
+    owner: Name
+
+
 class SetOwnerRemoved(Call[None], frozen=True):
-    """Remove a hospital from the network, or admit it again."""
+    """Remove a hospital from the network, or admit it again, unless a higher number has applied."""
 
     owner: Name
     is_removed: bool
+    # From StartMembershipChange. Any other number is stale.
+    number: Annotated[int, msgspec.Meta(ge=1, le=2**62)] = 1
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return not isinstance(error, PermissionDeniedError)
 
 
 class Session(msgspec.Struct, frozen=True):
@@ -240,6 +268,8 @@ class Session(msgspec.Struct, frozen=True):
     needs_sync: bool = False
     # The runs that have accepted, or may accept, the owner's claim and lack its partial.
     undelivered_run_ids: list[Name] = []
+    # The hub's revocation list, if it has one.
+    revocation_list: bytes | None = None
 
 
 class OpenSession(Call[Session], frozen=True):
@@ -348,7 +378,7 @@ class Report(Call[list[Outcome]], frozen=True):
     """Everything that an owner has to tell the hub. The reply is parallel to answers.
 
     A session that is not the owner's latest gets ConflictError, and nothing is applied. A removed
-    hospital has no session, and may send only queries, with session 0.
+    hospital gets a session only to sync. Otherwise it may send only queries, with session 0.
     """
 
     session: Count

@@ -203,11 +203,18 @@ RequestOutcome = Literal["integrated", "rejected", "withdrawn"]
 
 
 class OutcomeEntry(_Entry, frozen=True):
-    """The hub decided a request, or let a run expire. A restored hub learns it back from here."""
+    """The hub decided a request, excluded owners from a run, or removed or admitted a hospital.
 
+    A restored hub learns it back from here.
+    """
+
+    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for the exclusion of a removed
+    # hospital, and "HOSPITAL/NUMBER" for a removal or admission.
     subject_id: Name
-    outcome: Literal[RequestOutcome, "expired"]
-    # The owners that an expired run excludes.
+    outcome: Literal[
+        RequestOutcome, "expired", "owner_excluded", "hospital_removed", "hospital_admitted"
+    ]
+    # The owners that a run excludes.
     excluded_owners: tuple[Name, ...] = ()
 
 

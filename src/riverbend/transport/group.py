@@ -9,6 +9,9 @@ A call that fails moves on to the next address at once. A call to a replica that
 unanswered, or the call itself for hedge_seconds, stays outstanding while it is repeated at the next
 address. A busy replica sends progress notices, which postpone the repetition: it would multiply the
 load of a group that is already saturated.
+
+A refusal tells the caller that the call had no effect. So it is raised only if it is final for
+every copy of the call, or if every attempt was refused.
 """
 
 import asyncio
@@ -120,6 +123,7 @@ class GroupClient:
         endpoint = self._current
         failure_count = refusal_count = 0
         is_refused = False
+        definite_refusal: BaseException | None = None
         cause = "no reply"
         try:
             while loop.time() < expires_at:
@@ -141,18 +145,25 @@ class GroupClient:
                     source = attempts.pop(attempt)
                     discard_outcome(attempt)
                     error = source.enforce_revocations() or attempt.exception()
-                    # OverloadedError promises no effect, which another attempt could still have.
-                    is_refused = isinstance(error, OverloadedError)
+                    is_definite = not isinstance(error, UnavailableError)
+                    is_final = error is None or (is_definite and call.is_refusal_final(error))
+                    is_refused = is_definite or isinstance(error, OverloadedError)
                     is_refused &= refusal_count == failure_count
-                    if (is_refused and not attempts) or not isinstance(error, UnavailableError):
+                    if is_final or (is_refused and not attempts):
                         if source is not endpoint or tried_endpoints:
                             self._current = source
                         for other in attempts.values():
                             other.abandon_dial()
                         return call.decode_reply(attempt.result())
+                    definite_refusal = error if is_definite else definite_refusal
                     cause = str(error)
                     failure_count += 1
                     refusal_count += is_refused
+                if definite_refusal and not is_refused:
+                    raise UnavailableError(
+                        f"{self._group} refused one attempt ({definite_refusal}), but another may "
+                        "have applied; repeating the call is safe"
+                    )
                 if not done and endpoint.is_connected:
                     self._silence_times[endpoint] = loop.time()
                 endpoint = self._choose_next_endpoint(endpoint, tried_endpoints)

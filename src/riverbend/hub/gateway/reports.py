@@ -76,7 +76,9 @@ class ReportApi:
         return result
 
     async def _attempt_report(self, owner: str, report: Report) -> list[Outcome] | RiverbendError:
-        commit, index = await self._reports.submit_input((owner, report), _is_urgent(report))
+        commit, index = await self._reports.submit_input(
+            (owner, report), _is_urgent(report), len(encode(report))
+        )
         return (await commit)[index]
 
     async def _write_reports(self, batch: list[tuple[str, Report]]) -> list[_PendingCommit]:

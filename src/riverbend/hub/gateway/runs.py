@@ -16,13 +16,18 @@ from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.messages import FoundRun
 from riverbend.hub.state.commands import Admission
-from riverbend.hub.state.run import LOST_STATE, Run, build_loss_error
+from riverbend.hub.state.run import LOST_STATE, Run, Stage, build_loss_error
 from riverbend.node.service import LargeReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.transport.identity import Identity
 
 _REASSESSMENT_SECONDS = 0.1
@@ -102,7 +107,9 @@ class RunApi:
                 signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
             )
             admission = replace(admission, attempt_id=call.attempt_id, is_key_new=call.is_key_new)
-            if found := await self._admissions.submit_input(admission):
+            if found := await self._admissions.submit_input(
+                admission, False, admission.count_bytes()
+            ):
                 run = await self._load_run(caller, admission.run_id, found)
                 return self._prepare_status(run, self._preferred_address)
             await asyncio.sleep(_REASSESSMENT_SECONDS)
@@ -119,7 +126,13 @@ class RunApi:
             if wait_seconds > _WAIT_GRANULARITY_SECONDS:
                 wait_seconds -= (self._loop.time() + wait_seconds) % _WAIT_GRANULARITY_SECONDS
             await self._waiters.wait_for_key(run_id, wait_seconds)
-        return self._prepare_status(await self._read_run(caller, run_id))
+        run = await self._read_run(caller, run_id)
+        if run.stage == Stage.SUSPENDED and not run.is_final:
+            raise UnavailableError(
+                f"run {run_id} has only a provisional result until a removed hospital connects: "
+                "it may have contributed before the whole hub restarted"
+            )
+        return self._prepare_status(run)
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
         """Answer ListRuns."""

@@ -3,6 +3,7 @@
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.state.rules import LEGACY_RULES_VERSION
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
@@ -48,6 +49,10 @@ class Admission(_Record, frozen=True):
     waited_milliseconds: Count
     attempt_id: bytes = b""
     is_key_new: bool = False
+
+    def count_bytes(self) -> int:
+        """Return an upper bound on the encoded size. The other texts also occur in signed."""
+        return 2 * len(self.signed)
 
     @classmethod
     def from_document(
@@ -103,6 +108,8 @@ class OpenStore(Command, frozen=True):
     store: StoreSession
     previous_incarnation: Count
     incarnation: Count
+    # That of the proposer; see rules.py.
+    rules_version: Count = LEGACY_RULES_VERSION
 
 
 class ArchivedRun(_Record, frozen=True):
@@ -154,6 +161,12 @@ class StartSession(Command, frozen=True):
     nonce: bytes
 
 
+class DrawChangeNumber(Command, frozen=True):
+    """Return the number of a new SetOwnerMembership. started_at is in Unix milliseconds."""
+
+    started_at: Count
+
+
 class SetOwnerMembership(Command, frozen=True):
     """Remove a hospital from the network, or admit it again."""
 
@@ -161,12 +174,16 @@ class SetOwnerMembership(Command, frozen=True):
     is_removed: bool
     # True lets a removed hospital deliver its accepted claims until FinishRemoval.
     awaits_deliveries: bool = False
+    # See membership.py. 0 in the log entries of release 0.2, which apply unconditionally.
+    number: Count = 0
 
 
 class FinishRemoval(Command, frozen=True):
     """End the session of a hospital that is still removed, and refuse its undelivered claims."""
 
     owner: Name
+    # That of the removal, which must be the latest. 0 in the log entries of release 0.2.
+    number: Count = 0
 
 
 HubCommand = (
@@ -177,6 +194,7 @@ HubCommand = (
     | AddRequest
     | StartWithdrawal
     | StartSession
+    | DrawChangeNumber
     | SetOwnerMembership
     | FinishRemoval
     | StoreRevocations

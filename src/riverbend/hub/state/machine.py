@@ -9,6 +9,7 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import (
     blobs,
     commands,
+    membership,
     notices,
     owners,
     receipts,
@@ -17,12 +18,14 @@ from riverbend.hub.state import (
     upgrade,
     verdicts,
 )
+from riverbend.hub.state.rules import Rules
 from riverbend.hub.state.run import DELIVERED, Run, build_loss_error
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, decode_union
 from riverbend.protocol.hub_calls import Outcome, Report, Session
+from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.system.errors import (
     ConflictError,
     OverloadedError,
@@ -75,23 +78,29 @@ class HubState:
         self.store = store = Store(database, upgrade.OLD_TABLES, upgrade.RENAMES + tables)
         upgrade.convert_old_tables(store)
         self.blobs = blobs.BlobTable(store)
-        self.owners = owners.OwnerTable(store)
+        self.rules = Rules(store)
+        self.owners = owners.OwnerTable(store, self.rules)
         self.receipts = receipts.ReceiptTable(store, self.blobs)
         self.notices = notices.NoticeTable(store, self.on_owner_change)
+        self.membership = membership.MembershipTable(
+            store, self.owners, self.notices, self._handle_membership_entry
+        )
         self.requests = requests.RequestTable(
-            store, self.owners, self.notices, self.on_request_change
+            store, self.owners, self.notices, self.membership, self.rules, self.on_request_change
         )
         self.runs = runs.RunTable(store, self.on_run_change)
         self.verdicts = verdicts.VerdictRule(
-            store, self.runs, self.owners, self.notices, self.blobs
+            store, self.runs, self.owners, self.notices, self.blobs, self.rules
         )
 
     def begin_epoch(self) -> None:
         """Distrust the log: a majority of the disks may have returned to a backup."""
         self.blobs.close_stores()
-        for name, record in self.owners.records.items():
-            record.is_synced = False
+        self.owners.begin_epoch(self.runs.last_sequence)
+        for name in self.owners.records:
             self._end_session(name)
+        if not self.rules.is_legacy:
+            self.membership.begin_epoch()
         self.requests.forget_tentative_outcomes()
         self.verdicts.begin_epoch()
         self._save_changes()
@@ -104,6 +113,7 @@ class HubState:
         return result
 
     def _save_changes(self) -> None:
+        self.verdicts.suspend_runs()
         self.runs.save_changes()
         self.receipts.save_changes()
 
@@ -122,22 +132,36 @@ class HubState:
             case commands.StartWithdrawal():
                 self.requests.withdraw_request(command.request_id)
             case commands.OpenStore():
-                self.blobs.open_store(command)
+                self._open_store(command)
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DropBlob():
                 return self._drop_blob(command.blob_id, command.offset)
+            case commands.DrawChangeNumber():
+                return self.membership.draw_number(command.started_at)
             case commands.SetOwnerMembership():
-                self.owners.set_removed(command.owner, command.is_removed)
+                if command.number:
+                    self.membership.apply_change(command.owner, command.is_removed, command.number)
+                else:
+                    self.owners.set_removed(command.owner, command.is_removed)
                 self._exclude_removed_owner(command.owner, command.awaits_deliveries)
             case commands.FinishRemoval():
-                self._exclude_removed_owner(command.owner, awaits_deliveries=False)
+                if command.number in (0, self.membership.get_change(command.owner).number):
+                    self._exclude_removed_owner(command.owner, awaits_deliveries=False)
             case StoreRevocations():
                 self.store.store_revocations(command)
             case _:
                 tables = (self.owners, self.receipts, self.requests, self.runs, self.verdicts)
                 upgrade.OldLog(*tables).apply_command(index, command)
         return None
+
+    def _open_store(self, command: commands.OpenStore) -> None:
+        if self.rules.adopt_version(command.rules_version) and any(
+            record.is_upgraded for record in self.owners.records.values()
+        ):
+            # Release 0.2 did not record whether it has had an epoch.
+            self.owners.doubt_upgrades()
+        self.blobs.open_store(command)
 
     def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:
         self.blobs.count_batch(batch.store, batch.number)
@@ -175,13 +199,15 @@ class HubState:
         quota = quotas[admission.request_id]
         if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
             raise doubt
-        if not are_all_synced:
+        if not are_all_synced or self.owners.removed_names:
             self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()
         run = self.runs.add_run(admission, quota.sequence)
         self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
+        for owner in run.list_owners("removed")[:1] if run.is_final else ():
+            self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
     def _check_owners_synced(self, admission: commands.Admission) -> None:
@@ -191,24 +217,41 @@ class HubState:
             for owner in admission.owners
             if not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
         ]
+        if not (names or admission.is_key_new or self.rules.is_legacy):
+            names = self._list_absent_witnesses(admission.owners)
         if names and (names == admission.owners or not admission.is_key_new):
             raise UnavailableError(
                 f"{names[0]} has not connected since the whole hub restarted, and its ledger may "
                 "show that the run's idempotency_key has had a result"
             )
 
+    def _list_absent_witnesses(self, run_owners: list[str]) -> list[str]:
+        """Return the hospitals that may have the only record of a lost run of run_owners."""
+        names = list(filter(self.owners.may_know_outcomes, run_owners))
+        witnesses = self.verdicts.list_outside_witnesses(run_owners)
+        # They would know of a run that excluded the other owners, so a removed one is not awaited.
+        if witnesses and names != run_owners:
+            names = [name for name in run_owners + witnesses if not self.owners.is_synced(name)]
+        return list(filter(self.owners.may_be_upgraded, names))
+
     def _end_session(self, owner: str) -> None:
         self.owners.end_session(owner)
         self.on_owner_change(owner)
 
+    def _needs_session(self, owner: str) -> bool:
+        """Return whether a removed owner may have records or partials of a lost history."""
+        return not self.rules.is_legacy and bool(
+            self.owners.may_know_outcomes(owner) or self.verdicts.list_undelivered_run_ids(owner)
+        )
+
     def _open_session(self, index: int, command: commands.StartSession) -> Session:
         """Return the session without its receipt."""
         owner = command.owner
-        if owner in self.owners.removed_names:
+        if owner in self.owners.removed_names and not self._needs_session(owner):
             raise PermissionDeniedError(f"{owner} was removed from the network")
         number = self.owners.open_session(owner, command.nonce, index)
         self.on_owner_change(owner)
-        needs_sync = not self.owners.is_synced(owner)
+        needs_sync = not self.owners.has_reported(owner)
         return Session(
             number,
             receipt=None,
@@ -216,17 +259,27 @@ class HubState:
             open_run_ids=list(self.runs.inboxes[owner]),
             needs_sync=needs_sync,
             undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner),
+            revocation_list=self.store.revocations.encoded or None,
         )
 
     def _exclude_removed_owner(self, owner: str, awaits_deliveries: bool) -> None:
         if owner not in self.owners.removed_names:
+            self.on_owner_change(owner)
             return
         if awaits_deliveries:
             self.verdicts.exclude_owner(owner, undelivered_answer="")
         else:
             self._end_session(owner)
             self.verdicts.exclude_owner(owner)
+        self.verdicts.resume_inherited_runs()
         self.requests.decide_requests(owner)
+
+    def _handle_membership_entry(self, owner: str, is_recovered: bool) -> None:
+        if is_recovered:
+            self._exclude_removed_owner(owner, not self.owners.has_reported(owner))
+        else:
+            self.requests.decide_requests(owner)
+            self.on_owner_change(owner)
 
     def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
         group = decode(encoded_group, commands.ReportGroup)
@@ -258,14 +311,15 @@ class HubState:
             is_new = self._count_report(owner, report)
         if is_new:
             self._apply_ledger_changes(logged, adopted_items)
-        is_synced = self.owners.is_synced(owner)
+        is_synced = self.owners.has_reported(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)
         outcomes = []
         for answer, partial in zip(report.answers, logged.partials, strict=False):
             run = inbox.get(answer.run_id)
             # Nearly every answer is a timely delivery, which no rule but this one concerns.
-            if run and partial and is_synced and not run.stage:
+            is_open = run and not run.stage and not self.verdicts.may_have_ended(run)
+            if run and partial and is_synced and is_open:
                 self.runs.record_answer(run, owner, DELIVERED, partial)
                 outcomes.append(Outcome.ACCEPTED)
                 adopted_items.append(partial)
@@ -276,10 +330,22 @@ class HubState:
                 adopted_items.append(partial)
         self.answer_counts[owner] += open_run_count - len(inbox)
         if is_new and report.is_complete and not is_synced:
-            self.owners.records[owner].is_synced = True
-            self.requests.decide_requests(owner)
-            self.on_owner_change(owner)
+            self._finish_sync(owner)
+        is_leaving = is_new and owner in self.owners.removed_names
+        if is_leaving and self.membership.get_change(owner).is_known_to_owner:
+            self._end_needless_session(owner)
         return outcomes
+
+    def _end_needless_session(self, owner: str) -> None:
+        if not self._needs_session(owner):
+            self._end_session(owner)
+
+    def _finish_sync(self, owner: str) -> None:
+        self.owners.mark_synced(owner)
+        self.verdicts.resume_inherited_runs()
+        for name in (owner, *sorted(() if self.rules.is_legacy else self.owners.removed_names)):
+            self.requests.decide_requests(name)
+        self.on_owner_change(owner)
 
     def _count_report(self, owner: str, report: Report) -> bool:
         """Check a report, and return False if it repeats an earlier one."""
@@ -309,15 +375,34 @@ class HubState:
             self.owners.set_schema(dataset, schema)
         for budget in report.budgets:
             self.owners.set_budget(owner, budget.dataset, budget)
-        for endorsement in report.endorsements:
-            self.requests.apply_decision(owner, endorsement)
+        outcome_positions = {
+            entry.subject_id: (position, entry)
+            for position, entry in [*zip(report.outcome_positions, report.outcomes, strict=False)][
+                ::-1
+            ]
+            if entry.outcome in ("rejected", "withdrawn")
+        }
+        for signed in report.endorsements:
+            endorsement, decision = requests.decode_endorsement(signed)
+            outcome = outcome_positions.get(decision.request_id)
+            if outcome and outcome[0] < endorsement.position:
+                self._apply_outcome(owner, outcome[1])
+            self.requests.apply_decision(owner, signed)
+        for run_id, request_id in report.request_ids.items():
+            if not self.runs.find_entry(run_id):
+                self.requests.count_lost_run(request_id, run_id)
         for run_id, is_accepted in report.verdicts.items():
             self.verdicts.reconcile_verdict(owner, run_id, is_accepted)
         for entry in report.outcomes:
-            if entry.outcome == "expired":
+            self._apply_outcome(owner, entry)
+        self.membership.apply_entries(owner, report.outcomes)
+
+    def _apply_outcome(self, owner: str, entry: OutcomeEntry) -> None:
+        match entry.outcome:
+            case "expired" | "owner_excluded":
                 self.verdicts.apply_expiry(owner, entry)
-            else:
-                self.requests.apply_outcome(owner, entry.subject_id, entry.outcome)
+            case "integrated" | "rejected" | "withdrawn" as outcome:
+                self.requests.apply_outcome(owner, entry.subject_id, outcome)
 
     def _commit_archive(self, command: commands.CommitArchive) -> None:
         self.blobs.check_session(command.store)

@@ -5,6 +5,7 @@ import zlib
 
 import msgspec
 
+from riverbend.hub.state.rules import Rules
 from riverbend.node.store import Store
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, encode
@@ -37,14 +38,51 @@ class OwnerRecord(msgspec.Struct, array_like=True):
 class OwnerTable:
     """records has every owner that has opened a session. Only save_changes stores changes."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, rules: Rules) -> None:
         self._store = store
+        self._rules = rules
         rows = store.execute("SELECT name, record FROM owners")
         self.records = {name: decode(record, OwnerRecord) for name, record in rows}
         self.removed_names = {name for (name,) in store.execute("SELECT name FROM removed_owners")}
         self._are_all_synced = False
         self.unsaved_names: set[str] = set()
         self._unsaved_budgets: dict[str, object] = {}
+
+    def begin_epoch(self, last_run_sequence: int) -> None:
+        """Make every owner unsynced. It gets no run after last_run_sequence until it syncs."""
+        if not self._rules.is_legacy:
+            self.doubt_upgrades()
+        for name, record in sorted(self.records.items()):
+            if record.is_synced and not self._rules.is_legacy:
+                self._store.set_setting(f"first_withheld_run/{name}", last_run_sequence + 1)
+            record.is_synced = False
+
+    def doubt_upgrades(self) -> None:
+        """Note that an owner of release 0.1 may have been upgraded in a lost history."""
+        self._store.set_setting("are_upgrades_in_doubt", True)
+
+    def may_be_upgraded(self, owner: str) -> bool:
+        """Return False if owner runs release 0.1, and so has told no lost history anything."""
+        return self.records[owner].is_upgraded or bool(
+            self._store.get_setting("are_upgrades_in_doubt")
+        )
+
+    def is_run_withheld(self, owner: str, run_sequence: int) -> bool:
+        """Return whether owner has been unsynced ever since the admission of a run."""
+        if self.has_reported(owner):
+            return False
+        return 0 < self._store.get_setting(f"first_withheld_run/{owner}") <= run_sequence
+
+    def has_reported(self, owner: str) -> bool:
+        """Return whether owner, removed or not, has told all that it knows of earlier epochs."""
+        if self._rules.is_legacy:
+            return self.is_synced(owner)
+        return owner in self.records and self.records[owner].is_synced
+
+    def mark_synced(self, owner: str) -> None:
+        """Note that owner has sent a complete report."""
+        self.records[owner].is_synced = True
+        self.records[owner].is_removed_unsynced = False
 
     def is_synced(self, owner: str) -> bool:
         """Return whether the hub expects nothing from owner about an earlier epoch."""
@@ -58,16 +96,35 @@ class OwnerTable:
 
     def may_know_outcomes(self, owner: str) -> bool:
         """Return whether the ledger of owner may hold a request's outcome that the hub has lost."""
+        if self._is_awaited(owner):
+            return True
+        is_absent = owner in self.removed_names and not self.has_reported(owner)
+        return is_absent and not self.is_history_known()
+
+    def _is_awaited(self, owner: str) -> bool:
+        if not self._rules.is_legacy and owner in self.records and not self.may_be_upgraded(owner):
+            return False
         return not self.is_synced(owner) or (
             owner in self.records and self.records[owner].is_removed_unsynced
+        )
+
+    def is_history_known(self) -> bool:
+        """Return whether every hospital has reported that could witness for a removed one."""
+        return self._rules.is_legacy or (
+            any(map(self.has_reported, self.records))
+            and not any(map(self._is_awaited, self.records))
         )
 
     def list_uncertain_owners(self) -> list[str]:
         """Return the owners whose ledgers may hold decisions that the hub has lost."""
         if self.are_all_synced() and not self.removed_names:
             return []
-        records = self.records.items()
-        return [name for name, item in records if item.is_upgraded and self.may_know_outcomes(name)]
+        names = filter(self.may_be_upgraded, self.records)
+        return [name for name in names if self.may_know_outcomes(name)]
+
+    def has_members(self) -> bool:
+        """Return whether any owner is not removed."""
+        return not self.removed_names.issuperset(self.records)
 
     def list_successors(self, owners: list[str], count: int) -> list[str]:
         """Return up to count members outside owners, which follow the first of them by name."""
@@ -102,9 +159,17 @@ class OwnerTable:
 
     def set_removed(self, owner: str, is_removed: bool) -> None:
         """Remove a hospital from the network, or admit it again."""
+        if not (is_removed or self._rules.is_legacy or self.has_members()):
+            # No member could have witnessed an admission in a lost history.
+            for name, item in self.records.items():
+                item.is_removed_unsynced = not item.is_synced
+                self.unsaved_names.add(name)
         record = self.records.get(owner)
         if record and is_removed != (owner in self.removed_names):
-            record.is_removed_unsynced = is_removed and record.is_upgraded and not record.is_synced
+            is_unsynced = self.may_be_upgraded(owner) and not record.is_synced
+            record.is_removed_unsynced = is_removed and is_unsynced
+            # A new session repeats the notices that the owner could not witness while removed.
+            record.is_open &= is_removed or self._rules.is_legacy
             self.unsaved_names.add(owner)
         if is_removed:
             self.removed_names.add(owner)

@@ -3,14 +3,19 @@
 The hub's log decides an outcome, but a restore can lose the log. So an outcome is tentative, and
 shown to nobody, until one of the request's hospitals reports that its ledger has it. In each epoch
 a request is decided only once all of its hospitals are synced, and so have reported any such entry.
+
+Once all of its hospitals are removed, the other members witness its outcome, provided that one of
+those hospitals has committed its own removal. That record makes a restored hub wait for them.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.hub.state.commands import AddRequest
+from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.notices import NoticeTable
 from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.rules import Rules
 from riverbend.node.store import Store
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -60,6 +65,12 @@ CREATE TABLE deferred_reports (
 );
 CREATE INDEX deferred_reports_by_request ON deferred_reports (request_id);
 """
+# The runs that the hub has lost and a hospital has debited. They count toward max_runs.
+_LOST_ADMISSIONS_TABLE = """
+CREATE TABLE IF NOT EXISTS lost_admissions (
+    request_id TEXT, run_id TEXT, PRIMARY KEY (request_id, run_id)
+) WITHOUT ROWID
+"""
 
 
 def decode_endorsement(signed: Signed) -> tuple[EndorsementDocument, DecisionDocument]:
@@ -97,13 +108,18 @@ class RequestTable:
         store: Store,
         owners: OwnerTable,
         notices: NoticeTable,
+        membership: MembershipTable,
+        rules: Rules,
         on_change: Callable[[str], None],
     ) -> None:
         self._store = store
         self._execute = store.execute
         self._owners = owners
         self._notices = notices
+        self._membership = membership
+        self._rules = rules
         self._on_change = on_change
+        store.execute(_LOST_ADMISSIONS_TABLE)
 
     def find_state(self, request_id: str) -> RequestState | None:
         """Return the state of a request without any tentative outcome, or None if it is unknown."""
@@ -118,7 +134,7 @@ class RequestTable:
         elif self._execute(query, (attempt_id,)).fetchone():
             raise ConflictError("the request was pending, and only an integrated request can run")
 
-    def find_tentative_outcome(self, request_id: str) -> RequestState | None:
+    def find_tentative_outcome(self, request_id: str) -> RequestOutcome | None:
         """Return the outcome that the log has decided and no hospital has reported yet."""
         query = "SELECT outcome FROM tentative_outcomes WHERE request_id = ?"
         row = self._execute(query, (request_id,)).fetchone()
@@ -150,7 +166,27 @@ class RequestTable:
                     f"{owner} has not connected since the whole hub restarted, and its ledger may "
                     f"hold an outcome of request {request_id[:12]}"
                 )
+            if owner in self._owners.removed_names and not self._owners.is_history_known():
+                return UnavailableError(
+                    f"{owner} was removed, and a hospital that has not connected since the whole "
+                    f"hub restarted may hold an outcome of request {request_id[:12]}"
+                )
         return None
+
+    def is_withdrawal_suspended(self, request_id: str) -> bool:
+        """Return whether a request stays pending because no hospital can witness its withdrawal."""
+        return (
+            self.find_tentative_outcome(request_id) == "withdrawn"
+            and self._are_all_removed(request_id)
+            and not (self._is_removal_recorded(request_id) and self._owners.has_members())
+        )
+
+    def _are_all_removed(self, request_id: str) -> bool:
+        return self._owners.removed_names.issuperset(self._get_decisions(request_id))
+
+    def _is_removal_recorded(self, request_id: str) -> bool:
+        changes = map(self._membership.get_change, self._get_decisions(request_id))
+        return any(change.is_known_to_owner for change in changes)
 
     def add_request(self, command: AddRequest) -> None:
         """Store a request unless it exists. One that the hub had lost regains its decisions."""
@@ -164,9 +200,11 @@ class RequestTable:
             if not self._execute(query, (dataset,)).fetchone():
                 raise InvalidRequestError(f"unknown dataset {dataset!r}")
         row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
+        query = "SELECT COUNT(*) FROM lost_admissions WHERE request_id = ?"
+        run_count = self._store.fetch_value(query, request_id)
         sequence = self._execute(
-            "INSERT INTO requests VALUES (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, 0, ?)",
-            (*row, len(draft.datasets), command.submitted_at),
+            "INSERT INTO requests VALUES (NULL, ?, ?, ?, 'pending', ?, ?, ?, ?, 0, ?)",
+            (*row, run_count, len(draft.datasets), command.submitted_at),
         ).lastrowid
         self._execute(
             "INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(command.request))
@@ -265,29 +303,41 @@ class RequestTable:
         ).fetchall():
             if not self.find_doubt(request_id):
                 self._apply_deferred_reports(request_id)
-            self._confirm_without_witness(request_id)
+            self._replace_witnesses(request_id)
 
     def _announce_outcome(self, entry: OutcomeEntry) -> None:
         request_id = entry.subject_id
         self._execute("INSERT INTO tentative_outcomes VALUES (?, ?)", (request_id, entry.outcome))
         self._notices.add_notices(self._get_decisions(request_id), entry)
-        self._confirm_without_witness(request_id)
+        self._replace_witnesses(request_id)
 
-    def _confirm_without_witness(self, request_id: str) -> None:
-        """A request whose hospitals have all left the network has nobody to wait for."""
+    def _replace_witnesses(self, request_id: str) -> None:
+        """Announce to all hospitals the outcome of a request whose own have left the network."""
         outcome = self.find_tentative_outcome(request_id)
-        if outcome and self._owners.removed_names.issuperset(self._get_decisions(request_id)):
+        if not outcome or not self._are_all_removed(request_id):
+            return
+        if self._rules.is_legacy:
             self.set_outcome(request_id, outcome)
+        elif outcome != "integrated" and self._is_removal_recorded(request_id):
+            names = sorted(self._owners.records)
+            names = [name for name in names if not self._notices.has_notice(name, request_id)]
+            self._notices.add_notices(names, OutcomeEntry(request_id, outcome))
+
+    def _may_witness(self, owner: str, request_id: str, outcome: str) -> bool:
+        is_open_to_all = outcome != "integrated" and not self._rules.is_legacy
+        return is_open_to_all or owner in self._get_decisions(request_id)
 
     def apply_outcome(self, owner: str, request_id: str, outcome: RequestOutcome) -> None:
         """Adopt an outcome that the ledger of owner holds."""
         state = self.find_state(request_id)
         if state is None:
             self._defer_report(request_id, owner, None, outcome)
-        elif state == "pending" and owner in self._get_decisions(request_id):
+        elif state == "pending" and self._may_witness(owner, request_id, outcome):
             if outcome == self.find_tentative_outcome(request_id):
-                self.set_outcome(request_id, outcome)
-            elif not self._owners.is_synced(owner):
+                # A restored hub may not ask a removed hospital.
+                if self._rules.is_legacy or owner not in self._owners.removed_names:
+                    self.set_outcome(request_id, outcome)
+            elif not self._owners.has_reported(owner):
                 self._recover_outcome(request_id, outcome)
         if self.find_state(request_id) == outcome:
             self._notices.delete_notice(owner, request_id)
@@ -337,14 +387,27 @@ class RequestTable:
             (request_id,),
         ).fetchall()
         self._execute("DELETE FROM deferred_reports WHERE request_id = ?", (request_id,))
-        for owner, endorsement, _ in rows:
+        # An approval that follows the request's end in its own ledger has had no effect.
+        informed_owners = set()
+        for owner, endorsement, outcome in rows:
             if endorsement:
-                self.record_decision(owner, decode(endorsement, Signed))
+                signed = decode(endorsement, Signed)
+                if owner not in informed_owners or decode_endorsement(signed)[1].kind != "approve":
+                    self.record_decision(owner, signed)
+            elif outcome != "integrated" and not self._rules.is_legacy:
+                informed_owners.add(owner)
         for owner, _, outcome in rows:
             is_pending = self.find_state(request_id) == "pending"
-            if outcome and is_pending and owner in self._get_decisions(request_id):
+            if outcome and is_pending and self._may_witness(owner, request_id, outcome):
                 self._recover_outcome(request_id, outcome)
         self._decide_request(request_id)
+
+    def count_lost_run(self, request_id: str, run_id: str) -> None:
+        """Count, once, a run whose admission the hub has lost."""
+        query = "INSERT OR IGNORE INTO lost_admissions VALUES (?, ?)"
+        if self._execute(query, (request_id, run_id)).rowcount:
+            query = "UPDATE requests SET run_count = run_count + 1 WHERE id = ?"
+            self._execute(query, (request_id,))
 
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""

@@ -7,7 +7,7 @@ from typing import Final, Literal
 import msgspec
 
 from riverbend.hub.blobs.format import Item
-from riverbend.protocol.hub_calls import RunState
+from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, RunState
 from riverbend.system.errors import ConflictError
 
 PENDING, ACCEPTED, DELIVERED = "pending", "accepted", "delivered"
@@ -26,6 +26,8 @@ class Stage(enum.IntEnum):
     EXPIRED = 1
     # The exclusions have been sent to the witnesses.
     ANNOUNCED = 2
+    # The run is "delivering". A removed owner may have contributed to it in a lost history.
+    SUSPENDED = 3
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -75,6 +77,6 @@ class Run(msgspec.Struct, array_like=True, gc=False):
 def build_loss_error(run_id: str) -> ConflictError:
     """Return the refusal to read or repeat a run whose result the hub has lost."""
     return ConflictError(
-        f"the hub lost the result of run {run_id} with its disks, and does not compute it again; "
-        "submit a run with another idempotency_key"
+        f"{LOST_RESULT_MESSAGE} that run {run_id} may have had, and does not compute it again; "
+        "its debits stay charged, and a run with another idempotency_key is charged anew"
     )

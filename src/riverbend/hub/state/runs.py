@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state.commands import Admission, ArchivedRun
-from riverbend.hub.state.run import ACCEPTED, DELIVERED, LOST_STATE, PENDING, Run
+from riverbend.hub.state.run import ACCEPTED, DELIVERED, LOST_STATE, PENDING, Run, Stage
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, decode_union, encode
@@ -83,9 +83,9 @@ class RunTable:
         if run.state == "running":
             self.running[run.id] = run
             self.running_counts[run.researcher] += 1
-            for owner, answer in zip(run.owners, run.answers, strict=True):
-                if answer == PENDING:
-                    self.inboxes[owner][run.id] = run
+        for owner, answer in zip(run.owners, run.answers, strict=True):
+            if answer == PENDING:
+                self.inboxes[owner][run.id] = run
 
     def find_entry(self, run_id: str) -> RunEntry | None:
         """Return the entry of a run in any state."""
@@ -152,6 +152,12 @@ class RunTable:
             run.state = "complete"
         else:
             run.state = "incomplete" if delivered_count else "failed"
+        self.mark_changed(run)
+        self._close_run(run)
+
+    def suspend_run(self, run: Run) -> None:
+        """Close a run whose final result must wait for a removed owner."""
+        run.state, run.stage = "delivering", Stage.SUSPENDED
         self.mark_changed(run)
         self._close_run(run)
 

@@ -9,12 +9,16 @@ hub from contradicting that history:
 - Before a run closes at its deadline, other hospitals commit whom it excludes, as its witnesses.
 - An envelope that may have left in a lost history is refused if a witness says so. Otherwise it may
   have been released, so it is accepted once every possible witness is synced.
+- A run from an earlier epoch takes no answer until its other hospitals are synced.
+- A removal excludes no owner that may have contributed. The run is suspended until that one syncs.
+- If an owner has lost a partial that may have been released, the run is lost and the debit stays.
 """
 
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.notices import NoticeTable
 from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.rules import Rules
 from riverbend.hub.state.run import (
     ACCEPTED,
     CHARGED_ANSWERS,
@@ -35,6 +39,18 @@ CREATE TABLE lost_runs (id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE lost_verdicts (
     run_id TEXT, owner TEXT, is_accepted INTEGER, PRIMARY KEY (run_id, owner)
 ) WITHOUT ROWID;
+"""
+# The declines of inherited runs that are recorded unless a witness gives another reason.
+_DEFERRED_DECLINES_TABLE = """
+CREATE TABLE IF NOT EXISTS deferred_declines (
+    run_id TEXT, owner TEXT, reason TEXT, PRIMARY KEY (run_id, owner)
+) WITHOUT ROWID
+"""
+# The doubtful owners that first claimed in this epoch, so that nothing was released.
+_DEFERRED_CLAIMS_TABLE = """
+CREATE TABLE IF NOT EXISTS deferred_claims (
+    run_id TEXT, owner TEXT, PRIMARY KEY (run_id, owner)
+) WITHOUT ROWID
 """
 _WITNESS_COUNT = 2
 
@@ -57,12 +73,16 @@ class VerdictRule:
         owners: OwnerTable,
         notices: NoticeTable,
         blobs: BlobTable,
+        rules: Rules,
     ) -> None:
         self._store = store
         self._runs = runs
         self._owners = owners
         self._notices = notices
         self._blobs = blobs
+        self._rules = rules
+        store.execute(_DEFERRED_DECLINES_TABLE)
+        store.execute(_DEFERRED_CLAIMS_TABLE)
         self._last_inherited_sequence = store.get_setting("last_inherited_sequence")
         self._has_lost_runs = bool(store.execute("SELECT 1 FROM lost_runs LIMIT 1").fetchone())
 
@@ -74,7 +94,10 @@ class VerdictRule:
     def begin_epoch(self) -> None:
         """Inherit the runs. A backup can hold an uncommitted expiry that its history replaced."""
         self.inherit_runs()
-        for run in self._runs.running.values():
+        self._store.execute("DELETE FROM deferred_claims")
+        for run in (
+            self._runs.running if self._rules.is_legacy else self._runs.unfinished
+        ).values():
             if run.doubtful_owners:
                 # An owner that still has its debit asks again before it is synced.
                 run.doubtful_owners = list(filter(run.is_charged, run.doubtful_owners))
@@ -86,6 +109,10 @@ class VerdictRule:
     def _is_inherited(self, run: Run) -> bool:
         return run.sequence <= self._last_inherited_sequence
 
+    def may_have_ended(self, run: Run) -> bool:
+        """Return whether an answer to run must be compared with what a lost history showed."""
+        return self._is_inherited(run) and not self._rules.is_legacy
+
     def _set_stage(self, run: Run, stage: Stage) -> None:
         run.stage = stage
         self._runs.mark_changed(run)
@@ -96,6 +123,23 @@ class VerdictRule:
         self, owner: str, is_synced: bool, answer: Answer, partial: Item | None
     ) -> tuple[Outcome, bool]:
         """Return the verdict on the first answer of owner, and whether partial was adopted."""
+        outcome, is_adopted = self._decide_answer(owner, is_synced, answer, partial)
+        if outcome == Outcome.REFUSED and self._is_for_lost_admission(owner, answer):
+            return Outcome.UNKNOWN_RUN, False
+        return outcome, is_adopted
+
+    def _is_for_lost_admission(self, owner: str, answer: Answer) -> bool:
+        """Return whether an earlier admission of the run may have released the envelope."""
+        if self._rules.is_legacy or not answer.may_have_left:
+            return False
+        entry = self._runs.find_entry(answer.run_id)
+        if entry and self._owners.is_run_withheld(owner, entry.sequence):
+            self._save_lost_verdict(answer.run_id, owner, is_accepted=True)
+        return bool(self._find_lost_verdict(answer.run_id, owner))
+
+    def _decide_answer(
+        self, owner: str, is_synced: bool, answer: Answer, partial: Item | None
+    ) -> tuple[Outcome, bool]:
         run = self._runs.unfinished.get(answer.run_id)
         if run is None and (entry := self._runs.find_entry(answer.run_id)):
             if entry.archived_record:
@@ -111,6 +155,8 @@ class VerdictRule:
             run = self._reconcile_answer(run, owner, answer, partial)
         if run is None:
             return self._decide_lost_claim(owner, answer, partial), False
+        if self.may_have_ended(run) and (outcome := self._screen_answer(run, owner, answer)):
+            return outcome, False
         if run.stage and run.get_answer(owner) == PENDING:
             if owner in run.doubtful_owners and not answer.decline_reason:
                 return Outcome.UNDECIDED, False
@@ -118,6 +164,60 @@ class VerdictRule:
             if is_synced or not answer.decline_reason:
                 self._runs.record_answer(run, owner, "deadline")
         return self.record_answer(run, owner, answer, partial)
+
+    def _screen_answer(self, run: Run, owner: str, answer: Answer) -> Outcome | None:
+        """Return the verdict on an answer to an inherited run, or None if it can be recorded."""
+        previous, reason = run.get_answer(owner), answer.decline_reason
+        is_doubtful = owner in run.doubtful_owners
+        if previous != PENDING and not (previous == ACCEPTED and is_doubtful):
+            return None
+        if owner in self._get_deferred_declines(run):
+            return Outcome.REFUSED
+        query = "SELECT 1 FROM deferred_claims WHERE run_id = ? AND owner = ?"
+        is_valueless = reason == RESTORED_REASON and answer.may_have_left
+        if is_valueless and not self._store.fetch_value(query, run.id, owner):
+            if previous == PENDING and not self._are_witnesses_synced(run):
+                self._add_doubtful_owner(run, owner)
+                return Outcome.UNDECIDED
+            self._save_lost_verdict(run.id, owner, is_accepted=True)
+            self._lose_run(run)
+            return Outcome.UNKNOWN_RUN
+        if previous == ACCEPTED:
+            return None
+        if reason and self._must_defer_answer(run, owner):
+            query = "INSERT INTO deferred_declines VALUES (?, ?, ?)"
+            self._store.execute(query, (run.id, owner, reason))
+            return Outcome.REFUSED
+        if not reason and (owner in self._owners.removed_names or run.stage == Stage.SUSPENDED):
+            return Outcome.UNDECIDED
+        if reason or run.stage or (answer.is_query and not is_doubtful):
+            return None
+        if self._must_defer_answer(run, owner):
+            if not is_doubtful:
+                query = "INSERT OR IGNORE INTO deferred_claims VALUES (?, ?)"
+                self._store.execute(query, (run.id, owner))
+            self._add_doubtful_owner(run, owner)
+            return Outcome.UNDECIDED
+        if answer.is_query and self._owners.has_reported(owner):
+            self._runs.record_answer(run, owner, ACCEPTED)
+        return None
+
+    def _must_defer_answer(self, run: Run, owner: str) -> bool:
+        """Return whether another hospital may yet report that an inherited run excluded owner."""
+        if others := set(run.owners) - self._owners.removed_names - {owner}:
+            return not all(map(self._owners.is_synced, others))
+        witnesses = self.list_outside_witnesses(run.owners)
+        return bool(witnesses) and not any(map(self._owners.is_synced, witnesses))
+
+    def _get_deferred_declines(self, run: Run) -> dict[str, str]:
+        query = "SELECT owner, reason FROM deferred_declines WHERE run_id = ? ORDER BY owner"
+        rows = self._store.execute(query, (run.id,))
+        return {owner: reason for owner, reason in rows if run.get_answer(owner) == PENDING}
+
+    def _add_doubtful_owner(self, run: Run, owner: str) -> None:
+        if owner not in run.doubtful_owners:
+            run.doubtful_owners.append(owner)
+            self._runs.mark_changed(run)
 
     def record_answer(
         self, run: Run, owner: str, answer: Answer, partial: Item | None
@@ -142,13 +242,57 @@ class VerdictRule:
             self._runs.record_answer(run, owner, VALUE_LOST)
         return Outcome.ACCEPTED, partial is not None
 
+    # Removals
+
     def exclude_owner(self, owner: str, undelivered_answer: str = "removed") -> None:
         """Stop waiting for a removed owner. An empty undelivered_answer keeps accepted claims."""
         for run in list(self._runs.unfinished.values()):
             if owner in run.owners and (answer := run.get_answer(owner)) in (PENDING, ACCEPTED):
                 reason = "removed" if answer == PENDING else undelivered_answer
                 if reason:
-                    self._runs.record_answer(run, owner, reason)
+                    self._exclude_removed_owner(run, owner, reason)
+
+    def _exclude_removed_owner(self, run: Run, owner: str, reason: str) -> None:
+        is_uncertain = owner in run.doubtful_owners or not self._owners.has_reported(owner)
+        if not (is_uncertain and self.may_have_ended(run)):
+            self._runs.record_answer(run, owner, reason)
+            self.announce_removal(run, owner)
+        elif run.get_answer(owner) == ACCEPTED:
+            if run.state == "delivering" and run.stage != Stage.SUSPENDED:
+                self._runs.suspend_run(run)
+        elif self._owners.has_reported(owner) and self._are_witnesses_synced(run):
+            self._runs.record_answer(run, owner, ACCEPTED)
+
+    def suspend_runs(self) -> None:
+        """Suspend the running runs that await only removed owners."""
+        removed_names = self._owners.removed_names
+        for owner in sorted(removed_names):
+            for run in self._runs.inboxes[owner].values():
+                if run.state == "running" and removed_names.issuperset(run.list_owners(PENDING)):
+                    self._runs.suspend_run(run)
+
+    def announce_removal(self, run: Run, owner: str) -> None:
+        """Ask the witnesses of run to commit that it excludes a removed owner."""
+        if not self._rules.is_legacy:
+            entry = OutcomeEntry(f"{run.id}/{owner}", "owner_excluded", (owner,))
+            self._notices.add_notices(self._choose_witnesses(run), entry)
+
+    def resume_inherited_runs(self) -> None:
+        """Record the declines and removals that have waited for a hospital to sync or leave."""
+        if self._rules.is_legacy:
+            return
+        query = "SELECT run_id, owner, reason FROM deferred_declines ORDER BY run_id, owner"
+        for run_id, owner, reason in self._store.execute(query).fetchall():
+            if run := self._runs.inboxes[owner].get(run_id):
+                if self._must_defer_answer(run, owner):
+                    continue
+                self.record_answer(run, owner, Answer(run_id, reason), None)
+            query = "DELETE FROM deferred_declines WHERE run_id = ? AND owner = ?"
+            self._store.execute(query, (run_id, owner))
+        for run in list(filter(self._is_inherited, self._runs.unfinished.values())):
+            for owner in run.list_owners(PENDING):
+                if run.stage == Stage.SUSPENDED or owner in self._owners.removed_names:
+                    self._exclude_removed_owner(run, owner, "removed")
 
     def list_undelivered_run_ids(self, owner: str) -> list[str]:
         """Return the runs that lack the partial of an accepted or doubtful claim of owner."""
@@ -161,16 +305,37 @@ class VerdictRule:
 
     # Deadlines
 
-    def _list_outside_witnesses(self, run: Run) -> list[str]:
-        return self._owners.list_successors(run.owners, _WITNESS_COUNT)
+    def list_outside_witnesses(self, owners: list[str]) -> list[str]:
+        """Return the witnesses of a run of owners, for the case that too few of them answer."""
+        return self._owners.list_successors(owners, _WITNESS_COUNT)
+
+    def _choose_witnesses(self, run: Run) -> list[str]:
+        absent_owners = {*run.list_owners(PENDING), *self._owners.removed_names}
+        witnesses = [owner for owner in run.owners if owner not in absent_owners]
+        witnesses.sort(key=run.is_charged, reverse=True)
+        if len(witnesses) < (1 if self._rules.is_legacy else _WITNESS_COUNT):
+            witnesses += self.list_outside_witnesses(run.owners)
+        return witnesses[:_WITNESS_COUNT]
+
+    def _are_witnesses_synced(self, run: Run) -> bool:
+        """An owner with an accepted claim was a witness. A decline may be newer than the epoch."""
+        candidates = set(run.owners) - set(run.doubtful_owners) - self._owners.removed_names
+        has_own_witness = not self._rules.is_legacy and any(map(run.is_charged, candidates))
+        outside_witnesses = [] if has_own_witness else self.list_outside_witnesses(run.owners)
+        return all(map(self._owners.is_synced, run.owners + outside_witnesses))
+
+    def _list_pending_members(self, run: Run) -> list[str]:
+        return [name for name in run.list_owners(PENDING) if name not in self._owners.removed_names]
 
     def can_announce_expiry(self, run: Run) -> bool:
         """Return whether every hospital has reported that could know how run ended."""
         if not self._is_inherited(run):
             return True
-        owners = run.list_owners(PENDING)
+        owners = self._list_pending_members(run)
+        if self._get_deferred_declines(run):
+            return False
         if not set(run.doubtful_owners).isdisjoint(owners):
-            owners = run.owners + self._list_outside_witnesses(run)
+            return self._are_witnesses_synced(run)
         return all(map(self._owners.is_synced, owners))
 
     def expire_run(self, run_id: str) -> None:
@@ -183,13 +348,9 @@ class VerdictRule:
             return
         self._set_stage(run, Stage.ANNOUNCED)
         for owner in run.doubtful_owners:
-            if run.get_answer(owner) == PENDING:
+            if owner in self._list_pending_members(run):
                 self._runs.record_answer(run, owner, ACCEPTED)
-        excluded_owners = run.list_owners(PENDING)
-        absent_owners = {*excluded_owners, *self._owners.removed_names}
-        witnesses = [owner for owner in run.owners if owner not in absent_owners]
-        witnesses.sort(key=run.is_charged, reverse=True)
-        witnesses = witnesses[:_WITNESS_COUNT] or self._list_outside_witnesses(run)
+        excluded_owners, witnesses = self._list_pending_members(run), self._choose_witnesses(run)
         if excluded_owners and witnesses:
             entry = OutcomeEntry(run.id, "expired", tuple(excluded_owners))
             self._notices.add_notices(witnesses, entry)
@@ -200,7 +361,7 @@ class VerdictRule:
         """Exclude the pending owners of a run whose expiry has been announced."""
         run = self._runs.running.get(run_id)
         if run and run.stage == Stage.ANNOUNCED:
-            for owner in run.list_owners(PENDING):
+            for owner in self._list_pending_members(run):
                 self._exclude_late_owner(run, owner)
 
     def _exclude_late_owner(self, run: Run, owner: str) -> None:
@@ -210,10 +371,16 @@ class VerdictRule:
 
     def apply_expiry(self, witness: str, entry: OutcomeEntry) -> None:
         """Adopt the exclusions that the ledger of witness holds."""
-        run_id = entry.subject_id
-        self._notices.delete_notice(witness, run_id)
-        if run := self._runs.running.get(run_id):
-            if run.stage == Stage.ANNOUNCED or not self._owners.is_synced(witness):
+        self._notices.delete_notice(witness, entry.subject_id)
+        is_removal = entry.outcome == "owner_excluded"
+        run_id = entry.subject_id.partition("/")[0] if is_removal else entry.subject_id
+        if is_removal and (run := self._runs.unfinished.get(run_id)):
+            if not self._owners.has_reported(witness):
+                awaited_owners = {*run.list_owners(PENDING), *run.list_owners(ACCEPTED)}
+                for owner in sorted(awaited_owners.intersection(entry.excluded_owners)):
+                    self._runs.record_answer(run, owner, "removed")
+        elif run := self._runs.unfinished.get(run_id):
+            if run.stage == Stage.ANNOUNCED or not self._owners.has_reported(witness):
                 for owner in sorted(set(entry.excluded_owners) & set(run.list_owners(PENDING))):
                     self._exclude_late_owner(run, owner)
         elif self.is_lost(run_id) or not self._runs.find_entry(run_id):
@@ -239,14 +406,17 @@ class VerdictRule:
             return run
         else:
             # An owner pulls only once it is synced, so it did not get this admission of the run.
-            is_lost = not self._is_inherited(run)
-            # A decline has no value to deliver, so accepting it would only charge the owner.
-            if is_pending and not answer.decline_reason and owner not in run.doubtful_owners:
-                run.doubtful_owners.append(owner)
-                self._runs.mark_changed(run)
+            is_lost = not self._is_inherited(run) and not self._is_final_without(run, owner)
+            is_undelivered = self.may_have_ended(run) and run.get_answer(owner) == ACCEPTED
+            if (is_pending or is_undelivered) and not answer.decline_reason:
+                self._add_doubtful_owner(run, owner)
         if is_lost:
             self._lose_run(run)
         return None if is_lost else run
+
+    def _is_final_without(self, run: Run, owner: str) -> bool:
+        """Return whether run has a result, which may have been read, that owner had no part in."""
+        return run.is_final and self._owners.is_run_withheld(owner, run.sequence)
 
     def reconcile_verdict(self, owner: str, run_id: str, is_accepted: bool) -> None:
         """Compare the state with a verdict after which owner has stopped sending its claim."""
@@ -256,11 +426,16 @@ class VerdictRule:
             return
         if run:
             answer = run.get_answer(owner)
+            if self._is_final_without(run, owner):
+                return
             if answer == PENDING and not is_accepted:
                 self._exclude_late_owner(run, owner)
                 return
             # A strict debit that was settled before its owner's removal may stay charged.
-            if answer == "removed" or (answer != ACCEPTED and run.is_charged(owner) == is_accepted):
+            may_differ = answer == "removed" and not self._owners.is_run_withheld(
+                owner, run.sequence
+            )
+            if may_differ or (answer != ACCEPTED and run.is_charged(owner) == is_accepted):
                 return
         self._save_lost_verdict(run_id, owner, is_accepted)
         self._mark_lost(run_id)
@@ -269,9 +444,8 @@ class VerdictRule:
 
     def _decide_lost_claim(self, owner: str, answer: Answer, partial: Item | None) -> Outcome:
         self._mark_lost(answer.run_id)
-        query = "SELECT is_accepted FROM lost_verdicts WHERE run_id = ? AND owner = ?"
-        if row := self._store.execute(query, (answer.run_id, owner)).fetchone():
-            return Outcome.UNKNOWN_RUN if row[0] else Outcome.REFUSED
+        if (is_accepted := self._find_lost_verdict(answer.run_id, owner)) is not None:
+            return Outcome.UNKNOWN_RUN if is_accepted else Outcome.REFUSED
         may_be_released = _may_have_left(answer, partial)
         if may_be_released and not self._owners.are_all_synced():
             return Outcome.UNDECIDED
@@ -292,6 +466,10 @@ class VerdictRule:
         for owner, answer in zip(run.owners, run.answers, strict=True):
             # A repeated admission can exclude an owner that contributed to the first.
             is_informed = self._is_inherited(run) or self._owners.is_synced(owner)
+            is_informed &= not self._owners.is_run_withheld(owner, run.sequence)
+            if answer == ACCEPTED and not self._rules.is_legacy:
+                # Only its owner can tell whether the envelope has left.
+                is_informed = False
             if answer != PENDING and is_informed:
                 self._save_lost_verdict(run.id, owner, answer in CHARGED_ANSWERS)
         self._blobs.release_items(run.partials)
@@ -302,6 +480,11 @@ class VerdictRule:
     def _mark_lost(self, run_id: str) -> None:
         self._has_lost_runs = True
         self._store.execute("INSERT OR IGNORE INTO lost_runs VALUES (?)", (run_id,))
+
+    def _find_lost_verdict(self, run_id: str, owner: str) -> int | None:
+        query = "SELECT is_accepted FROM lost_verdicts WHERE run_id = ? AND owner = ?"
+        is_accepted: int | None = self._store.fetch_value(query, run_id, owner)
+        return is_accepted
 
     def _save_lost_verdict(self, run_id: str, owner: str, is_accepted: bool) -> None:
         query = "INSERT OR IGNORE INTO lost_verdicts VALUES (?, ?, ?)"

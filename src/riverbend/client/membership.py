@@ -1,0 +1,26 @@
+"""The admin's removal or admission of a hospital."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from riverbend.protocol import hub_calls
+from riverbend.protocol.calls import Call
+from riverbend.system.errors import ConflictError, UnavailableError
+
+_MAX_ATTEMPT_COUNT = 5
+
+
+async def change_membership(
+    call_hub: Callable[[Call[Any]], Awaitable[Any]], owner: str, is_removed: bool
+) -> None:
+    """Make the change under a new number, again if that number becomes stale."""
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        number = await call_hub(hub_calls.StartMembershipChange(owner))
+        try:
+            await call_hub(hub_calls.SetOwnerRemoved(owner, is_removed, number))
+        except ConflictError as error:
+            if str(error) != hub_calls.STALE_MEMBERSHIP_MESSAGE:
+                raise
+        else:
+            return
+    raise UnavailableError(f"{hub_calls.STALE_MEMBERSHIP_MESSAGE}; repeating it is safe")

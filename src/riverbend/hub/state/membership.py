@@ -1,0 +1,160 @@
+"""Removals and admissions of hospitals. None applies over a later one, or is lost by a restore.
+
+A change starts by drawing a number, and applies only over a lower one. Every hospital is asked to
+commit it, and a restored hub learns it back from their ledgers. A removal takes effect at once. An
+admission does when another member has committed it, so a hub whose members are synced knows that
+its removed hospitals took no part in a lost history.
+"""
+
+import re
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from riverbend.hub.state.notices import NoticeTable
+from riverbend.hub.state.owners import OwnerTable
+from riverbend.node.store import Store
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import STALE_MEMBERSHIP_MESSAGE
+from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.system.errors import ConflictError
+
+_TABLE = "CREATE TABLE IF NOT EXISTS membership_changes (owner TEXT PRIMARY KEY, record BLOB)"
+_SUBJECT_PATTERN = re.compile(r"(.+)/([0-9]{1,17})")
+
+
+class MembershipChange(msgspec.Struct, array_like=True):
+    """The latest removal or admission of one hospital."""
+
+    number: int = 0
+    is_removed: bool = False
+    # Whether the admin made it in this epoch, and so after every change of a lost history.
+    is_from_this_epoch: bool = False
+    # Whether another member has committed it.
+    is_witnessed: bool = False
+    # Whether the ledger of the hospital itself has its removal.
+    is_known_to_owner: bool = False
+
+    def build_entry(self, owner: str) -> OutcomeEntry:
+        """Return what hospitals commit of the change."""
+        subject_id = f"{owner}/{self.number}"
+        return OutcomeEntry(
+            subject_id, "hospital_removed" if self.is_removed else "hospital_admitted"
+        )
+
+
+def build_overtaken_error(owner: str) -> ConflictError:
+    """Return the refusal of a change that the opposite one has replaced."""
+    return ConflictError(f"a later removal or admission of {owner} has replaced this one")
+
+
+class MembershipTable:
+    """on_change is called with a hospital whose entry has changed, and whether it was recovered."""
+
+    def __init__(
+        self,
+        store: Store,
+        owners: OwnerTable,
+        notices: NoticeTable,
+        on_change: Callable[[str, bool], None],
+    ) -> None:
+        self._store = store
+        self._owners = owners
+        self._notices = notices
+        self._on_change = on_change
+        store.execute(_TABLE)
+
+    def get_change(self, owner: str) -> MembershipChange:
+        """Return the latest change of owner, which has the number 0 if there is none."""
+        query = "SELECT record FROM membership_changes WHERE owner = ?"
+        record = self._store.fetch_value(query, owner)
+        return decode(record, MembershipChange) if record else MembershipChange()
+
+    def _save_change(self, owner: str, change: MembershipChange) -> None:
+        query = (
+            "INSERT INTO membership_changes VALUES (?1, ?2) ON CONFLICT DO UPDATE SET record = ?2"
+        )
+        self._store.execute(query, (owner, encode(change)))
+
+    def begin_epoch(self) -> None:
+        """Refuse the changes that have started: a lost history may have made later ones."""
+        last_number = self._store.get_setting("last_change_number")
+        self._store.set_setting("last_stale_change_number", last_number)
+        for (owner,) in self._store.execute("SELECT owner FROM membership_changes").fetchall():
+            change = self.get_change(owner)
+            change.is_from_this_epoch = False
+            self._save_change(owner, change)
+
+    def draw_number(self, unix_milliseconds: int) -> int:
+        """Return the number of a new change. The clock orders it after those of a lost history."""
+        last_number = self._store.get_setting("last_change_number")
+        number = max(last_number + 1, unix_milliseconds)
+        if last_number == self._store.get_setting("last_stale_change_number"):
+            self._store.set_setting("last_stale_change_number", number - 1)
+        self._store.set_setting("last_change_number", number)
+        return number
+
+    def is_durable(self, owner: str) -> bool:
+        """Return whether the latest change of owner has a witness, or no member could be one."""
+        return self.get_change(owner).is_witnessed or not self._has_other_member(owner)
+
+    def _has_other_member(self, owner: str) -> bool:
+        return bool(self._owners.list_successors([owner], 1))
+
+    def apply_change(self, owner: str, is_removed: bool, number: int) -> None:
+        """Make the admin's change unless it is repeated. Raise ConflictError if it is stale."""
+        previous, get_setting = self.get_change(owner), self._store.get_setting
+        if (previous.number, previous.is_removed) != (number, is_removed):
+            if number <= previous.number and previous.is_removed != is_removed:
+                raise build_overtaken_error(owner)
+            stale_number = max(previous.number, get_setting("last_stale_change_number"))
+            if not stale_number < number <= get_setting("last_change_number"):
+                raise ConflictError(STALE_MEMBERSHIP_MESSAGE)
+            change = MembershipChange(number, is_removed, is_from_this_epoch=True)
+            change.is_known_to_owner = is_removed and previous.is_known_to_owner
+            self._announce_change(owner, change)
+        if is_removed or not self._has_other_member(owner):
+            self._owners.set_removed(owner, is_removed)
+
+    def _announce_change(self, owner: str, change: MembershipChange) -> None:
+        self._notices.delete_notices(self.get_change(owner).build_entry(owner).subject_id)
+        self._notices.add_notices(sorted(self._owners.records), change.build_entry(owner))
+        self._save_change(owner, change)
+        if change.number > self._store.get_setting("last_change_number"):
+            self.draw_number(change.number)
+
+    def apply_entries(self, witness: str, entries: Iterable[OutcomeEntry]) -> None:
+        """Adopt the changes among entries, which the ledger of witness holds."""
+        changes = []
+        for entry in entries:
+            match = _SUBJECT_PATTERN.fullmatch(entry.subject_id)
+            if match and entry.outcome in ("hospital_removed", "hospital_admitted"):
+                changes.append((int(match[2]), entry.outcome == "hospital_removed", match[1]))
+        # Newest first, so that no change takes effect which the same report undoes.
+        for number, is_removed, owner in sorted(changes, reverse=True):
+            self._apply_entry(witness, owner, MembershipChange(number, is_removed))
+
+    def _apply_entry(self, witness: str, owner: str, reported: MembershipChange) -> None:
+        change, removed_names = self.get_change(owner), self._owners.removed_names
+        key = (reported.number, reported.is_removed)
+        is_own_admission = witness == owner and owner in removed_names and not reported.is_removed
+        if is_own_admission and self._has_other_member(owner):
+            return
+        is_lost = key > (change.number, change.is_removed) and not self._owners.has_reported(
+            witness
+        )
+        if is_lost and change.is_from_this_epoch:
+            change.number = reported.number + 1
+            self._announce_change(owner, change)
+            return
+        if is_lost:
+            self._announce_change(owner, change := reported)
+        if key != (change.number, change.is_removed):
+            return
+        self._notices.delete_notice(witness, change.build_entry(owner).subject_id)
+        change.is_witnessed |= witness != owner and witness not in removed_names
+        change.is_known_to_owner |= witness == owner and change.is_removed
+        self._save_change(owner, change)
+        if is_lost or change.is_witnessed:
+            self._owners.set_removed(owner, change.is_removed)
+        self._on_change(owner, is_lost)
