@@ -4,6 +4,7 @@ The estimates decide which rows exist and their order; the replicates follow the
 """
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
@@ -34,7 +35,7 @@ from riverbend.model.relations import (
     walk_relation,
 )
 from riverbend.model.statistic import ParameterValue
-from riverbend.query.limits import MAX_OUTPUT_ROWS
+from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -42,6 +43,8 @@ def execute_output_plan(
     totals: Totals, parameters: Mapping[str, ParameterValue]
 ) -> list[ResultColumn]:
     """Return the result's columns."""
+    # This process may have compiled nothing, and executing a plan recurses as deeply.
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
     release = totals.release
     executor = _Executor(totals, parameters)
     with np.errstate(all="ignore"):

@@ -93,6 +93,7 @@ class ResearcherClient(BaseClient):
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
         from riverbend.query.compiler import compile_statistic
+        from riverbend.query.release_equality import has_same_release
 
         plans = {}
         for name, schema in schemas.items():
@@ -104,7 +105,7 @@ class ResearcherClient(BaseClient):
                 raise InvalidRequestError(f"with the schema of {name}: {error}") from None
         plan = plans[draft.datasets[0]]
         for name, other in plans.items():
-            if (other.release, other.columns_read) != (plan.release, plan.columns_read):
+            if not has_same_release(other, plan.release, plan.columns_read):
                 raise InvalidRequestError(
                     f"the schemas of {draft.datasets[0]} and {name} give different keys, bounds or "
                     "types; declare [keys] and [bounds], or submit separate requests"
@@ -146,11 +147,12 @@ class ResearcherClient(BaseClient):
         self._require_role("submit requests", "researcher")
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
-            # Release 0.1 made another document of the same file, and its outcome still stands.
-            with contextlib.suppress(InvalidRequestError, NotFoundError):
-                statistic = replace(draft.statistic, version=msgspec.UNSET)
-                earlier = self._build_request(replace(draft, statistic=statistic), schemas)
-                return await self.get_request(documents.compute_request_id(encode(earlier)))
+            # Earlier releases made other documents of the same file, whose outcomes still stand.
+            for version in (msgspec.UNSET, 2):
+                statistic = replace(draft.statistic, version=version)
+                with contextlib.suppress(InvalidRequestError, NotFoundError):
+                    earlier = self._build_request(replace(draft, statistic=statistic), schemas)
+                    return await self.get_request(documents.compute_request_id(encode(earlier)))
             document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))

@@ -58,11 +58,18 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
     except InvalidRequestError as error:
         return Review(["Nothing with the present schema, which refuses its SQL."], [str(error)])
     review = review_plan(plan, schema, statistic.parameters)
-    if statistic.is_version_1:
+    if statistic.is_before_version_3:
+        release_name = f"Riverbend {'0.1' if statistic.is_version_1 else '0.2'}"
         try:
-            compile_statistic(replace(statistic, version=2), schema)
+            newest_plan = compile_statistic(replace(statistic, version=3), schema)
         except InvalidRequestError as error:
-            review.warnings.append(f"Only Riverbend 0.1 accepted this SQL: {error}")
+            review.warnings.append(f"Only {release_name} accepted this SQL: {error}")
+        else:
+            if newest_plan != plan and not statistic.is_version_1:
+                review.warnings.append(
+                    f"This request keeps the rules of {release_name}, under which its SQL can give "
+                    "another result than DuckDB. A higher revision gets the corrected rules."
+                )
     return review
 
 

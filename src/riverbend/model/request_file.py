@@ -176,7 +176,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         parameters={name: _parse_parameter(value, name) for name, value in parameters},
         bounds={name: _parse_bounds(value, name) for name, value in bounds},
         keys={name: _parse_key(value, name) for name, value in keys},
-        version=2,
+        version=3,
     )
     draft = RequestDraft(
         title=_parse_prose(table["title"], "title"),

@@ -101,12 +101,17 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # By output column.
     keys: dict[str, KeyDomain] = {}
     # The rules by which the SQL becomes a release. The encoding of version 1 has no such field.
-    version: Literal[2] | msgspec.UnsetType = msgspec.UNSET
+    version: Literal[2, 3] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_version_1(self) -> bool:
         """Whether it has equal bins, one sample per aggregation and no cut-off counts."""
         return self.version is msgspec.UNSET
+
+    @property
+    def is_before_version_3(self) -> bool:
+        """Whether it lacks the corrections of version 3, each of which can change a release."""
+        return self.version in (msgspec.UNSET, 2)
 
 
 def check_count(count: int, name: str, maximum: int, minimum: int = 1) -> None:

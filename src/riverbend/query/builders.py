@@ -346,6 +346,12 @@ def make_divide(left: Expression, right: Expression) -> Expression:
     return make_operation("divide", DOUBLE, left, right)
 
 
+def make_rounded_double(value: Expression, places: int) -> Expression:
+    """Return the double nearest to `value` rounded to `places` decimal places, from 0 to 22."""
+    factor = make_constant(10.0**places)
+    return make_divide(make_operation("round", DOUBLE, make_multiply(value, factor)), factor)
+
+
 def make_integer_divide(left: Expression, right: Expression) -> Expression:
     """Return left // right. As in DuckDB, it truncates only if both are integers."""
     left, right = require_number(left), require_number(right)

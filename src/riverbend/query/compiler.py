@@ -1,13 +1,14 @@
 """Compiles a statistic's SQL to a checked plan."""
 
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
+from sqlglot import exp
 
-from riverbend.model.expressions import Column, get_column_names
-from riverbend.model.relations import Relation, list_scans, walk_relation
+from riverbend.model.expressions import Column, Expression, get_column_names
+from riverbend.model.relations import Relation, Window, get_inputs, list_scans, walk_relation
 from riverbend.model.release import (
     MAX_CELL_TABLES,
     MAX_COMPONENTS,
@@ -35,10 +36,12 @@ from riverbend.query.binder.sources import check_table_names
 from riverbend.query.binder.subqueries import bind_subquery
 from riverbend.query.optimizer import passes as optimizer
 from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_patient_joins
+from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.refusals import RefusalError, locate_refusals
-from riverbend.query.rewriting import list_expressions
+from riverbend.query.release_equality import renumber_columns
+from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
 from riverbend.query.syntax.parsing import parse_sql
 
@@ -50,10 +53,11 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     """
     validate_statistic(statistic)
     sys.setrecursionlimit(max(sys.getrecursionlimit(), limits.RECURSION_LIMIT))
-    root = normalize_query(parse_sql(statistic.sql))
+    root = normalize_query(parse_sql(statistic.sql), statistic.is_before_version_3)
     check_table_names(root, schema)
     binders = Binders(bind_expression, bind_query, bind_subquery)
-    compilation = Compilation(schema, Declarations(statistic), binders)
+    table_names = {table.name.lower() for table in root.find_all(exp.Table)}
+    compilation = Compilation(schema, Declarations(statistic), binders, table_names)
     query = bind_query(root, Environment(compilation))
     if query.level != "cells":
         raise RefusalError(
@@ -65,7 +69,11 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
     flow = NoiseFlow(query.relation, compilation.noised_names)
-    for part in (*(item.expression for item in query.fields), *list_expressions(query.order_by)):
+    parts = [*(item.expression for item in query.fields), *list_expressions(query.order_by)]
+    if not statistic.is_before_version_3:
+        windows = (node for node in walk_relation(query.relation) if isinstance(node, Window))
+        parts += list_expressions(tuple((node.partition_by, node.order_by) for node in windows))
+    for part in parts:
         flow.trace_expressions([part])
     aggregations = []
     for index, (select, aggregation) in enumerate(compilation.aggregations.values()):
@@ -84,9 +92,10 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     patient_seconds = estimate_patient_seconds(
         aggregations, cardinalities, compilation.inference, *arguments
     )
+    release = _build_release(query, aggregations, compilation)
     return Plan(
         tuple(aggregations),
-        _build_release(query, aggregations, compilation),
+        release if statistic.is_before_version_3 else renumber_columns(release),
         columns_read,
         cost_class,
         patient_seconds,
@@ -127,6 +136,11 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
 
 
 def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
+    is_before_version_3 = compilation.declarations.is_before_version_3
+    if not is_before_version_3:
+        compilation.checks.overflow.check_operator_casts(aggregation.input)
+    if compilation.exact_forms:
+        aggregation = _apply_exact_forms(aggregation, compilation.exact_forms)
     relation = aggregation.input
     # Turning a left join into an inner or anti join exposes more constants to a second pass.
     for _ in range(2):
@@ -140,9 +154,21 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     check_plan_depth(aggregation)
     # A request of version 1 keeps its joins, since they decide which patients it leaves out.
     if not compilation.declarations.is_version_1:
-        rewriter = PairRewriter(compilation.cardinalities, compilation.inference)
+        rewriter = PairRewriter(
+            compilation.cardinalities, compilation.inference, is_before_version_3
+        )
         aggregation = rewriter.rewrite_aggregation(aggregation)
     return aggregation
+
+
+def _apply_exact_forms(
+    aggregation: Aggregation, forms: Mapping[Expression, Expression]
+) -> Aggregation:
+    def rewrite_relation(relation: Relation) -> Relation:
+        inputs = list(map(rewrite_relation, get_inputs(relation)))
+        return substitute_part(replace_inputs(relation, inputs), forms)
+
+    return replace(substitute_part(aggregation, forms), input=rewrite_relation(aggregation.input))
 
 
 def _build_release(
@@ -155,7 +181,8 @@ def _build_release(
         *(item.expression for item in fields), *list_expressions(query.order_by)
     )
     relation = optimizer.prune_columns(relation, names)
-    compilation.cardinalities.check_output_work(relation)
+    cell_counts = [item.table.cell_count for item in aggregations]
+    compilation.cardinalities.check_output_work(relation, cell_counts)
     is_version_1 = compilation.declarations.is_version_1
     flow = NoiseFlow(relation, compilation.noised_names, traces_filters=not is_version_1)
     selection, column_measures = SelectionAnalysis(flow), {}

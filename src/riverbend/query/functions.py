@@ -29,7 +29,7 @@ SIGNATURES: dict[str, Signature] = {
     "lower": Signature((TEXT,), TEXT, "lower({0})"),
     "reverse": Signature((TEXT,), TEXT, "reverse({0})"),
     "length": Signature((TEXT,), INTEGER, "length({0})"),
-    "ascii": Signature((TEXT,), INTEGER, "ascii({0})"),
+    "ascii": Signature((TEXT,), INTEGER, "ascii({0})::BIGINT"),
     # After one exception, TRY evaluates 2,048 rows singly. The casts keep a row from causing that.
     "left": Signature((TEXT, INTEGER), TEXT, "left({0}, TRY_CAST({1} AS INTEGER))"),
     "right": Signature((TEXT, INTEGER), TEXT, "right({0}, TRY_CAST({1} AS INTEGER))"),

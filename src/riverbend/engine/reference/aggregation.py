@@ -12,9 +12,9 @@ from riverbend.engine.reference.relations import RelationRenderer, render_least_
 from riverbend.model.relations import Filter, Group, Join, Project, Relation, Window
 from riverbend.model.release import CellTable, Component, Key
 from riverbend.query.plan import Aggregation, Sample
+from riverbend.query.render.evaluation import render_total_expression
 from riverbend.query.render.expression_sql import (
     Parameters,
-    render_expression,
     render_representation,
     render_value,
 )
@@ -37,21 +37,21 @@ def render_sample(
     keys = [f"key_{index}" for index in range(len(table.keys))]
     items = [f"{source.patient} AS patient", *source.order]
     for name, expression in zip(keys, aggregation.keys, strict=True):
-        items.append(f"{render_expression(expression, parameters)} AS {name}")
+        items.append(f"{render_total_expression(expression, parameters)} AS {name}")
     for index, component_index in enumerate(sample.component_indexes):
         contribution = aggregation.contributions[component_index]
         value, condition = contribution.value, contribution.condition
-        sql = "1" if value is None else render_expression(value, parameters)
+        sql = "1" if value is None else render_total_expression(value, parameters)
         if condition is not None:
-            sql = f"CASE WHEN {render_expression(condition, parameters)} THEN {sql} END"
+            sql = f"CASE WHEN {render_total_expression(condition, parameters)} THEN {sql} END"
         items.append(f"{sql} AS value_{index}")
     for index, test in enumerate(sample.cutoff_tests):
         if test.cause in ("clamping", "rounding"):
-            sql = render_expression(test.condition, parameters) if test.condition else "TRUE"
+            sql = render_total_expression(test.condition, parameters) if test.condition else "TRUE"
             items.append(f"{sql} AS changed_{index}")
     rows = f"SELECT {', '.join(items)} FROM ({source.sql})"
     if sample.condition is not None:
-        rows += f" WHERE {render_expression(sample.condition, parameters)}"
+        rows += f" WHERE {render_total_expression(sample.condition, parameters)}"
     has_cell = " AND ".join(["TRUE", *map(_render_key_test, keys, table.keys)])
     rows = f"SELECT * FROM ({rows}) WHERE {has_cell}"
     is_bounded = not _has_one_row_per_patient(aggregation.input)
@@ -92,7 +92,7 @@ def render_count_without_cell(
 ) -> str:
     """Return SQL for the number of patients with a row that has no cell."""
     source = RelationRenderer(tables, parameters).render_relation(aggregation.input)
-    keys = (f"({render_expression(key, parameters)})" for key in aggregation.keys)
+    keys = (f"({render_total_expression(key, parameters)})" for key in aggregation.keys)
     test = f"({' AND '.join(map(_render_key_test, keys, aggregation.table.keys))}) IS NOT TRUE"
     return f"SELECT count(DISTINCT {source.patient}) FROM ({source.sql}) WHERE {test}"
 

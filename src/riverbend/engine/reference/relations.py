@@ -25,10 +25,9 @@ from riverbend.model.relations import (
     WindowFunction,
     get_columns,
 )
-from riverbend.query.render.evaluation import evaluate_constants
+from riverbend.query.render.evaluation import evaluate_constants, render_total_expression
 from riverbend.query.render.expression_sql import (
     Parameters,
-    render_expression,
     render_representation,
 )
 
@@ -74,7 +73,7 @@ class RelationRenderer:
         return source._replace(sql=f"SELECT *, {_join(items)} FROM ({source.sql})")
 
     def _render(self, expression: Expression) -> str:
-        return render_expression(expression, self._parameters)
+        return render_total_expression(expression, self._parameters)
 
     def _name(self, expression: Expression, output: Expression) -> str:
         return f"{self._render(expression)} AS {self._render(output)}"

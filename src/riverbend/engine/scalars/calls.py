@@ -20,9 +20,12 @@ from riverbend.engine.scalars.arrays import (
 )
 from riverbend.engine.vectors import apply_double_function
 from riverbend.model.expressions import TEXT, Call, Column, Constant, Expression
-from riverbend.query.render.evaluation import evaluate_constants, get_memory_database
+from riverbend.query.render.evaluation import (
+    evaluate_constants,
+    get_memory_database,
+    render_total_expression,
+)
 from riverbend.query.render.expression_sql import (
-    render_expression,
     render_input,
     render_representation,
 )
@@ -149,7 +152,7 @@ def evaluate_with_duckdb(expression: Expression, columns: Mapping[Column, Array]
         render_input(column, f"CASE WHEN NOT array_{2 * index + 1} THEN array_{2 * index} END")
         for index, column in enumerate(columns)
     )
-    sql = render_representation(render_expression(expression, {}), expression.type)
+    sql = render_representation(render_total_expression(expression, {}), expression.type)
     with get_memory_database(os.getpid()).cursor() as cursor:
         table = {f"array_{index}": np.array(item) for index, item in enumerate(arrays)}
         cursor.register("arrays", table).execute(f"SELECT {sql} FROM (SELECT {inputs} FROM arrays)")

@@ -6,7 +6,7 @@ is so large that the integer reads as a polynomial in n: 3 * ROW_COUNT**2 means 
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
 from riverbend.model.expressions import (
@@ -27,6 +27,7 @@ from riverbend.model.relations import (
     Values,
     Window,
     get_columns,
+    list_scans,
     walk_relation,
 )
 from riverbend.model.schema import Schema
@@ -282,8 +283,12 @@ class CardinalityAnalysis:
                     "one to a row per patient with GROUP BY or ROW_NUMBER() = 1, or use EXISTS"
                 )
 
-    def check_output_work(self, relation: Relation) -> None:
+    def check_output_work(self, relation: Relation, cell_counts: Sequence[int]) -> None:
         """Refuse an output plan that has an operator with too many rows."""
+        for scan in list_scans(relation):
+            # Without a column, cell_scans cannot tell it from a scan of patients' rows.
+            if not scan.columns:
+                self._cache[id(scan)] = scan, Cardinality(cell_counts[scan.table_index], {})
         for node in walk_relation(relation):
             if self.get_cardinality(node).row_count > limits.MAX_OUTPUT_ROWS:
                 raise RefusalError(

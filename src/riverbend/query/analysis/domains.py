@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 from riverbend.model.expressions import (
     BOOLEAN,
+    DATE,
     DATE_PART_RANGES,
     DOUBLE,
     MAX_DATE,
@@ -178,6 +179,17 @@ def derive_range(expression: Operation | Call, arguments: Sequence[Domain]) -> D
         is_valid = result.low < math.inf and result.high > -math.inf
         return result.allow_null() if is_valid else Domain()
     return result.allow_null(is_nullable or result.is_nullable)
+
+
+def may_leave_type_range(expression: Operation | Call, arguments: Sequence[Domain]) -> bool:
+    """Return whether `expression` can be NULL for an argument that derive_range takes as small."""
+    if isinstance(expression, Call):
+        positions = arguments[1:] if expression.function in ("left", "right", "substring") else ()
+        is_truncated = expression.function == "date_trunc" and arguments[1].low < MIN_DATE + 3660
+        return is_truncated or any(max(-item.low, item.high) >= 2**31 for item in positions)
+    is_shift = expression.type == DATE and expression.operator in ("add", "subtract", "add_months")
+    is_narrowing = expression.operator == "cast" and expression.arguments[0].type == DOUBLE
+    return (is_shift or is_narrowing) and not all(item.is_bounded for item in arguments)
 
 
 def _derive_selection(operation: Operation, arguments: Sequence[Domain]) -> Domain:

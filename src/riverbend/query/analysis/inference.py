@@ -37,6 +37,7 @@ from riverbend.query.analysis.domains import (
     derive_range,
     enumerate_results,
     make_listed_domain,
+    may_leave_type_range,
     unite_domains,
 )
 from riverbend.query.builders import is_operation, make_is_true, make_not, split_connective
@@ -70,12 +71,15 @@ class _RowFacts:
 class DomainInference:
     """Infers domains from those of the scanned columns and of the parameters."""
 
-    def __init__(self, parameter_domains: Mapping[str, Domain]) -> None:
+    def __init__(
+        self, parameter_domains: Mapping[str, Domain], is_before_version_3: bool = False
+    ) -> None:
         # The binder adds an entry for each column of a Scan that it creates.
         self.scan_domains: dict[str, Domain] = {}
         # Ranges that the arithmetic of an expression hides, such as that of a sum over a count.
         self.known_ranges: dict[Expression, Callable[[], tuple[float, float]]] = {}
         self._parameter_domains = parameter_domains
+        self._is_before_version_3 = is_before_version_3
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
         self._list_nodes = functools.cache(lambda root: dict.fromkeys(walk_expression(root)))
         self._step_count = 0
@@ -226,7 +230,9 @@ class DomainInference:
             return domain
         domains = [self._infer(item, facts, is_narrowed) for item in expression.arguments]
         self._charge_steps(100)
-        return derive_range(expression, domains)
+        domain = derive_range(expression, domains)
+        may_fail = not self._is_before_version_3 and may_leave_type_range(expression, domains)
+        return domain.allow_null() if may_fail else domain
 
     def _enumerate(
         self,

@@ -1,27 +1,45 @@
 """Refuses arithmetic whose public range exceeds 64 bits, since an overflow would be NULL."""
 
 import math
+import sys
+from collections.abc import Iterable
 
 from riverbend.model.expressions import (
     DATE_PART_RANGES,
     DOUBLE,
+    Call,
     Column,
     Constant,
     Expression,
     Operation,
     Parameter,
 )
-from riverbend.model.relations import Relation, UnionAll, Values, get_inputs
+from riverbend.model.relations import (
+    Filter,
+    Join,
+    Relation,
+    UnionAll,
+    Values,
+    get_inputs,
+    walk_relation,
+)
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.builders import MAX_INTEGER
+from riverbend.query.limits import MAX_TEXT_LENGTH
 from riverbend.query.refusals import RefusalError
+from riverbend.query.rewriting import list_expressions
 
 # One patient's counts and sums have no public range. They are checked for this many rows, each at
 # the end of its range.
 _CHECKED_ROW_COUNT = 4096
 _EXACT_KINDS = ("integer", "decimal")
 _GROWING_OPERATORS = ("add", "subtract", "multiply", "cast")
+_CALL_MAGNITUDES = {
+    **dict.fromkeys(("length", "strpos"), MAX_TEXT_LENGTH),
+    **{"ascii": sys.maxunicode, "date_part": 999_953, "date_sub": 120_000},
+    **dict.fromkeys(("log2", "log10"), 1074),
+}
 _COUNTING_FUNCTIONS = ("count", "count_distinct", "row_number", "rank", "dense_rank")
 
 
@@ -31,8 +49,10 @@ class OverflowCheck:
     Domain inference evaluates expressions, so it runs only where this estimate is too large.
     """
 
-    def __init__(self, inference: DomainInference) -> None:
+    def __init__(self, inference: DomainInference, is_before_version_3: bool) -> None:
         self._inference = inference
+        self._is_before_version_3 = is_before_version_3
+        self._checked_nodes: set[Expression] = set()
         self._relations: dict[int, Relation] = {}
         self._magnitudes: dict[Expression, float] = {}
 
@@ -45,18 +65,44 @@ class OverflowCheck:
             high = self._inference.infer_domain(expression, relation).high
             if math.isfinite(high):
                 self._magnitudes[expression] = abs(high)
+        if not self._is_before_version_3:
+            self._check_casts(expression.arguments, relation)
         casts = [
             item
             for item in expression.arguments
             if isinstance(item, Operation) and item.operator == "cast"
         ]
         for node in (*casts, expression):
-            if node.type.kind not in _EXACT_KINDS or node.operator not in _GROWING_OPERATORS:
-                continue
-            if self._estimate_magnitude(node) > MAX_INTEGER:
-                operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
-                self._magnitudes[node] = _combine_magnitudes(node, operands)
-                _check_magnitude(self._magnitudes[node], node, "its value")
+            self._check_operation(node, relation)
+
+    def check_operator_casts(self, root: Relation) -> None:
+        """Check the implicit casts of joins, unions and constant tables, which have no syntax."""
+        self._define_columns(root)
+        for node in walk_relation(root):
+            if isinstance(node, UnionAll):
+                for branch, sources in zip(node.inputs, node.sources, strict=True):
+                    self._check_casts(sources, branch)
+            elif isinstance(node, Join):
+                self._check_casts(list_expressions(node), Join("inner", node.left, node.right))
+            elif isinstance(node, Filter | Values):
+                self._check_casts(list_expressions(node), (*get_inputs(node), node)[0])
+
+    def _check_casts(self, expressions: Iterable[Expression], relation: Relation) -> None:
+        """Check each cast to more decimal places within `expressions`, at any depth."""
+        for node in expressions:
+            if isinstance(node, Operation | Call) and node not in self._checked_nodes:
+                self._checked_nodes.add(node)
+                self._check_casts(node.arguments, relation)
+                match node:
+                    case Operation("cast", (value,)) if value.type.kind in _EXACT_KINDS:
+                        self._check_operation(node, relation)
+
+    def _check_operation(self, node: Operation, relation: Relation) -> None:
+        is_growing = node.type.kind in _EXACT_KINDS and node.operator in _GROWING_OPERATORS
+        if is_growing and self._estimate_magnitude(node) > MAX_INTEGER:
+            operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
+            self._magnitudes[node] = _combine_magnitudes(node, operands)
+            _check_magnitude(self._magnitudes[node], node, "its value")
 
     def check_sum(self, argument: Expression, relation: Relation) -> None:
         """Check one patient's sum of `argument`."""
@@ -107,6 +153,15 @@ class OverflowCheck:
                     magnitude = _get_magnitude(self._inference.infer_domain(expression, None))
                 case Column(name=name):
                     return _get_magnitude(self._inference.scan_domains.get(name, Domain()))
+                case Call(function=function) if not self._is_before_version_3:
+                    magnitude = _CALL_MAGNITUDES.get(function, 1)
+                    if function == "remainder":
+                        magnitude = min(map(self._estimate_magnitude, expression.arguments))
+                case Operation("divide", (dividend, Operation("cast", (divisor,)))) if (
+                    not self._is_before_version_3
+                ):
+                    # The least divisor other than 0 is one unit of its last decimal place.
+                    magnitude = self._estimate_magnitude(dividend) * 10**divisor.type.scale
                 case Operation() if expression.type.kind not in ("boolean", "text"):
                     operands = list(map(self._estimate_magnitude, expression.arguments))
                     magnitude = min(_combine_magnitudes(expression, operands), 1e100)

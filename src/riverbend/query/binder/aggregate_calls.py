@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from sqlglot import exp
 
-from riverbend.model.expressions import DOUBLE, Expression
+from riverbend.model.expressions import DOUBLE, Expression, get_column_names
 from riverbend.model.relations import SortKey
 from riverbend.query import builders as build
 from riverbend.query.binder.constant_tables import evaluate_constant, is_list
@@ -125,6 +125,8 @@ def bind_call(block: QueryBlock, node: exp.Expr) -> AggregateCall:
         if len(terms) != 1 or terms[0].args.get("desc"):
             raise RefusalError("write WITHIN GROUP (ORDER BY value), in ascending order")
         nodes.insert(0, terms[0].this)
+        if name == "mode" and not block.is_before_version_3:
+            order = modifiers[exp.WithinGroup].expression
     if order and name.startswith(("quantile", "median")):
         raise RefusalError("remove ORDER BY; for descending order, subtract the level from 1")
     is_distinct = exp.Distinct in modifiers
@@ -139,8 +141,12 @@ def bind_call(block: QueryBlock, node: exp.Expr) -> AggregateCall:
     if exp.Filter in modifiers:
         condition = build.make_condition(block.bind_final(modifiers[exp.Filter].expression.this))
     arguments = tuple(map(block.bind_final, items))
-    if name in ("sum", "avg") and block.checks_overflow:
-        block.compilation.checks.overflow.check_sum(arguments[0], block.relation)
+    names = get_column_names(*arguments, condition)
+    if names and names <= block.links.outer_names and not block.is_before_version_3:
+        raise RefusalError(
+            "it reads only columns of the outer query, so it would aggregate that query's rows; "
+            "read a column of the subquery's own table, or move the aggregate out of the subquery"
+        )
     return AggregateCall(
         name="quantile_cont" if name == "median" else name,
         argument_nodes=tuple(nodes),

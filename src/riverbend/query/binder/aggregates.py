@@ -12,6 +12,7 @@ from riverbend.model.expressions import (
     INTEGER,
     Column,
     Expression,
+    Operator,
     ValueType,
 )
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
@@ -30,6 +31,8 @@ _MAX_TERM = 5e11
 _LIMB_UNITS = (2.0**138, 2.0**92, 2.0**46)
 # The highest limb may be this much larger, which suffices for 4,096 rows at the end of the range.
 _MAX_LIMB_EXCESS = 32
+# An interpolated quantile of decimals is rounded to this many more places than they have.
+_INTERPOLATED_PLACES = 6
 _UNITS = ValueType("decimal", 0)
 
 
@@ -75,6 +78,8 @@ class AggregateLowering:
         if name == "count":
             return self._lower_count(call)
         value = call.arguments[0]
+        if name in ("sum", "avg") and self._block.checks_overflow:
+            self._block.compilation.checks.overflow.check_sum(value, self._block.relation)
         if name in ("min", "max", "bool_or", "bool_and"):
             value = build.coerce_value(value, BOOLEAN) if name.startswith("bool") else value
             function = {"bool_or": "max", "bool_and": "min"}.get(name, name)
@@ -117,6 +122,8 @@ class AggregateLowering:
     def _lower_selection(self, call: AggregateCall) -> Expression:
         """Lower an aggregate that returns the value of one row."""
         name, condition, order_by = call.name, call.condition, call.order_by
+        if name in ("first", "last", "any_value"):
+            order_by = order_by or self._block.input_order
         value, *ranks = call.arguments
         tested = ranks if len(ranks) == 1 else []
         if call.ignores_nulls or name in ("any_value", "mode", "arg_min", "arg_max"):
@@ -180,8 +187,13 @@ class AggregateLowering:
     def _lower_numeric(self, call: AggregateCall, value: Expression) -> Expression:
         name, condition = call.name, call.condition
         if name == "quantile_cont":
-            value = build.make_cast(value, DOUBLE)
-            return self.add_aggregate(name, value, condition=condition, fraction=call.fraction)
+            quantile = self.add_aggregate(
+                name, build.make_cast(value, DOUBLE), condition=condition, fraction=call.fraction
+            )
+            if value.type.kind == "decimal":
+                places = value.type.scale + _INTERPOLATED_PLACES
+                self._record_exact_form(quantile, build.make_rounded_double(quantile, places))
+            return quantile
         if name == "product":
             if self._block.level == "patient":
                 raise RefusalError("for one patient's rows, write exp(sum(ln(value)))")
@@ -193,6 +205,12 @@ class AggregateLowering:
         if name == "avg":
             mean = build.make_divide(total, count)
             self._record_range(mean, call, value, lambda low, high: (low, high))
+            if value.type.scale:
+                # Casting the sum and then dividing rounds twice, so that 19.2 / 3 is below 6.4.
+                divisor = build.make_multiply(count, build.make_constant(10.0**value.type.scale))
+                self._record_exact_form(mean, build.make_divide(_remove_scale(total), divisor))
+            elif value.type == DOUBLE and self._block.level == "patient":
+                self._record_exact_form(mean, self._clamp_mean(mean, value, condition))
             return mean
         variance = self._lower_covariance(name, value, value, condition)
         self._record_range(
@@ -201,6 +219,25 @@ class AggregateLowering:
         return (
             variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
         )
+
+    def _record_exact_form(self, result: Expression, exact_form: Expression) -> None:
+        """Make the executors compute `result` as `exact_form`, which changes no release."""
+        if not self._block.compilation.declarations.is_version_1:
+            self._block.compilation.exact_forms[result] = exact_form
+
+    def _clamp_mean(
+        self, mean: Expression, value: Expression, condition: Expression | None
+    ) -> Expression:
+        """Return `mean` within the range of `value`, which its rounded terms could leave."""
+        inference = self._block.compilation.inference
+        domain = inference.infer_domain(value, self._block.relation, condition)
+        branches: list[Expression] = []
+        ends: dict[Operator, float] = {"less": domain.low, "greater": domain.high}
+        for operator, end in ends.items():
+            if math.isfinite(end):
+                limit = build.make_constant(float(end))
+                branches += build.make_comparison(operator, mean, limit), limit
+        return build.make_case(*branches, mean) if branches else mean
 
     def _record_range(
         self,

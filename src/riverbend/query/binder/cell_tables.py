@@ -49,6 +49,8 @@ from riverbend.system.text import quote_value
 
 # A double has this many decimal places, or as many significant digits if its range is below 1.
 _DOUBLE_SCALE, _MAX_DOUBLE_SCALE = 6, 18
+# A double key matches a declared value in this many significant digits of the largest one.
+_DOUBLE_KEY_DIGITS = 12
 # Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
 _DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
 # A histogram with many cells gets no more bins than equal ones would take.
@@ -101,6 +103,8 @@ class CellTableBuilder:
         self._is_version_1 = block.compilation.declarations.is_version_1
         self._key_expressions = [key.expression for key in group_keys]
         self._keys: list[Key] = []
+        # The keys that are rounded before they are compared with their declared values.
+        self._rounded_keys: dict[Expression, Expression] = {}
         self._names: set[str] = set()
         self._components: dict[tuple[Contribution, Component], Component] = {}
         # One for each component. The compiler merges them once it knows the output plan.
@@ -144,6 +148,8 @@ class CellTableBuilder:
                 possible = domain.list_values(value_type)
                 is_covered = possible is not None and set(possible) <= set(values)
                 self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
+                if value_type == DOUBLE and not (is_covered or domain.is_integral):
+                    self._rounded_keys[key.expression] = _round_key(key.expression, values)
         else:
             domain = self._infer_domain(key.expression, None)
             inferred = domain.list_values(value_type)
@@ -193,7 +199,9 @@ class CellTableBuilder:
             argument_label += f" {format_node(node.expression)}"
         if call.name.startswith("quantile"):
             indexes = [self._add_value_component("histogram", argument_label, clamped, call)]
-            return self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
+            quantile = self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
+            keeps_type = call.name == "quantile_disc" and not self._block.is_before_version_3
+            return build.make_cast(quantile, argument.type if keeps_type else DOUBLE)
         count = Component("count", f"COUNT({argument_label})", self._max_rows)
         indexes = [self._add_component(count, Contribution(clamped.entry_condition, None))]
         indexes.append(self._add_value_component("centered_sum", argument_label, clamped, call))
@@ -391,7 +399,7 @@ class CellTableBuilder:
         aggregation = Aggregation(
             table=table,
             input=self._block.relation,
-            keys=tuple(self._key_expressions),
+            keys=tuple(self._rounded_keys.get(key, key) for key in self._key_expressions),
             contributions=tuple(contribution for contribution, _ in self._components),
             max_rows=self._max_rows,
             max_cells=self._max_cells,
@@ -425,6 +433,13 @@ def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Valu
             f"({value_type.kind} with {value_type.scale} decimal places) cannot hold"
         )
     return encoded
+
+
+def _round_key(key: Expression, values: Sequence[Value]) -> Expression:
+    """Return a double `key` without its rounding error: 17 * 0.2 is not the declared value 3.4."""
+    numbers = [Decimal(repr(value)) for value in values]
+    places = _DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
+    return build.make_rounded_double(key, max(places, *map(count_decimal_places, numbers)))
 
 
 def _compute_rounding_limit(scale: int) -> Decimal:

@@ -73,6 +73,14 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     return [block.bind(item) for item in node.expressions]
 
 
+def make_list_test(block: QueryBlock, value: Expression, items: list[Expression]) -> Expression:
+    """Return whether a list of `items` contains `value`. Unlike IN (...), it ignores NULL items."""
+    test = build.make_in(value, items)
+    if block.is_before_version_3 or (items and not any(map(block.is_nullable, items))):
+        return test
+    return build.make_case(build.make_is_present(value), build.make_is_true(test))
+
+
 def expand_list_parameter(
     block: QueryBlock, parameter: Parameter
 ) -> list[tuple[Expression, Expression]]:

@@ -202,10 +202,14 @@ def check_resolution(block: QueryBlock, unit_text: str) -> None:
 
 def check_time_texts(block: QueryBlock, node: exp.Expr, expression: Expression) -> None:
     """Refuse node, bound as expression, if it is a literal or a format with a time of day."""
-    has_time = node.is_string and _TIMESTAMP_PATTERN.match(node.name)
+    has_time: object = node.is_string and _TIMESTAMP_PATTERN.match(node.name)
     match expression:
-        case Call(function="strftime", arguments=(_, Constant(value=str(date_format)))):
-            has_time = re.search("%-?[HIMSpTX]", date_format.replace("%%", ""))
+        case Call("strftime" | "strptime", (_, date_format)) if not block.is_before_version_3:
+            formats = block.compilation.inference.infer_domain(date_format, None).values or ()
+            texts = (str(item).replace("%%", "") for item in formats)
+            has_time = any(re.search("%-?[HIMSpTXcfgn]", text) for text in texts)
+        case Call(function="strftime", arguments=(_, Constant(value=str(text)))):
+            has_time = re.search("%-?[HIMSpTX]", text.replace("%%", ""))
     if has_time:
         check_resolution(block, "second")
 

@@ -11,6 +11,7 @@ from riverbend.model.expressions import (
     DOUBLE,
     INTEGER,
     TEXT,
+    Call,
     Constant,
     Expression,
     Operator,
@@ -53,7 +54,19 @@ def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
         if block.checks_overflow:
             block.compilation.checks.overflow.check_expression(expression, block.relation)
         date_binder.check_time_texts(block, node, expression)
+        if not block.is_before_version_3:
+            _check_finite_literal(expression)
     return expression
+
+
+def _check_finite_literal(expression: Expression) -> None:
+    """Refuse the cast of a literal that is an infinity or NaN in DuckDB, and would be NULL here."""
+    match expression:
+        case Call("text_to_date" | "text_to_double", (Constant(str(text)),)):
+            if text.strip().lstrip("+-").lower() in ("inf", "infinity", "nan"):
+                raise RefusalError(
+                    "all values are finite; for an open end, write DATE '9999-12-31' or 1e300"
+                )
 
 
 def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:

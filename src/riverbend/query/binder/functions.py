@@ -24,10 +24,11 @@ from riverbend.model.expressions import (
 from riverbend.query import builders as build
 from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
-from riverbend.query.binder.constant_tables import bind_list, is_list
+from riverbend.query.binder.constant_tables import bind_list, is_list, make_list_test
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
 from riverbend.query.functions import SIGNATURES
+from riverbend.query.optimizer.simplification import simplify_expression
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import CLOCK_ADVICE, get_function_name
 
@@ -126,6 +127,34 @@ def _make_round(value: Expression, places: Expression = build.ZERO) -> Expressio
     return build.make_divide(scaled, factor)
 
 
+def _make_typed_round(value: Expression, places: Expression = build.ZERO) -> Expression:
+    """Like _make_round, with DuckDB's type: an integer or a decimal never becomes a double."""
+    value, places = build.require_number(value), build.coerce_value(places, INTEGER)
+    places = simplify_expression(places, {})
+    if value.type == DOUBLE:
+        return _make_round(value, places)
+    if isinstance(places, Constant):
+        is_whole = isinstance(places.value, int) and places.value < 0
+        result = _make_round(value, places)
+        return build.make_cast(result, ValueType(value.type.kind)) if is_whole else result
+    # Whole units of the last decimal place are exact as doubles, so a half stays a half.
+    unit_count = build.make_constant(10.0**value.type.scale)
+    units = build.make_operation("round", DOUBLE, build.make_multiply(value, unit_count))
+    exponent = build.make_subtract(build.make_constant(value.type.scale), places)
+    exponent = build.make_case(
+        build.make_comparison("less", exponent, build.ZERO), build.ZERO, exponent
+    )
+    step = build.make_operation("power", DOUBLE, build.make_constant(10), exponent)
+    rounded = build.make_multiply(_make_round(build.make_divide(units, step)), step)
+    return build.make_cast(build.make_divide(rounded, unit_count), value.type)
+
+
+def _make_format_of_doubles(template: Expression, *values: Expression) -> Expression:
+    """Return format(), which in DuckDB prints a decimal as a double."""
+    types = (DOUBLE if value.type.kind == "decimal" else value.type for value in values)
+    return _make_formatted("format", template, *map(build.make_cast, values, types))
+
+
 def _make_truncated(value: Expression) -> Expression:
     if value.type == INTEGER:
         return value
@@ -217,6 +246,11 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     *((name, 3, 3, _define_call(name)) for name in ("lpad", "rpad")),
 ]
 _FUNCTIONS = {name: entry[1:] for entry in _DEFINITIONS for name in entry[0].split()}
+# These replace the builders above, which approved statistics of earlier versions keep.
+_VERSION_3_BUILDERS: dict[str, Callable[..., Expression]] = {
+    "round": _make_typed_round,
+    "format": _make_format_of_doubles,
+}
 # Functions whose first argument is a unit, and their total number of arguments.
 _UNIT_FUNCTIONS: dict[str, tuple[int, Callable[..., Expression]]] = {
     **dict.fromkeys(("date_diff", "datediff"), (3, date_binder.make_date_difference)),
@@ -257,15 +291,19 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
     if date_binder.is_interval(node):
         return date_binder.bind_arithmetic(block, node)
     if name in _LIST_TESTS and len(arguments) == 2 and is_list(block, arguments[0]):
-        return build.make_in(block.bind(arguments[1]), bind_list(block, arguments[0]))
+        return make_list_test(block, block.bind(arguments[1]), bind_list(block, arguments[0]))
     if name in ("coalesce", "ifnull") and all(isinstance(item, exp.Column) for item in arguments):
         names = {(item.table.lower(), item.name.lower()) for item in arguments}
-        for item in block.fields:
+        # A column of USING has no qualifier, and stands for more tables after each full join.
+        is_qualified = block.is_before_version_3 or all(table for table, _ in names)
+        for item in block.fields if is_qualified else ():
             if item.merged_names and item.merged_names == names:
                 return item.expression
     if name in _FUNCTIONS:
         least_count, greatest_count, make_expression = _FUNCTIONS[name]
         _check_argument_count(node, least_count, greatest_count)
+        if not block.is_before_version_3:
+            make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
         return make_expression(*map(block.bind, arguments))
     if name in date_binder.DATE_PART_FUNCTIONS:
         _check_argument_count(node, 1, 1)

@@ -19,6 +19,9 @@ from riverbend.query.syntax.parsing import (
     walk_outside_subqueries,
 )
 
+# In the metadata of a SELECT with subtotals: the keys that normalization took for aliases.
+RESOLVED_ALIASES = "resolved_aliases"
+
 
 class SelectItem(NamedTuple):
     """One output column of a SELECT."""
@@ -51,6 +54,12 @@ def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectIt
     calls, group = find_select_aggregates(select), select.args.get("group")
     if not calls and not group and not select.args.get("having"):
         return
+    for name in () if block.is_before_version_3 else select.meta.get(RESOLVED_ALIASES, ()):
+        if any(item.name.lower() == name.lower() for item in block.fields):
+            raise RefusalError(
+                f"with subtotals, the key {name} is both a column and an alias; rename the alias",
+                select,
+            )
     with locate_refusals(group or select):
         keys = _bind_keys(block, _list_key_nodes(block, group, items), items)
         is_across = block.level == "patient" and not block.is_per_patient(

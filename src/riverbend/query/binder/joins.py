@@ -143,10 +143,11 @@ def _bind_join(block: QueryBlock, right: BoundQuery, join: exp.Join, kind: str =
     # `kept` has the rows that an outer join keeps. A constant table must be the other side.
     kept, other = (right, left) if kind == "right" else (left, right)
     if (kept.level, other.level) == ("constant", "patient"):
-        if kind != "inner":
+        if kind != "inner" or (join.method == "ASOF" and not block.is_before_version_3):
             raise RefusalError(
                 "whether a constant row has a match depends on all patients; use an inner join, "
-                "since the result has a row for every group key anyway"
+                "since the result has a row for every group key anyway, and in an ASOF join put "
+                "patients' rows first"
             )
         kept, other = other, kept
     other_relation, is_present = other.relation, None
@@ -167,7 +168,12 @@ def _bind_join(block: QueryBlock, right: BoundQuery, join: exp.Join, kind: str =
         return
     if block.relation is not pairs or not outer_names.isdisjoint(get_column_names(condition)):
         raise RefusalError("move the subquery or the outer column out of ON, into a CTE or WHERE")
-    block.links.add_condition(condition)
+    if block.is_before_version_3 or kind in ("inner", "semi"):
+        block.links.add_condition(condition)
+    elif kind == "right":
+        block.links.add_right_join(condition, right.is_correlated)
+    elif right.level == "patient":
+        block.links.add_left_join(condition, right.is_correlated)
     if is_between_patients and not block.links.is_last_source_linked:
         raise RefusalError(_UNLINKED_JOIN.format(unit=block.compilation.schema.privacy_unit))
     plan_kind: Any = "left" if kind == "right" else kind
@@ -272,11 +278,14 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
             values = build.unify_types([shared.expression, unmatched_values[index]])
             matched_values.append(values[0])
             unmatched_values.append(values[1])
-    # COALESCE(a.patient_id, b.patient_id) is never NULL, which only the branches can show.
+    # Only the branches can show that COALESCE(a.patient_id, b.patient_id) is never NULL.
     for first, second in _pair_patient_keys(block, left_count):
         names = block.fields[first].get_source_names() | block.fields[second].get_source_names()
         fields.append(Field("", matched_values[first], is_hidden=True, merged_names=names))
-        matched_values.append(matched_values[first])
+        key = matched_values[first]
+        if not block.is_before_version_3 and block.is_nullable(key):
+            key = build.make_variadic("coalesce", key, matched_values[second])
+        matched_values.append(key)
         unmatched_values.append(unmatched_values[second])
     columns: list[Column] = [
         block.compilation.create_column(item.name, value.type)
@@ -287,6 +296,8 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
     fields = [
         replace(item, expression=column) for item, column in zip(fields, columns, strict=True)
     ]
+    if block.links.is_correlated != copy.links.is_correlated:
+        raise RefusalError("it reads other patients' rows; match both tables with the outer row")
     query = BoundQuery(union, block.level, tuple(fields), block.links.is_correlated)
     return open_block(query, block.environment)
 

@@ -6,7 +6,14 @@ would differ from what the SQL says.
 
 from collections.abc import Callable
 
-from riverbend.model.expressions import Expression, Operation, ValueType, get_column_names
+from riverbend.model.expressions import (
+    Constant,
+    Expression,
+    Operation,
+    ValueType,
+    get_column_names,
+    walk_expression,
+)
 from riverbend.model.relations import Relation, get_columns
 from riverbend.query.builders import split_connective
 
@@ -16,7 +23,10 @@ _OUTER_ROW = 0
 class PatientLinks:
     """Connected components of the patient-level tables and the outer row."""
 
-    def __init__(self, is_patient_key: Callable[[ValueType], bool]) -> None:
+    def __init__(
+        self, is_patient_key: Callable[[ValueType], bool], is_before_version_3: bool
+    ) -> None:
+        self._is_before_version_3 = is_before_version_3
         # The columns of the outer query that the SELECT reads.
         self.outer_names: set[str] = set()
         self._is_patient_key = is_patient_key
@@ -52,21 +62,43 @@ class PatientLinks:
 
     def add_condition(self, condition: Expression) -> None:
         """Tie the tables whose patient keys `condition` requires to be equal."""
-        for part in split_connective("and", condition):
-            if not isinstance(part, Operation) or part.operator != "equal":
-                continue
-            if self._is_patient_key(part.arguments[0].type):
-                kept, merged = map(self._find_component, part.arguments)
-                if kept is not None and merged is not None:
-                    self._components = [
-                        kept if item == merged else item for item in self._components
-                    ]
+        for keys in self._list_equal_keys(condition):
+            kept, merged = map(self._find_component, keys)
+            if kept is not None and merged is not None:
+                self._components = [kept if item == merged else item for item in self._components]
+
+    def add_left_join(self, condition: Expression, is_correlated: bool) -> None:
+        """Tie the last table to one other. Rows without a match stay, so no others are tied."""
+        if is_correlated:
+            return
+        own = self._components[-1]
+        pairs = [set(map(self._find_component, keys)) for keys in self._list_equal_keys(condition)]
+        candidates = [*self._components[1:-1], self._components[_OUTER_ROW]]
+        self._components[-1] = next((item for item in candidates if {item, own} in pairs), own)
+
+    def add_right_join(self, condition: Expression, is_correlated: bool) -> None:
+        """Like add_condition, but all rows of the last table stay, whatever the outer row."""
+        self.add_condition(condition)
+        if not is_correlated:
+            self._components[_OUTER_ROW] = min(self._components) - 1
+
+    def _list_equal_keys(self, condition: Expression) -> list[tuple[Expression, ...]]:
+        return [
+            part.arguments
+            for part in split_connective("and", condition)
+            if isinstance(part, Operation)
+            and part.operator == "equal"
+            and self._is_patient_key(part.arguments[0].type)
+        ]
 
     def _find_component(self, key: Expression) -> int | None:
         indexes = [
             _OUTER_ROW if name in self.outer_names else self._source_indexes.get(name)
             for name in get_column_names(key)
         ]
+        # In COALESCE(b.patient_id, outer.patient_id), the second is a constant.
+        if Constant(0, key.type) in walk_expression(key) and not self._is_before_version_3:
+            indexes.append(_OUTER_ROW)
         components = {
             None if index is None else self._components[index] for index in indexes or [_OUTER_ROW]
         }

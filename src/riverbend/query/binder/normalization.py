@@ -8,16 +8,22 @@ from sqlglot import exp
 from riverbend.model.release import MAX_CELL_TABLES
 from riverbend.query import limits
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES, find_aggregates
-from riverbend.query.binder.grouping import find_select_aggregates
+from riverbend.query.binder.grouping import RESOLVED_ALIASES, find_select_aggregates
 from riverbend.query.refusals import RefusalError, format_node
-from riverbend.query.syntax.parsing import get_function_name, get_row_items, walk_outside_subqueries
+from riverbend.query.syntax.parsing import (
+    get_function_name,
+    get_row_items,
+    unwrap_parentheses,
+    walk_outside_subqueries,
+)
 
 _SUBTOTAL_NODES = (exp.Rollup, exp.Cube, exp.GroupingSets)
 _GROUPING_FUNCTIONS = ("grouping", "grouping_id")
+_MODIFIER_NAMES = ("with_", "order", "limit", "offset")
 _GroupingSets = list[list[exp.Expr]]
 
 
-def normalize_query(root: exp.Expr) -> exp.Expr:
+def normalize_query(root: exp.Expr, is_before_version_3: bool) -> exp.Expr:
     """Return `root` with unnest only in FROM, and without ROLLUP, CUBE or GROUPING SETS."""
     holder = exp.Subquery(this=root)
     copied_node_count = 0
@@ -29,6 +35,8 @@ def normalize_query(root: exp.Expr) -> exp.Expr:
             copied_node_count += len(sets) * sum(1 for _ in select.walk())
             if copied_node_count > limits.MAX_EXPRESSION_NODES:
                 raise RefusalError("it has too many subtotals; list fewer grouping sets", group)
+            if not is_before_version_3:
+                _select_sort_keys(select)
             _expand_subtotals(select, sets)
     normalized: exp.Expr = holder.this.pop()
     return normalized
@@ -78,6 +86,32 @@ def _check_set_count(count: int, node: exp.Expr) -> None:
         raise RefusalError(f"write from 1 to {MAX_CELL_TABLES} grouping sets", node)
 
 
+def _select_sort_keys(select: exp.Select) -> None:
+    """Compute before the union each sort key that reads a column which an alias also names.
+
+    Within an expression such a name means the column, but above the union only the alias exists.
+    """
+    names = {column.name.lower() for column in select.args["group"].find_all(exp.Column)}
+    names |= {
+        column.name.lower() for item in select.expressions for column in item.find_all(exp.Column)
+    }
+    names &= {item.alias.lower() for item in select.expressions}
+    hidden_columns: list[exp.Column] = []
+    for term in select.args["order"].expressions if select.args.get("order") else ():
+        key = unwrap_parentheses(term.this)
+        columns = () if isinstance(key, exp.Column) else key.find_all(exp.Column)
+        if any(column.name.lower() in names for column in columns):
+            name = f" sort key {len(hidden_columns)}"
+            select.append("expressions", exp.alias_(key.copy(), name, quoted=True))
+            hidden_columns.append(exp.column(name, quoted=True))
+            term.set("this", hidden_columns[-1].copy())
+    if hidden_columns:
+        modifiers = {name: select.args.pop(name, None) for name in _MODIFIER_NAMES}
+        outer = exp.Select(expressions=[exp.Star(except_=hidden_columns)], **modifiers)
+        select.replace(outer)
+        outer.set("from_", exp.From(this=exp.Subquery(this=select)))
+
+
 def _expand_subtotals(select: exp.Select, sets: _GroupingSets) -> None:
     """Replace `select` by the UNION ALL of one SELECT for each of `sets`."""
     parts = [part for item in select.expressions for part in walk_outside_subqueries(item)]
@@ -93,9 +127,7 @@ def _expand_subtotals(select: exp.Select, sets: _GroupingSets) -> None:
     for item in select.expressions:
         if not isinstance(item, exp.Alias | exp.Column | exp.Star):
             item.replace(exp.alias_(item.copy(), format_node(item), quoted=True))
-    modifiers = {
-        name: select.args.pop(name, None) for name in ("with_", "order", "limit", "offset")
-    }
+    modifiers = {name: select.args.pop(name, None) for name in _MODIFIER_NAMES}
     union: exp.Expr | None = None
     for keys in sets:
         branch = select.copy()
@@ -149,6 +181,8 @@ def _resolve_key(select: exp.Select, selected_parts: list[exp.Expr], key: exp.Ex
         is_alias = isinstance(key, exp.Column) and key.name.lower() == item.alias.lower()
         if key == exp.Literal.number(position) or (is_alias and key not in selected_parts):
             resolved: exp.Expr = item.unalias()
+            if is_alias and not (isinstance(resolved, exp.Column) and resolved.this == key.this):
+                select.meta.setdefault(RESOLVED_ALIASES, []).append(key.name)
             return resolved
     return key
 

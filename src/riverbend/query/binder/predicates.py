@@ -16,7 +16,12 @@ from riverbend.model.expressions import (
 )
 from riverbend.query import builders as build
 from riverbend.query.binder import subqueries
-from riverbend.query.binder.constant_tables import bind_list, expand_list_parameter, is_list
+from riverbend.query.binder.constant_tables import (
+    bind_list,
+    expand_list_parameter,
+    is_list,
+    make_list_test,
+)
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import get_function_name, get_row_items, unwrap_parentheses
@@ -48,8 +53,8 @@ def bind_predicate(block: QueryBlock, node: exp.Expr) -> Expression:
             return _bind_is(block, node)
         case exp.Between():
             value, low, high = (_bind_row(block, node.args[key]) for key in ("this", "low", "high"))
-            above = compare_rows("greater_equal", value, low)
-            return build.make_and(above, compare_rows("less_equal", value, high))
+            above = compare_rows("greater_equal", value, low, block)
+            return build.make_and(above, compare_rows("less_equal", value, high, block))
         case exp.NullSafeEQ() | exp.NullSafeNEQ():
             pairs = _pair_items(_bind_row(block, node.this), _bind_row(block, node.expression))
             is_same = build.make_and(*(build.make_not_distinct(*pair) for pair in pairs))
@@ -67,7 +72,7 @@ def bind_predicate(block: QueryBlock, node: exp.Expr) -> Expression:
     operator, left = _COMPARISONS[type(node)], _bind_row(block, node.this)
     if isinstance(node.expression, exp.Any | exp.All):
         return _bind_quantified(block, operator, left, node.expression)
-    return compare_rows(operator, left, _bind_row(block, node.expression))
+    return compare_rows(operator, left, _bind_row(block, node.expression), block)
 
 
 def _bind_row(block: QueryBlock, node: exp.Expr) -> list[Expression]:
@@ -83,20 +88,36 @@ def _pair_items(
 
 
 def compare_rows(
-    operator: Operator, left: Sequence[Expression], right: Sequence[Expression]
+    operator: Operator,
+    left: Sequence[Expression],
+    right: Sequence[Expression],
+    block: QueryBlock | None = None,
 ) -> Expression:
-    """Return the comparison of two row values, in lexicographic order."""
+    """Return the comparison of two row values, in lexicographic order.
+
+    As in DuckDB, a NULL item is unknown in a comparison with a subquery's rows. Between two row
+    values of `block`, it equals NULL and is greater than any other value.
+    """
     pairs = _pair_items(left, right)
+
+    def compare_items(operator: Operator, pair: tuple[Expression, Expression]) -> Expression:
+        test = build.make_comparison(operator, *pair)
+        if block is None or block.is_before_version_3 or len(pairs) == 1:
+            return test
+        nullable = list(filter(block.is_nullable, pair))
+        if not nullable or (operator == "equal" and len(nullable) == 1):
+            return build.make_and(test, *map(build.make_is_present, nullable))
+        null_test = build.make_comparison(operator, *map(build.make_is_null, pair))
+        return build.make_variadic("coalesce", test, null_test)
+
     if operator in ("equal", "not_equal"):
-        tests = (build.make_comparison(operator, *pair) for pair in pairs)
+        tests = (compare_items(operator, pair) for pair in pairs)
         return build.make_connective("and" if operator == "equal" else "or", tests)
     strict_operator: Operator = "less" if operator.startswith("less") else "greater"
-    result = build.make_comparison(operator, *pairs[-1])
+    result = compare_items(operator, pairs[-1])
     for pair in reversed(pairs[:-1]):
-        on_tie = build.make_and(build.make_comparison("equal", *pair), result)
-        result = build.make_connective(
-            "or", [build.make_comparison(strict_operator, *pair), on_tie]
-        )
+        on_tie = build.make_and(compare_items("equal", pair), result)
+        result = build.make_connective("or", [compare_items(strict_operator, pair), on_tie])
     return result
 
 
@@ -121,11 +142,13 @@ def _bind_in(block: QueryBlock, node: exp.In) -> Expression:
         and (isinstance(items[0], exp.Values) or is_list(block, items[0]))
     ):
         source = items[0]
+    if node.meta.get("has_list") and source is None and len(left) == 1:
+        return make_list_test(block, left[0], list(map(block.bind, items)))
     if source is not None:
         return _bind_any(block, "equal", left, source, subqueries.is_in_filter(node))
     if len(left) == 1:
         return build.make_in(left[0], [block.bind(item) for item in items])
-    tests = (compare_rows("equal", left, _bind_row(block, item)) for item in items)
+    tests = (compare_rows("equal", left, _bind_row(block, item), block) for item in items)
     return build.make_connective("or", tests)
 
 

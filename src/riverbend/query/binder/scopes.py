@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Literal, Protocol
 
@@ -107,17 +107,29 @@ class Binders:
 class Compilation:
     """What all blocks of one statistic share."""
 
-    def __init__(self, schema: Schema, declarations: Declarations, binders: Binders) -> None:
+    def __init__(
+        self,
+        schema: Schema,
+        declarations: Declarations,
+        binders: Binders,
+        table_names: Collection[str],
+    ) -> None:
+        """`table_names` holds the name of each table of `schema` that the SQL mentions."""
         self.schema = schema
         self.declarations = declarations
         self.binders = binders
-        self.inference = DomainInference(declarations.parameter_domains)
+        self.inference = DomainInference(
+            declarations.parameter_domains, declarations.is_before_version_3
+        )
         self.patient_type = ValueType("identifier", source=schema.privacy_unit)
         self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type, schema)
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}
         self.noised_names: set[str] = set()
-        self.checks = ExpressionChecks(self.inference)
+        self.checks = ExpressionChecks(self.inference, declarations.is_before_version_3)
+        # Expressions of patients' rows, and the more exact forms that replace them after inference.
+        self.exact_forms: dict[Expression, Expression] = {}
+        self._tables = [table for table in schema.list_tables() if table.table in table_names]
         self._name_counter = itertools.count(1)
         self._source_count = 0
 
@@ -143,7 +155,7 @@ class Compilation:
             return False
         return value_type == self.patient_type or all(
             column.belongs_to_patient
-            for table in self.schema.list_tables()
+            for table in self._tables
             for column in table.columns
             if (column.name, column.type) == (value_type.source, "identifier")
         )
@@ -158,7 +170,7 @@ class QueryBlock:
         self.relation: Relation = SINGLE_ROW
         self.level: Level = "constant"
         self.fields: list[Field] = []
-        self.links = PatientLinks(self.compilation.is_patient_key)
+        self.links = PatientLinks(self.compilation.is_patient_key, self.is_before_version_3)
         self.order_by: tuple[SortKey, ...] = ()
         # The join to quote if the tables turn out not to be linked.
         self.unlinked_join_index = 0
@@ -181,6 +193,16 @@ class QueryBlock:
     def checks_overflow(self) -> bool:
         """Whether overflow is refused. Cells are computed as doubles, and version 1 gives NULL."""
         return self.level != "cells" and not self.compilation.declarations.is_version_1
+
+    @property
+    def is_before_version_3(self) -> bool:
+        """Whether the statistic must keep a release that an earlier compiler gave it."""
+        return self.compilation.declarations.is_before_version_3
+
+    @property
+    def input_order(self) -> tuple[SortKey, ...]:
+        """The order of the rows of a sorted subquery, for a function that has no ORDER BY."""
+        return () if self.is_before_version_3 else self.order_by
 
     def bind(self, node: exp.Expr) -> Expression:
         """Return the expression for `node`, which may still read ungrouped columns."""

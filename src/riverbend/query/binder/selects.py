@@ -17,6 +17,10 @@ from riverbend.query.binder.windows import require_public_count
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import get_row_items
 
+_DISTINCT_ADVICE = (
+    "select {unit} too; to list values, GROUP BY them with COUNT(*) and declare [keys]"
+)
+
 
 def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     """Return the rows of `select`."""
@@ -71,8 +75,14 @@ def _bind_output_reference(
     block: QueryBlock, node: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
 ) -> Expression:
     """Bind a term of ORDER BY or DISTINCT ON, in which output columns take precedence."""
+    if isinstance(node, exp.PositionalColumn) and not block.is_before_version_3:
+        node = node.this
     item = find_item(items, node) or next((item for item in items if item.node == node), None)
-    return block.bind_final(node) if item is None else fields[items.index(item)].expression
+    if item is None:
+        return block.bind_final(node)
+    # The items of a set operation are equal if their names are.
+    index = items.index(item) if block.is_before_version_3 else list(map(id, items)).index(id(item))
+    return fields[index].expression
 
 
 def bind_order_by(
@@ -84,8 +94,9 @@ def bind_order_by(
     for term in order.expressions if order else ():
         if isinstance(term.this, exp.Var) and term.this.name.upper() == "ALL":
             values = [item.expression for item in fields]
+        elif len(nodes := get_row_items(term.this)) > 1 and not block.is_before_version_3:
+            values = list(map(block.bind_final, nodes))
         else:
-            nodes = get_row_items(term.this)
             values = [_bind_output_reference(block, node, items, fields) for node in nodes]
         keys += [make_sort_key(term, value) for value in values if get_column_names(value)]
     return tuple(keys)
@@ -94,11 +105,17 @@ def bind_order_by(
 def _apply_distinct(
     block: QueryBlock, distinct: exp.Expr, items: Sequence[SelectItem], fields: tuple[Field, ...]
 ) -> tuple[Field, ...]:
-    if not distinct.args.get("on"):
-        return remove_duplicates(block, fields)
-    nodes = get_row_items(distinct.args["on"])
-    keys = [_bind_output_reference(block, node, items, fields) for node in nodes]
-    block.require_per_patient(keys, "add {unit} to DISTINCT ON")
+    if distinct.args.get("on"):
+        nodes = get_row_items(distinct.args["on"])
+        keys = [_bind_output_reference(block, node, items, fields) for node in nodes]
+        block.require_per_patient(keys, "add {unit} to DISTINCT ON")
+    else:
+        keys = [item.expression for item in fields]
+        is_ordered = distinct.parent and distinct.parent.args.get("order")
+        if not is_ordered or all(key.expression in keys for key in block.input_order):
+            return remove_duplicates(block, fields)
+        # Each distinct row takes the position of the first of its duplicates.
+        block.require_per_patient(keys, _DISTINCT_ADVICE)
     row_number = add_row_number(block, keys, block.order_by)
     block.add_filter(build.make_comparison("equal", row_number, build.ONE))
     return fields
@@ -106,10 +123,7 @@ def _apply_distinct(
 
 def remove_duplicates(block: QueryBlock, fields: Sequence[Field]) -> tuple[Field, ...]:
     """Keep one row of `block` for each distinct value of `fields`, and return their columns."""
-    block.require_per_patient(
-        (item.expression for item in fields),
-        "select {unit} too; to list values, GROUP BY them with COUNT(*) and declare [keys]",
-    )
+    block.require_per_patient((item.expression for item in fields), _DISTINCT_ADVICE)
     outputs = {
         item.expression: block.compilation.create_column(item.name, item.expression.type)
         for item in fields

@@ -189,7 +189,8 @@ def _bind_simple_subquery(
     if inner.relation == SINGLE_ROW:
         return replace(subquery, inner=None)
     if has_limit:
-        return subquery.take_first_row(bind_order_by(inner, select, items, subquery.fields))
+        order_by = bind_order_by(inner, select, items, subquery.fields)
+        return subquery.take_first_row(order_by or inner.input_order)
     return subquery
 
 

@@ -50,7 +50,17 @@ class _Specification(NamedTuple):
         value_type = INTEGER if argument is None else argument.type
         output = self.block.compilation.create_column(function, value_type)
         item = WindowFunction(output, function, argument, **options)
-        return self.block.add_window(item, self.partition_by, self.order_by)
+        return self.add_column(item)
+
+    def add_column(self, function: WindowFunction) -> Column:
+        """Without ORDER BY all rows are peers, but their positions are those of the input."""
+        is_ordered = function.is_positional or (
+            function.frame.unit == "rows" and function.frame != Frame()
+        )
+        order_by = self.order_by
+        if is_ordered and not function.function.endswith("rank"):
+            order_by = order_by or self.block.input_order
+        return self.block.add_window(function, self.partition_by, order_by)
 
     def count_rows(self) -> Column:
         return self._replace(order_by=()).add_function("count")
@@ -242,5 +252,5 @@ def _lower_frame_aggregate(window: _Specification, call: AggregateCall) -> Expre
         function: Any = item.function
         framed = WindowFunction(item.output, function, item.argument, item.condition, window.frame)
         order_by = item.order_by if is_whole else window.order_by
-        window.block.add_window(framed, window.partition_by, order_by)
+        window._replace(order_by=order_by).add_column(framed)
     return result

@@ -63,7 +63,13 @@ def _expand_distance(test: Expression) -> Expression:
 class PairRewriter:
     """Rewrites one aggregation."""
 
-    def __init__(self, cardinalities: CardinalityAnalysis, inference: DomainInference) -> None:
+    def __init__(
+        self,
+        cardinalities: CardinalityAnalysis,
+        inference: DomainInference,
+        is_before_version_3: bool,
+    ) -> None:
+        self._is_before_version_3 = is_before_version_3
         self._cardinalities = cardinalities
         self._inference = inference
         self._numbers = itertools.count()
@@ -91,11 +97,31 @@ class PairRewriter:
         for oriented in self._list_orientations(_normalize_join(join)):
             matches = MatchAggregates(oriented, self._inference, self._numbers)
             rewritten, operators = matches.replace_null_tests((aggregation, tuple(chain)))
-            others = substitute_part((rewritten, operators), dict.fromkeys(first_tests, build.TRUE))
+            others = self._remove_selections((rewritten, *operators), first_tests)
             reads_numbers = get_read_names(others) & {item.output.name for item in functions}
             if not reads_numbers and (relation := matches.create_relation(others)):
                 return replace(rewritten, input=_join_chain(operators, relation))
         return aggregation
+
+    def _remove_selections(
+        self, parts: tuple[Aggregation | Relation, ...], tests: set[Expression]
+    ) -> tuple[Aggregation | Relation, ...]:
+        """Return `parts` without those of `tests` that only select rows.
+
+        In a key, a value or a negation, a test also tells something about the rows that fail it.
+        """
+        if self._is_before_version_3:
+            return substitute_part(parts, dict.fromkeys(tests, build.TRUE))
+
+        def remove_tests(node: Expression, field_name: str) -> Expression:
+            if field_name != "condition":
+                return node
+            if isinstance(node, Operation) and node.operator in ("and", "or"):
+                arguments = (remove_tests(item, field_name) for item in node.arguments)
+                return build.replace_arguments(node, arguments)
+            return build.TRUE if node in tests else node
+
+        return map_expressions(parts, remove_tests)
 
     def _rewrite_relation(self, relation: Relation, names: set[str], is_set: bool) -> Relation:
         """Its consumer reads the columns `names` and, if `is_set`, ignores repeated rows."""

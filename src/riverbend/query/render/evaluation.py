@@ -6,7 +6,19 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
-from riverbend.model.expressions import TEXT, Column, Expression, Value, walk_expression
+from msgspec.structs import replace
+
+from riverbend.model.expressions import (
+    TEXT,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Value,
+    get_column_names,
+    walk_expression,
+)
 from riverbend.query.render.expression_sql import (
     SQL_TYPES,
     Parameters,
@@ -52,6 +64,29 @@ def get_memory_database(process_id: int) -> "duckdb.DuckDBPyConnection":
     return connect_duckdb()
 
 
+def render_total_expression(expression: Expression, parameters: Parameters) -> str:
+    """Like render_expression, but a regular expression with a NULL argument is NULL.
+
+    DuckDB refuses NULL options when it binds the call, where TRY does not apply.
+    """
+    return render_expression(_fold_patterns(expression, parameters), parameters)
+
+
+def _fold_patterns(node: Expression, parameters: Parameters) -> Expression:
+    if not isinstance(node, Operation | Call):
+        return node
+    is_regexp = isinstance(node, Call) and node.function.startswith("regexp")
+    arguments = tuple(
+        Constant(evaluate_constants([item], parameters)[0], item.type)
+        if is_regexp and isinstance(item, Operation | Call) and not get_column_names(item)
+        else _fold_patterns(item, parameters)
+        for item in node.arguments
+    )
+    if is_regexp and any(item == Constant(None, item.type) for item in arguments):
+        return Constant(None, node.type)
+    return replace(node, arguments=arguments)
+
+
 def evaluate_expression(
     expression: Expression, columns: Mapping[str, Sequence[Value]], parameters: Parameters
 ) -> list[Value]:
@@ -67,14 +102,14 @@ def evaluate_expression(
     if not read_columns:
         return evaluate_constants([expression], parameters) * row_count
     inputs = ", ".join(_render_values(column, columns[column.name]) for column in read_columns)
-    result = render_representation(render_expression(expression, parameters), expression.type)
+    result = render_representation(render_total_expression(expression, parameters), expression.type)
     return [row[0] for row in execute_query(f"SELECT {result} FROM (SELECT {inputs})")]
 
 
 def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters) -> list[Value]:
     """Return the value of each of `expressions`, which read no column."""
     results = (
-        render_representation(render_expression(expression, parameters), expression.type)
+        render_representation(render_total_expression(expression, parameters), expression.type)
         for expression in expressions
     )
     return list(execute_query(f"SELECT {', '.join(results)}")[0])

@@ -18,7 +18,6 @@ from riverbend.model.expressions import (
     ValueType,
     decode_value,
     encode_value,
-    get_column_names,
 )
 from riverbend.query.functions import SIGNATURES
 
@@ -102,11 +101,6 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
             items = value if isinstance(value, tuple) else (value,)
             encoded_items = (encode_value(item, expression.type) for item in items)
             return ", ".join(render_value(item, expression.type) for item in encoded_items)
-    if isinstance(expression, Call) and expression.function.startswith("regexp"):
-        expression = _evaluate_public_arguments(expression, parameters)
-        if any(item == Constant(None, item.type) for item in expression.arguments):
-            # DuckDB refuses NULL options when it binds the call, where TRY does not apply.
-            return render_value(None, expression.type)
     arguments = [render_expression(argument, parameters) for argument in expression.arguments]
     if isinstance(expression, Call):
         if expression.function == "decimal_to_text":
@@ -114,19 +108,6 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
         sql = SIGNATURES[expression.function].template.format(*arguments)
         return _make_total(sql, expression.type)
     return _render_operation(expression, arguments)
-
-
-def _evaluate_public_arguments(call: Call, parameters: Parameters) -> Call:
-    """Return `call` with a constant for each computed argument that reads no column."""
-    from riverbend.query.render.evaluation import evaluate_constants
-
-    arguments = (
-        Constant(evaluate_constants([item], parameters)[0], item.type)
-        if isinstance(item, Operation | Call) and not get_column_names(item)
-        else item
-        for item in call.arguments
-    )
-    return Call(call.function, tuple(arguments), call.type)
 
 
 def render_representation(sql: str, value_type: ValueType) -> str:

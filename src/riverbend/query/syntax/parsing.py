@@ -101,6 +101,13 @@ class _Parser(DuckDBParser):
             raise RefusalError("it is too complex to parse; move nested parts into CTEs")
         super()._advance(times)
 
+    def _parse_in(self, this: exp.Expr | None, alias: bool = False) -> exp.In:
+        """Record whether a list follows IN, since sqlglot reads [1, 2] like (1, 2)."""
+        has_list = self._curr is not None and self._curr.token_type == TokenType.L_BRACKET
+        node = super()._parse_in(this, alias)
+        node.meta["has_list"] = has_list
+        return node
+
     def _warn_unsupported(self) -> None:
         """Write no log record; the allow-list refuses the statement."""
 

@@ -1,0 +1,45 @@
+"""A column or a table that a request does not read does not change its release."""
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import Column, load_schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.release_equality import has_same_release
+from tests.examples import EXAMPLE_PATHS, OMOP_EXAMPLE_PATHS
+from tests.query.harness import compile_sql
+
+ADDED_COLUMN = Column("added", "integer", maximum=99)
+
+
+def change_unread_parts(schema):
+    """Return schema with one more column and table, and all of them in reverse order."""
+    if not schema.tables:
+        return replace(schema, columns=(ADDED_COLUMN, *schema.columns[::-1]))
+    names = (schema.privacy_unit, "visit_occurrence_id")
+    columns = tuple(Column(name, "identifier") for name in names)
+    added_table = replace(schema, table="added", columns=columns, tables=())
+    return replace(schema, tables=(added_table, *map(change_unread_parts, schema.tables[::-1])))
+
+
+@pytest.mark.parametrize("path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("version", [2, 3])
+def test_each_example_keeps_its_release(path, version):
+    statistic = replace(load_request_draft(path).statistic, version=version)
+    schema = load_schema("omop" if path in OMOP_EXAMPLE_PATHS else "visits")
+    approved = compile_statistic(statistic, schema)
+    plan = compile_statistic(statistic, change_unread_parts(schema))
+    assert has_same_release(plan, approved.release, approved.columns_read)
+    assert version == 2 or plan.release == approved.release
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("a - b", "b - a"), ("BY a", "BY b"), ("+ 1", "+ 2"), ("age >", "hba1c >"), ("'F'", "'M'")],
+)
+def test_any_other_difference_is_another_release(old, new):
+    sql = """SELECT a - b + 1 AS result FROM (SELECT count(*) AS a, count(systolic_bp) AS b
+        FROM visits WHERE age > 5 AND sex <> 'F' GROUP BY sex) ORDER BY a"""
+    approved, plan = compile_sql(sql), compile_sql(sql.replace(old, new))
+    assert not has_same_release(plan, approved.release, approved.columns_read)
