@@ -125,7 +125,7 @@ def test_vouch_needs_confirmation_and_a_replica_that_cannot_recover(cli, cluster
     assert cli.read_json("profile", "show", profile)["group"] == "hospital-02"
 
 
-def test_rebooted_group_recovers_from_one_backup_without_vouching(cli, cluster, tmp_path):
+def test_rebooted_group_recovers_from_one_backup_after_one_vouch(cli, cluster, tmp_path):
     config_path, backup_path = cluster.get_config_path("hospital-02-1"), tmp_path / "backup.tar"
     cli.run("node", "backup", config_path, backup_path)
     with cluster.connect("hospital-02-owner-1") as data_owner:
@@ -136,6 +136,11 @@ def test_rebooted_group_recovers_from_one_backup_without_vouching(cli, cluster, 
     for node in cluster.get_status(cluster.get_node_names("hospital-02")):
         shutil.rmtree(Path(node.data_directory, "consensus"))
     cli.run("node", "restore", config_path, backup_path)
+    for name in cluster.get_node_names("hospital-02"):
+        cluster.start(name)
+        cluster.wait_until_reachable(name)
+    profile = f"--profile={cluster.get_profile_path('hospital-02-operator')}"
+    cli.run("node", "vouch", "hospital-02-2", "--yes", profile)
     cluster.start_cluster()
     with cluster.connect("hospital-02-owner-1") as data_owner:
         wait_until(lambda: data_owner.get_budget("hospital-02/visits").limit == 3)

@@ -78,6 +78,9 @@ class Commands:
         with contextlib.suppress(Exception):
             self.store.database.execute(statement)
 
+    async def check_progress(self, timeout_seconds):
+        await self.replica.check_progress(timeout_seconds)
+
     async def disable_checkpoints(self):
         snapshots.CHECKPOINT_APPLY_SECONDS = snapshots.CHECKPOINT_IDLE_SECONDS = math.inf
 

@@ -6,6 +6,7 @@ import pytest
 
 from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.consensus.witness import Witness
+from riverbend.system.errors import UnavailableError
 from tests.consensus.process_group import ProcessExitedError, ProcessGroup
 
 # More than SQLite's cache holds, so that a scan evicts dirty pages and reads others back.
@@ -79,6 +80,13 @@ def test_damaged_database_page_is_not_read(replica):
     damage_marker(replica, "state-*.sqlite")
     check_exit(replica, "get_value", "marked")
     check_recovery(replica)
+
+
+def test_idle_replica_whose_disk_hangs_fails_the_progress_check(replica):
+    replica.call("check_progress", 60)
+    replica.call("delay_syncs", 3600)
+    with pytest.raises(UnavailableError):
+        replica.call("check_progress", 1)
 
 
 @pytest.mark.parametrize("is_reopened", [False, True])

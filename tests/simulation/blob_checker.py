@@ -23,12 +23,13 @@ def list_report_results(command, result):
 
 
 def check_blob_copies(group, state):
-    """A quorum has every referenced blob, or has yet to repair a lost disk."""
-    quorum_count = sum(not member.is_learner for member in group.checker.members) // 2 + 1
+    """A quorum of voters has every referenced blob, or has yet to repair a lost disk."""
+    voters = [group.replicas[item.name] for item in group.checker.members if not item.is_learner]
+    quorum_count = len(voters) // 2 + 1
     for blob_id, byte_count, _ in state.blobs.list_blobs(""):
         copy_count = sum(
             replica.has_lost_blobs or len(replica.disk.blobs.get(blob_id, b"")) >= byte_count
-            for replica in group.replicas.values()
+            for replica in voters
         )
         assert copy_count >= quorum_count, "a referenced blob is not on a quorum of disks"
 

@@ -1,6 +1,8 @@
 """A simulated group. Any number of them can share one Simulation."""
 
 from riverbend.consensus.election import get_majority
+from riverbend.consensus.records import DiskStatus
+from riverbend.consensus.status import describe_problem
 from riverbend.system.configuration import Member
 from tests.simulation.checker import SafetyChecker
 from tests.simulation.replica import SimulatedReplica
@@ -44,6 +46,19 @@ class SimulatedGroup:
     def start(self):
         for replica in self.replicas.values():
             replica.start()
+        lost_count = sum(replica.has_lost_disk for replica in self.replicas.values())
+        if lost_count >= get_majority(sum(not item.is_learner for item in self.checker.members)):
+            self._vouch_on_request()
+
+    def _vouch_on_request(self):
+        """Act as the operator of a group that was restored without a majority of its disks."""
+        for replica in self.replicas.values():
+            core = replica.node and replica.node.core
+            if core and core.disk_status is DiskStatus.STALE and "vouch`" in describe_problem(core):
+                replica.run_event(core.vouch)
+                break
+        if not self.find_leader():
+            self.simulation.schedule(1, self._vouch_on_request)
 
     def create_joining_replica(self, is_learner=False):
         """Return a replica that is not started and not a member, and its Member."""

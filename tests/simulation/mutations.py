@@ -10,6 +10,7 @@ from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import Election
 from riverbend.consensus.leadership import Leadership
 from riverbend.consensus.node import ConsensusNode
+from riverbend.consensus.records import Position
 from riverbend.consensus.requests import RequestTracker
 
 
@@ -79,7 +80,7 @@ CONSENSUS_BUGS = {
     ),
     "learners voting": (RaftCore, "_update_members", " if not item.is_learner", ""),
     "voting twice in a term": (RaftCore, "_handle_vote_request", "not self._vote and", ""),
-    "voting for a less complete log": (RaftCore, "_compare_log", "(other_key < own_key)", "0"),
+    "voting for a less complete log": (Position, "compare_to", "(own_key < other_key)", "0"),
     "recovering replicas committing": (
         Leadership,
         "_get_active_voters",

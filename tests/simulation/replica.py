@@ -31,6 +31,7 @@ class SimulatedReplica:
         # The same for a hub replica's blobs, which it repairs after it has recovered.
         self.has_lost_blobs = False
         self.sync_seconds = 0.002
+        self.clock_offset_seconds = 1_800_000_000
         self.node = self.state_machine = self.database = None
         self.on_start = self.on_crash = None
         self.on_applied = self.on_role_change = self.on_restored = None
@@ -102,6 +103,7 @@ class SimulatedReplica:
             self.state_machine,
             simulation.now,
             simulation.random.random,
+            lambda: self.clock_offset_seconds + simulation.now,
         )
         if self.name in self._group.subscribed_names:
             self.node.add_subscriber()

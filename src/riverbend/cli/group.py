@@ -46,7 +46,7 @@ def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputF
     check_timeout(timeout_seconds)
     with connect(profile) as client, show_progress("Asking the replicas") as on_progress:
         for _ in iterate_attempts(timeout_seconds, _POLL_SECONDS):
-            rows = describe_group(client.get_group_status())
+            rows = describe_group(client.get_group_status(checks_progress=True))
             unhealthy = [row["name"] or row["address"] for row in rows if row["problems"]]
             if not unhealthy:
                 break

@@ -174,7 +174,7 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
             ]
         if not rows:
             raise NotFoundError(f"the group has no replica {name!r}; see `riverbend group status`")
-        question = f"Vouch for {name}, and lose whatever only other disks hold?"
+        question = f"Vouch for {name}, and lose whatever no running replica holds?"
         require_confirmation(question, is_confirmed)
         with show_progress(f"Calling {name}"):
             client.vouch(rows[0]["address"])

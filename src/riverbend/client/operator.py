@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
@@ -24,6 +25,13 @@ from riverbend.transport.identity import load_certificate
 
 _INSTALL_TIMEOUT_SECONDS = 1800.0
 _INSTALL_POLL_SECONDS = 5.0
+_CHECK_TIMEOUT_SECONDS = 5.0
+
+
+def _get_known_index(statuses: list[calls.NodeStatus]) -> int:
+    if not statuses:
+        raise UnavailableError("no replica of the group answers; see `riverbend group status`")
+    return max(status.replica.commit_index for status in statuses)
 
 
 class OperatorClient(BaseClient):
@@ -35,8 +43,14 @@ class OperatorClient(BaseClient):
     async def _call_group(self, call: Call[Reply]) -> Reply:
         return await (self.call_hospital(call) if self._hospital else self.call_hub(call))
 
-    async def get_group_status(self) -> dict[str, calls.NodeStatus | None]:
-        """Return the status of each member by address, or None for one that does not answer."""
+    async def get_group_status(
+        self, checks_progress: bool = False
+    ) -> dict[str, calls.NodeStatus | None]:
+        """Return the status of each member by address, or None for one that does not answer.
+
+        With checks_progress, an operator has each healthy member sync its log and serve a read.
+        """
+        checks_progress &= self.role in ("operator", "admin")
         group = self._get_operated_group()
         statuses: dict[str, calls.NodeStatus | None] = {}
 
@@ -48,6 +62,13 @@ class OperatorClient(BaseClient):
                 return
             addresses = {member.address for member in status.replica.members} - statuses.keys()
             await asyncio.gather(*map(query_node, addresses))
+            if checks_progress and not status.problems:
+                try:
+                    await self._call_node(
+                        calls.CheckProgress(), address, group, _CHECK_TIMEOUT_SECONDS
+                    )
+                except UnavailableError as error:
+                    statuses[address] = msgspec.structs.replace(status, problems=[str(error)])
 
         endpoints = (self._hospital or self._hub).endpoints
         await asyncio.gather(*(query_node(endpoint.address) for endpoint in endpoints))
@@ -55,17 +76,18 @@ class OperatorClient(BaseClient):
 
     async def add_member(self, member: Member) -> None:
         """Add a running replica that was configured with joining = true."""
-        await self._call_group(calls.AddMember(member))
+        statuses = list(filter(None, (await self.get_group_status()).values()))
+        await self._call_group(calls.AddMember(member, _get_known_index(statuses)))
 
     async def remove_member(self, name: str) -> None:
         """Remove a replica from the group."""
-        statuses = filter(None, (await self.get_group_status()).values())
+        statuses = list(filter(None, (await self.get_group_status()).values()))
         names = sorted({member.name for status in statuses for member in status.replica.members})
         if names and name not in names:
             raise NotFoundError(
                 f"{self._get_operated_group()} has no replica {name!r}, only {', '.join(names)}"
             )
-        await self._call_group(calls.RemoveMember(name))
+        await self._call_group(calls.RemoveMember(name, _get_known_index(statuses)))
 
     async def vouch(self, address: str) -> None:
         """Declare that the disk of the replica at address has lost nothing."""

@@ -14,21 +14,13 @@ from functools import partial
 
 from riverbend.consensus import messages, timing
 from riverbend.consensus.election import Election
+from riverbend.consensus.epochs import compute_first_term, get_epoch, is_vouched
 from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
+from riverbend.consensus.log import is_in_other_history
 from riverbend.consensus.raft_state import DivergedError, RaftState, StoredState
-from riverbend.consensus.records import DiskStatus, Position, SnapshotInfo
+from riverbend.consensus.records import DiskStatus, EpochStart, Position, SnapshotInfo
 from riverbend.system.configuration import Member
-
-# An election without an active majority starts the next epoch. Vouching may start a history that
-# conflicts with a lost one, so it skips a random number of epochs: an index and a term then still
-# identify one entry.
-_TERMS_PER_EPOCH = 1_000_000
-
-
-def get_epoch(term: int) -> int:
-    """Return the epoch that term belongs to."""
-    return term // _TERMS_PER_EPOCH
 
 
 class RaftCore(RaftState):
@@ -41,8 +33,10 @@ class RaftCore(RaftState):
         stored: StoredState,
         clock: timing.Clock,
         draw_random: Callable[[], float],
+        get_unix_time: Callable[[], float],
     ) -> None:
         super().__init__(name, founding_members, stored, clock, draw_random)
+        self._get_unix_time = get_unix_time
         self.leadership: Leadership | None = None
         # An election stays open during later pre-votes, since a slow disk delays its votes.
         self.election: Election | None = None
@@ -51,6 +45,10 @@ class RaftCore(RaftState):
         self.is_removed = False
         # The disk status and the time of each peer's last message.
         self.contacts: dict[str, tuple[DiskStatus, float]] = {}
+        # The last position and the time of each voter's last request for this replica's vote.
+        self.candidacies: dict[str, tuple[Position, float]] = {}
+        # The voters whose last granted vote named a committed entry that this log lacks.
+        self.diverged_names: set[str] = set()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
         self.snapshot_source: str | None = None
         # The leader that the driver should probe. The driver clears it.
@@ -58,7 +56,9 @@ class RaftCore(RaftState):
         self._probe = LeaderProbe(clock)
         # The log equals the current leader's through this index.
         self._verified_index = 0
-        self._leader_contact_time = 0.0
+        # The commit index in the last heartbeat, which the log may not have reached.
+        self.leader_commit_index = 0
+        self.leader_contact_time = 0.0
         self._campaign_time = 0.0
         self._is_campaign_extended = False
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
@@ -86,9 +86,31 @@ class RaftCore(RaftState):
 
     def vouch(self) -> None:
         """Become active on an operator's word that the disk is current."""
-        self._enter_term(self.term + _TERMS_PER_EPOCH * (1 + int(self._draw_random() * 1000)))
+        self._enter_epoch(self.draw_id(), follows_vouch=True)
+        self._accept_vouch()
+
+    def _accept_vouch(self) -> None:
         self.activate()
         self._run_after_sync(self._expedite_campaign)
+
+    def _enter_epoch(self, random_id: int, follows_vouch: bool) -> None:
+        unix_time = self._get_unix_time()
+        self._enter_term(compute_first_term(self.term, unix_time, follows_vouch, random_id))
+
+    def _precedes_vouch(self, position: Position) -> bool:
+        """Return whether a vouch started the current epoch, and position is in an earlier one."""
+        return is_vouched(self.term) and get_epoch(position.term) != self.epoch
+
+    def list_preferred_candidates(self) -> list[str]:
+        """Return the voters to which this one yields after a vouch, since they have more data."""
+        own_position = self.log.get_last_position()
+        return [
+            name
+            for name, (position, request_time) in self.candidacies.items()
+            if self._precedes_vouch(position)
+            and position.compare_to(own_position) > 0
+            and self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
+        ]
 
     # Timers and hints
 
@@ -173,7 +195,7 @@ class RaftCore(RaftState):
         self._is_vote_unsynced = False
         self.leader = self.leadership = self.election = self._pre_vote = None
 
-    def _cast_vote(self, candidate_name: str) -> None:
+    def _cast_vote(self, candidate_name: str, candidate_position: Position) -> None:
         """The election timeout counts from the vote's sync. Until then no other campaign counts."""
 
         def finish_vote() -> None:
@@ -182,6 +204,7 @@ class RaftCore(RaftState):
                 self._restart_election_timer()
 
         self._vote = candidate_name
+        self._is_disk_new &= candidate_position.index > 0
         self._is_dirty = self._is_vote_unsynced = True
         self._pre_vote = None
         self._restart_election_timer()
@@ -191,35 +214,50 @@ class RaftCore(RaftState):
         if self._is_vote_unsynced and not self.leader:
             self._restart_election_timer()
             return
-        if not self.clock.is_recent(self._leader_contact_time, timing.ELECTION_TIMEOUT_SECONDS):
+        if not self.clock.is_recent(self.leader_contact_time, timing.ELECTION_TIMEOUT_SECONDS):
             self.leader = None
         retry_seconds = self._campaign_retry_seconds
         self._campaign_retry_seconds = min(2 * retry_seconds, timing.ELECTION_TIMEOUT_SECONDS)
         self._schedule_campaign(retry_seconds * (1 + self._draw_random()))
         if self.name in self.voter_names:
-            self._pre_vote = self._request_votes(is_pre_vote=True)
+            self._pre_vote = self._request_votes(self.draw_id(), is_pre_vote=True)
             self._count_own_vote(self._pre_vote)
         elif self.is_member:
             # A learner counts no responses. They only tell it whether it has been removed.
-            self._request_votes(is_pre_vote=True)
+            self._request_votes(self.draw_id(), is_pre_vote=True)
 
     def _start_election(self, prior_nonces: dict[str, int], starts_epoch: bool = False) -> None:
-        self._enter_term(self.term + (_TERMS_PER_EPOCH if starts_epoch else 1))
-        self._cast_vote(self.name)
+        election_id, position = self.draw_id(), self.log.get_last_position()
+        # A term of an epoch without an entry here may have come from a disk of another history.
+        if starts_epoch or get_epoch(position.term) != self.epoch:
+            self._enter_epoch(election_id, self._precedes_vouch(position))
+        else:
+            self._enter_term(self.term + 1)
+        self._cast_vote(self.name, position)
         # The requests need not wait for the disk, because no later process has this election id.
-        election = self.election = self._request_votes(is_pre_vote=False)
+        election = self.election = self._request_votes(election_id, is_pre_vote=False)
         election.prior_nonces = prior_nonces
         self._run_after_sync(partial(self._count_own_vote, election))
 
-    def _request_votes(self, is_pre_vote: bool) -> Election:
-        election_id = self.draw_id()
-        last_position = self.log.get_last_position()
+    def _request_votes(self, election_id: int, is_pre_vote: bool) -> Election:
         for name in self.voter_names:
             if name != self.name:
-                self.send(name, messages.VoteRequest(election_id, is_pre_vote, last_position))
+                self._send_vote_request(name, election_id, is_pre_vote)
         return Election(election_id, is_pre_vote, self.name, self.voter_names)
 
+    def _send_vote_request(self, name: str, election_id: int, is_pre_vote: bool) -> None:
+        positions = self.log.get_last_position(), self.get_commit_position()
+        is_voter = self.name in self.voter_names
+        self.send(name, messages.VoteRequest(election_id, is_pre_vote, *positions, is_voter))
+
+    def _build_vote_response(
+        self, request: messages.VoteRequest, is_granted: bool, is_removed: bool = False
+    ) -> messages.VoteResponse:
+        position = self.get_commit_position()
+        return messages.VoteResponse(request.election_id, is_granted, is_removed, position)
+
     def _count_own_vote(self, election: Election) -> None:
+        self._check_new_disk(self.log.get_last_position())
         if election is self.election or election is self._pre_vote:
             self._count_vote(election, self.name, self.nonce, self.disk_status)
 
@@ -229,9 +267,18 @@ class RaftCore(RaftState):
         election.grants[name] = (nonce, disk_status)
         has_active_majority = election.has_active_majority()
         if not has_active_majority and not election.is_unanimous():
+            position = self.log.get_last_position()
+            # A vouch for a majority's logs covers a more complete one.
+            if (
+                election.is_pre_vote
+                and self._precedes_vouch(position)
+                and not election.may_lack_entries()
+            ):
+                self._accept_vouch()
             return
         if election.is_pre_vote:
-            self._start_election(election.get_nonces(), election.may_lack_entries())
+            if not self.list_preferred_candidates():
+                self._start_election(election.get_nonces(), election.may_lack_entries())
             return
         self.election = self._pre_vote = None
         self.leader = self.name
@@ -240,9 +287,7 @@ class RaftCore(RaftState):
 
     def _compare_log(self, other: Position) -> int:
         """Return 1 if a log that ends at other is more complete than this one, -1 if less."""
-        own = self.log.get_last_position()
-        other_key, own_key = (other.term, other.index), (own.term, own.index)
-        return (other_key > own_key) - (other_key < own_key)
+        return other.compare_to(self.log.get_last_position())
 
     def _handle_pre_vote_request(self, sender: str, request: messages.VoteRequest) -> None:
         if sender == self.leader:
@@ -250,7 +295,7 @@ class RaftCore(RaftState):
         has_leader = bool(self.leadership) or (
             self.leader is not None
             and not self._probe.is_overdue
-            and self.clock.is_recent(self._leader_contact_time, timing.LEADER_STICKINESS_SECONDS)
+            and self.clock.is_recent(self.leader_contact_time, timing.LEADER_STICKINESS_SECONDS)
         )
         comparison = self._compare_log(request.last_position)
         member = next((item for item in self.members if item.name == sender), None)
@@ -264,12 +309,14 @@ class RaftCore(RaftState):
             # The sender would vote for this replica now, though it may have refused a moment ago.
             self._campaign_without_delay(sender)
         is_removed = bool(self.leadership) and not member
-        self.send(sender, messages.VoteResponse(request.election_id, is_granted, is_removed))
+        if is_removed and self.log.lacks_position(request.commit_position):
+            self.send(sender, messages.Diverged())
+        else:
+            self.send(sender, self._build_vote_response(request, is_granted, is_removed))
 
     def _campaign_without_delay(self, voter_name: str) -> None:
         if self._pre_vote:
-            position = self.log.get_last_position()
-            self.send(voter_name, messages.VoteRequest(self._pre_vote.election_id, True, position))
+            self._send_vote_request(voter_name, self._pre_vote.election_id, is_pre_vote=True)
         elif not self._is_campaign_extended:
             self._schedule_campaign(0)
 
@@ -277,8 +324,8 @@ class RaftCore(RaftState):
         # A vote is never repeated: the candidate may have lost its disk after it led this term.
         is_granted = not self._vote and self._compare_log(request.last_position) >= 0
         if is_granted:
-            self._cast_vote(sender)
-        self._send_after_sync(sender, messages.VoteResponse(request.election_id, is_granted))
+            self._cast_vote(sender, request.last_position)
+        self._send_after_sync(sender, self._build_vote_response(request, is_granted))
 
     def _handle_vote_response(self, sender: str, response: messages.VoteResponse) -> None:
         self.is_removed |= response.is_removed and not self.leader
@@ -286,7 +333,10 @@ class RaftCore(RaftState):
         election = next((e for e in elections if e and e.election_id == response.election_id), None)
         if not election:
             return
-        if response.is_granted:
+        if response.is_granted and self.log.lacks_position(response.commit_position):
+            self.diverged_names.add(sender)
+        elif response.is_granted:
+            self.diverged_names.discard(sender)
             self._count_vote(election, sender, response.nonce, response.disk_status)
         elif not election.is_pre_vote:
             # The vote may be split, so the full election timeout would be wasted.
@@ -297,6 +347,9 @@ class RaftCore(RaftState):
     def handle_message(self, sender: str, message: messages.Message) -> None:
         """Handle a message from another replica, or a request to this one as leader."""
         self.contacts[sender] = (message.disk_status, self.clock.now)
+        if isinstance(message, messages.VoteRequest) and message.is_voter:
+            self.candidacies[sender] = (message.last_position, self.clock.now)
+            self._check_new_disk(message.last_position)
         if message.term > self.term:
             self._enter_term(message.term)
         if message.term < self.term:
@@ -338,12 +391,13 @@ class RaftCore(RaftState):
             self.send(leader, messages.HeartbeatResponse(message.read_round))
         self._follow_leader(leader)
         position = message.commit_position
+        self.leader_commit_index = position.index
         if position.index > self.commit_index and self.log.has_position(position):
             self._advance_commit(position.index, position.index)
 
     def _follow_leader(self, leader: str) -> None:
         if leader == self.leader:
-            silence_seconds = self.clock.now - self._leader_contact_time
+            silence_seconds = self.clock.now - self.leader_contact_time
             is_voter = self.name in self.voter_names
             expected_seconds = timing.KEEPALIVE_SECONDS if is_voter else timing.HEARTBEAT_SECONDS
             self.clock.observe_delay(silence_seconds - expected_seconds)
@@ -351,7 +405,8 @@ class RaftCore(RaftState):
         self.election = self._pre_vote = None
         self._probe.record_contact()
         self.is_removed = False
-        self._leader_contact_time = self.clock.now
+        self.diverged_names.clear()
+        self.leader_contact_time = self.clock.now
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
         self._restart_election_timer()
 
@@ -359,8 +414,21 @@ class RaftCore(RaftState):
         self._verified_index = max(self._verified_index, verified_index)
         self.commit_index = max(self.commit_index, min(leader_commit_index, self._verified_index))
 
+    def _check_history(self, epoch_starts: tuple[EpochStart, ...]) -> None:
+        """Raise DivergedError if following a leader with epoch_starts could erase a commit."""
+        if is_in_other_history(self.get_commit_position(), epoch_starts):
+            raise DivergedError
+        position = self.log.get_last_position()
+        for start in epoch_starts:
+            # This replica may have acknowledged such an entry without learning of its commit.
+            has_lost_entry = position.term < start.term and position.compare_to(start.previous) > 0
+            if has_lost_entry and is_vouched(start.term):
+                raise DivergedError
+
     def _handle_append(self, leader: str, message: messages.Append) -> None:
         log = self.log
+        if message.epoch_starts:
+            self._check_history(message.epoch_starts)
         if not log.has_position(message.previous):
             if message.offers_snapshot and message.previous.index > self.commit_index:
                 self.snapshot_source = leader

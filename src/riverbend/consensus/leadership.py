@@ -20,7 +20,7 @@ from riverbend.system.configuration import Member
 
 MAX_APPEND_BYTES = 2**20
 MAX_IN_FLIGHT_BYTES = 32 * 2**20
-MAX_VOTER_COUNT, MAX_MEMBER_COUNT = 7, 32
+MIN_VOTER_COUNT, MAX_VOTER_COUNT, MAX_MEMBER_COUNT = 3, 7, 32
 # A membership request is dropped if its sender has not repeated it for this long.
 _MEMBERSHIP_EXPIRY_SECONDS = 3.0
 
@@ -250,12 +250,31 @@ class Leadership:
         core = self._core
         match_indexes = [progress.match_index for progress in self._get_active_voters().values()]
         index = self._find_majority_value(core.synced_index, match_indexes)
+        if not self._is_addition_stored():
+            index = min(index, core.log.memberships[-1].index - 1)
         # Counting replicas commits only an entry of the current term (Raft, figure 8).
         if index > core.commit_index and index >= self.first_index:
             core.commit_index = index
             self._stall_deadline = None
             for name, progress in self.followers.items():
                 self._send_activation(name, progress)
+
+    def _is_addition_stored(self) -> bool:
+        """Return False while no majority of the previous voters has stored a voter's addition.
+
+        Otherwise those that lack it could later elect a leader with the votes of emptied disks.
+        """
+        core = self._core
+        membership = core.log.memberships[-1]
+        if membership.index <= core.get_commit_position().index:
+            return True
+        previous_members = core.log.memberships[-2].members or core.founding_members
+        if len(previous_members) > len(core.members) or core.members[-1].is_learner:
+            return True
+        indexes = {name: progress.match_index for name, progress in self.followers.items()}
+        indexes[core.name] = core.synced_index
+        names = core.voter_names[:-1]
+        return sum(indexes[name] >= membership.index for name in names) >= get_majority(len(names))
 
     def _send_heartbeats(self, includes_learners: bool) -> None:
         core = self._core
@@ -347,6 +366,7 @@ class Leadership:
         if progress.next_index <= log.base.index:
             if is_heartbeat_due:
                 offer = messages.Append(progress.epoch, log.base, [], 0, offers_snapshot=True)
+                offer.epoch_starts = log.epoch_starts
                 core.send(name, offer)
         elif self._can_send_entries(progress):
             self._send_append(name, progress, self._take_entries(progress))
@@ -395,6 +415,8 @@ class Leadership:
         commit_index = self._get_announced_index(progress)
         progress.sent_commit_index = min(commit_index, progress.next_index - 1)
         append = messages.Append(progress.epoch, previous, entries, commit_index, expects_response)
+        if not progress.match_index:
+            append.epoch_starts = core.log.epoch_starts
         progress.sent_time = core.clock.now
         core.send(name, append)
 
@@ -471,7 +493,14 @@ class Leadership:
         existing = next((item for item in core.members if item.name == request.name), None)
         if existing == request.new_member:
             return ""
+        if request.known_index is not None and request.known_index < core.log.memberships[-1].index:
+            return "the members have changed since this call started; see `riverbend group status`"
         if request.new_member is None:
+            if request.name in core.voter_names and len(core.voter_names) <= MIN_VOTER_COUNT:
+                return (
+                    f"a group needs {MIN_VOTER_COUNT} voting members to survive the loss of one; "
+                    f"add the replacement of {request.name} first"
+                )
             is_known = not core.clock.is_recent(self._start_time, CONTACT_TIMEOUT_SECONDS)
             if is_known and not self._keeps_majority_without(request.name):
                 return f"without {request.name}, no majority of the members would be active"

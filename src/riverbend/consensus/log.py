@@ -3,7 +3,21 @@
 from array import array
 from collections.abc import Callable
 
-from riverbend.consensus.records import Entry, Membership, Position, SnapshotInfo, WriteBatch
+from riverbend.consensus.epochs import get_epoch
+from riverbend.consensus.records import (
+    Entry,
+    EpochStart,
+    Membership,
+    Position,
+    SnapshotInfo,
+    WriteBatch,
+)
+
+
+def is_in_other_history(position: Position, epoch_starts: tuple[EpochStart, ...]) -> bool:
+    """Return whether a log with epoch_starts has another epoch at the index of position."""
+    terms = [start.term for start in epoch_starts if start.previous.index < position.index]
+    return bool(terms) and get_epoch(terms[-1]) != get_epoch(position.term)
 
 
 class RaftLog:
@@ -14,6 +28,8 @@ class RaftLog:
         self.last_index = 0
         # In index order, and never empty. The last one is in effect, committed or not.
         self.memberships = [Membership()]
+        # In index order. Compaction keeps them.
+        self.epoch_starts: tuple[EpochStart, ...] = ()
         self.cached_byte_count = 0
         self._read_entry = read_entry
         self._terms = array("q")
@@ -35,6 +51,16 @@ class RaftLog:
         is_in_range = self.base.index <= position.index <= self.last_index
         return is_in_range and self.get_position(position.index) == position
 
+    def lacks_position(self, position: Position) -> bool:
+        """Return whether position is known to be neither in the log nor in its compacted part."""
+        if position.index < self.base.index:
+            return is_in_other_history(position, self.epoch_starts)
+        return not self.has_position(position)
+
+    def get_epoch_starts(self, last_index: int) -> tuple[EpochStart, ...]:
+        """Return the starts of the epochs that have an entry through last_index."""
+        return tuple(start for start in self.epoch_starts if start.previous.index < last_index)
+
     def get_entry(self, index: int) -> Entry:
         """Return the entry at an index after base.index."""
         return self._cache.get(index) or self._read_entry(index)
@@ -48,6 +74,8 @@ class RaftLog:
         assert self.base.index < entry.index <= self.last_index + 1
         if entry.index <= self.last_index:
             self._truncate(entry.index - 1)
+        if get_epoch(entry.term) != get_epoch(self._terms[-1] if self._terms else self.base.term):
+            self.epoch_starts += (EpochStart(self.get_last_position(), entry.term),)
         self.last_index = entry.index
         self._terms.append(entry.term)
         self._cache[entry.index] = entry
@@ -61,6 +89,8 @@ class RaftLog:
         self._evicted_index = min(self._evicted_index, last_index)
         del self._terms[last_index - self.base.index :]
         self.memberships = [item for item in self.memberships if item.index <= last_index]
+        self.epoch_starts = self.get_epoch_starts(last_index)
+        self.last_index = last_index
 
     def evict_entries(self, through_index: int, retained_byte_count: int = 0) -> None:
         """Drop synced entries from the cache, oldest first, down to retained_byte_count."""
@@ -79,6 +109,7 @@ class RaftLog:
         self.base = base
         self.last_index = self._evicted_index = base.index
         self.memberships = [Membership()]
+        self.epoch_starts = ()
         self.cached_byte_count = 0
         self._terms = array("q")
         self._cache.clear()
@@ -90,6 +121,8 @@ class RaftLog:
             self._reset(snapshot.position)
         later = [item for item in self.memberships if item.index > snapshot.position.index]
         self.memberships = [snapshot.membership, *later]
+        covered_count = len(self.get_epoch_starts(snapshot.position.index))
+        self.epoch_starts = snapshot.epoch_starts + self.epoch_starts[covered_count:]
         return is_reset
 
     def replay_batch(self, batch: WriteBatch, snapshot: SnapshotInfo) -> None:

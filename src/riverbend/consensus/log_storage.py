@@ -122,12 +122,18 @@ class LogStorage:
         self._allocated_size = 0
         self._last_digest = b""
 
-    def load_batches(self) -> Iterator[tuple[bytes, WriteBatch]]:
-        """Yield each record's digest and batch. Then drop a torn last record, and sync the rest."""
+    def load_batches(self, synced_digest: bytes | None) -> Iterator[tuple[bytes, WriteBatch]]:
+        """Yield each record's digest and batch. Then drop a torn last record, and sync the rest.
+
+        synced_digest is that of the last record whose sync is known to have succeeded.
+        """
         paths = sorted(self._directory.glob("log-*.segment"))
         for path in paths:
             yield from self._load_segment(path, is_last=path == paths[-1])
         if self._open_segment:
+            if self._last_digest != synced_digest:
+                # After a failed sync Linux keeps the pages in its cache, but never writes them.
+                replace_file(paths[-1], paths[-1].read_bytes()[: self._open_segment.size])
             self._descriptor = os.open(self._open_segment.path, os.O_WRONLY)
             os.ftruncate(self._descriptor, self._open_segment.size)
             os.fsync(self._descriptor)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from riverbend.consensus.records import DiskStatus, Entry, Position
+from riverbend.consensus.records import DiskStatus, Entry, EpochStart, Position
 from riverbend.system.configuration import Member
 
 
@@ -20,6 +20,9 @@ class VoteRequest(Message, tag=1):
     election_id: int
     is_pre_vote: bool
     last_position: Position
+    commit_position: Position
+    # False for a learner, which asks only to learn whether it has been removed.
+    is_voter: bool
 
 
 class VoteResponse(Message, tag=2):
@@ -28,6 +31,7 @@ class VoteResponse(Message, tag=2):
     election_id: int
     is_granted: bool
     is_removed: bool = False
+    commit_position: Position = Position()
 
 
 class Append(Message, tag=3):
@@ -41,6 +45,8 @@ class Append(Message, tag=3):
     expects_response: bool = True
     # True if the leader has compacted its log through previous.
     offers_snapshot: bool = False
+    # The leader's, unless the receiver's log is known to match.
+    epoch_starts: tuple[EpochStart, ...] = ()
 
 
 class AppendAccepted(Message, tag=4):
@@ -115,13 +121,15 @@ class MembershipRequest(Message, tag=15):
     """Adds new_member or, if that is None, removes name.
 
     It has no effect once the membership at membership_index has been replaced, so a delayed
-    duplicate cannot undo a later change.
+    duplicate cannot undo a later change. For the same reason it is refused if the members have
+    changed after known_index, the commit index that the operator's client saw before its call.
     """
 
     request_id: int
     membership_index: int
     name: str
     new_member: Member | None
+    known_index: int | None
 
 
 class MembershipResponse(Message, tag=16):

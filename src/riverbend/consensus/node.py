@@ -8,7 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.consensus import messages
-from riverbend.consensus.core import RaftCore, get_epoch
+from riverbend.consensus.core import RaftCore
+from riverbend.consensus.epochs import get_epoch
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
@@ -62,9 +63,10 @@ class ConsensusNode:
         state_machine: StateMachine,
         monotonic_time: float,
         draw_random: Callable[[], float],
+        get_unix_time: Callable[[], float],
     ) -> None:
         self.clock = Clock(monotonic_time)
-        self.core = RaftCore(name, founding_members, stored, self.clock, draw_random)
+        self.core = RaftCore(name, founding_members, stored, self.clock, draw_random, get_unix_time)
         self.applied_index = stored.snapshot.position.index
         # The first flush sets both. The second disregards a leader's deferred appends.
         self.tick_time = self._regular_tick_time = math.inf
@@ -73,6 +75,8 @@ class ConsensusNode:
         self._state_machine = state_machine
         self._requests = RequestTracker(self.core)
         self._subscriber_count = 0
+        # An index that is not yet both synced and applied, and the time since which that holds.
+        self._pending_index, self._pending_time = 0, 0.0
         # The term of the last Subscribe message, and the time at which the next is due.
         self._subscription_renewal = (0, 0.0)
 
@@ -89,6 +93,14 @@ class ConsensusNode:
         leadership = self.core.leadership
         return bool(leadership and self.applied_index >= leadership.first_index and self.is_active)
 
+    def measure_lag_seconds(self) -> float:
+        """Return a lower bound of the time for which an entry has awaited its sync or apply."""
+        core = self.core
+        last_index = max(core.log.last_index, core.leader_commit_index)
+        if min(core.synced_index, self.applied_index) >= min(self._pending_index, last_index):
+            self._pending_index, self._pending_time = last_index, self.clock.now
+        return self.clock.now - self._pending_time
+
     def propose(self, command: bytes, timeout_seconds: float, complete: Completion) -> None:
         """Replicate a command. After UnavailableError it may still be applied."""
         if len(command) > MAX_COMMAND_BYTES:
@@ -104,12 +116,19 @@ class ConsensusNode:
             self._requests.add_read(self.clock.monotonic_time + timeout_seconds, complete)
 
     def change_membership(
-        self, name: str, new_member: Member | None, timeout_seconds: float, complete: Completion
+        self,
+        name: str,
+        new_member: Member | None,
+        timeout_seconds: float,
+        complete: Completion,
+        known_index: int | None = None,
     ) -> None:
-        """Add new_member or, if that is None, remove name."""
+        """Add new_member or, if that is None, remove name. See MembershipRequest."""
         if self._admit_request(complete):
             deadline = self.clock.monotonic_time + timeout_seconds
-            self._requests.add_membership_change(name, new_member, deadline, complete)
+            self._requests.add_membership_change(
+                (name, new_member, known_index), deadline, complete
+            )
 
     def add_subscriber(self) -> bool:
         """Learn of each commit at once, until remove_subscriber. Return whether a flush is due."""
@@ -150,7 +169,8 @@ class ConsensusNode:
         core = self.core
         if core.disk_status is DiskStatus.ACTIVE:
             raise ConflictError(f"{core.name} has already recovered")
-        if core.name not in core.voter_names:
+        # A voter that was added to its group knows no members once it has lost its disk.
+        if core.name not in core.voter_names and not core.candidacies:
             raise ConflictError(f"{core.name} is not a voting member of its group")
         if core.leader:
             raise ConflictError(f"{core.name} is recovering from {core.leader} by itself")
@@ -194,6 +214,7 @@ class ConsensusNode:
             self._evict_entries()
             core.log.evict_entries(core.synced_index, _MAX_CACHED_BYTES)
         self._update_tick_time()
+        self.measure_lag_seconds()
         effects = Effects(
             core.outbox, core.take_write_batch(), core.snapshot_source, core.probe_target, has_more
         )
@@ -255,7 +276,12 @@ class ConsensusNode:
         """Return the description of a snapshot of the state that is applied now."""
         log = self.core.log
         index = self.applied_index
-        return SnapshotInfo(log.get_position(index), log.get_membership(index), self.core.term)
+        return SnapshotInfo(
+            log.get_position(index),
+            log.get_membership(index),
+            self.core.term,
+            log.get_epoch_starts(index),
+        )
 
     def restore_snapshot(self, snapshot: SnapshotInfo) -> None:
         """Continue from a durable snapshot beyond applied_index, which the driver has opened."""

@@ -39,6 +39,15 @@ def read_last_commit(wal_index_descriptor: int) -> WalCommit:
     return WalCommit(*_WAL_INDEX_HEADER.unpack(header))
 
 
+def read_page_numbers(wal_descriptor: int) -> set[int]:
+    """Return the page number of each frame of a write-ahead log, valid or not."""
+    end_offset = os.fstat(wal_descriptor).st_size - _FRAME_HEADER.size
+    return {
+        _FRAME_HEADER.unpack(os.pread(wal_descriptor, _FRAME_HEADER.size, offset))[0]
+        for offset in range(_WAL_HEADER_BYTES, end_offset, _FRAME_BYTES)
+    }
+
+
 def compute_page_checksum(page: bytes | memoryview) -> int:
     """Return the 32-bit checksum of one page, which is 0 for a page of zeros."""
     return zlib.crc32(page) ^ _ZERO_PAGE_CRC

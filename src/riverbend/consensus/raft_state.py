@@ -19,13 +19,13 @@ from riverbend.system.configuration import Member
 
 
 class DivergedError(Exception):
-    """This replica has committed entries that its leader lacks."""
+    """This replica has entries that its leader lacks, and that are or may be committed."""
 
     def __init__(self) -> None:
         super().__init__(
-            "this replica has committed entries that the rest of its group has lost, because an "
-            "older disk was vouched for or a majority of the disks were rolled back. Its data is "
-            "untouched. To rejoin, move the consensus directory elsewhere and start it again"
+            "this replica has entries that the rest of its group has lost, because an older disk "
+            "was vouched for or a majority of the disks were rolled back. Its data is untouched. "
+            "To rejoin, move the content of its data directory elsewhere and start it again"
         )
 
 
@@ -52,7 +52,8 @@ def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
         or state.disk_status is DiskStatus.STALE
     )
     disk_status = DiskStatus.STALE if is_stale else DiskStatus.RECOVERING
-    return HardState(state.term, state.vote, new_nonce, disk_status)
+    is_new = state.is_new or not state.nonce
+    return HardState(state.term, state.vote, new_nonce, disk_status, is_new, state.commit_position)
 
 
 class RaftState:
@@ -69,7 +70,7 @@ class RaftState:
         self.name = name
         self.clock = clock
         self.log = stored.log
-        self._founding_members = founding_members
+        self.founding_members = founding_members
         self._draw_random = draw_random
         state = choose_hard_state(stored, self.draw_id())
         self.term = state.term
@@ -78,6 +79,8 @@ class RaftState:
         self.disk_status = state.disk_status
         self._next_disk_status = state.disk_status
         self._vote = state.vote
+        self._is_disk_new = state.is_new
+        self._stored_commit_position = state.commit_position
         self.commit_index = 0
         self.synced_index = self.log.last_index
         self.leader: str | None = None
@@ -110,6 +113,12 @@ class RaftState:
         else:
             self.outbox.append((receiver, message))
 
+    def get_commit_position(self) -> Position:
+        """Return the last entry that is known to be committed, also from before a restart."""
+        if self._stored_commit_position.index > self.commit_index:
+            return self._stored_commit_position
+        return self.log.get_position(self.commit_index)
+
     def append_entry(self, entry: Entry) -> None:
         """Add an entry to the log and to the next write, replacing any conflicting suffix."""
         is_truncation = entry.index <= self.log.last_index
@@ -127,15 +136,27 @@ class RaftState:
             self._update_members()
 
     def _update_members(self) -> None:
-        self.members = self.log.memberships[-1].members or self._founding_members
+        self.members = self.log.memberships[-1].members or self.founding_members
         self.voter_names = tuple(item.name for item in self.members if not item.is_learner)
         self.is_member = any(member.name == self.name for member in self.members)
+
+    def request_write(self) -> int:
+        """Cause a write, and return the synced_batch_count that includes it."""
+        self._is_dirty = True
+        return self.synced_batch_count + bool(self._batch_in_flight) + 1
 
     def take_write_batch(self) -> WriteBatch | None:
         """Return all unwritten changes as one batch, unless a batch is still being synced."""
         if self._batch_in_flight or not self._is_dirty:
             return None
-        state = HardState(self.term, self._vote, self.nonce, self._next_disk_status)
+        state = HardState(
+            self.term,
+            self._vote,
+            self.nonce,
+            self._next_disk_status,
+            self._is_disk_new,
+            self.get_commit_position(),
+        )
         self._batch_in_flight = WriteBatch(state, self._unwritten_reset, self._unwritten_entries)
         self._in_flight_index = self.log.last_index
         self._is_dirty = False
@@ -167,9 +188,16 @@ class RaftState:
     def _send_after_sync(self, receiver: str, message: messages.Message) -> None:
         self._run_after_sync(partial(self.send, receiver, message))
 
+    def _check_new_disk(self, candidate_position: Position) -> None:
+        """A voter's new disk has replaced a lost one, unless the group is being founded."""
+        if self._is_disk_new and candidate_position.index:
+            self._is_dirty |= self._next_disk_status is not DiskStatus.STALE
+            self.disk_status = self._next_disk_status = DiskStatus.STALE
+
     def activate(self) -> None:
         """End the recovery. The replica may have voted in this term before it lost its disk."""
         if self._next_disk_status is not DiskStatus.ACTIVE:
             self._next_disk_status = DiskStatus.ACTIVE
+            self._is_disk_new = False
             self._vote = self._vote or self.leader or self.name
             self._is_dirty = True

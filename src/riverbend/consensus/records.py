@@ -26,6 +26,18 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
     index: int = 0
     term: int = 0
 
+    def compare_to(self, other: "Position") -> int:
+        """Return 1 if a log that ends here is more complete than one at other, -1 if less."""
+        own_key, other_key = (self.term, self.index), (other.term, other.index)
+        return (own_key > other_key) - (own_key < other_key)
+
+
+class EpochStart(msgspec.Struct, frozen=True, array_like=True):
+    """The term of an epoch's first entry, and the position of the entry before it."""
+
+    previous: Position
+    term: int
+
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A command, a new member list, or neither (a leader's first entry, or a rejoin entry)."""
@@ -49,6 +61,10 @@ class HardState(msgspec.Struct, frozen=True, array_like=True):
     vote: str = ""
     nonce: int = 0
     disk_status: DiskStatus = DiskStatus.RECOVERING
+    # Whether the disk started empty, and has since neither founded a group nor been active.
+    is_new: bool = False
+    # As of this write. It serves only to recognize another history.
+    commit_position: Position = Position()
 
 
 class WriteBatch(msgspec.Struct, frozen=True, array_like=True):
@@ -77,3 +93,5 @@ class SnapshotInfo(msgspec.Struct, frozen=True, array_like=True):
     membership: Membership = Membership()
     # Every leader of this term or a later one has the entries that the snapshot covers.
     current_term: int = 0
+    # It lacks the epochs that a snapshot of release 0.2 or earlier had covered.
+    epoch_starts: tuple[EpochStart, ...] = ()

@@ -103,6 +103,7 @@ class Replica:
                 self._state_machine,
                 time.monotonic(),
                 random.Random().random,
+                time.time,
             )
             self._snapshots = SnapshotManager(
                 self._storage,
@@ -191,6 +192,20 @@ class Replica:
         """Wait until the applied state includes everything that was committed before this call."""
         await self._submit(partial(self._node.request_read, timeout_seconds))
 
+    def measure_lag_seconds(self) -> float:
+        """Return for how long an entry of the group has awaited its sync or its apply here."""
+        return self._node.measure_lag_seconds()
+
+    async def check_progress(self, timeout_seconds: float) -> None:
+        """Raise UnavailableError unless this replica syncs a record and serves a read in time."""
+        core, deadline = self._node.core, time.monotonic() + timeout_seconds
+        batch_count = core.request_write()
+        await self.read_barrier(timeout_seconds)
+        while core.synced_batch_count < batch_count:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"its disk has not synced a write in {timeout_seconds:g} s")
+            await asyncio.sleep(_POLL_SECONDS)
+
     @contextlib.contextmanager
     def subscribe_to_commits(self) -> Iterator[None]:
         """Apply each commit at once during the block, for a caller that waits for on_applied."""
@@ -202,7 +217,7 @@ class Replica:
         finally:
             self._node.remove_subscriber()
 
-    async def add_member(self, member: Member) -> None:
+    async def add_member(self, member: Member, known_index: int | None = None) -> None:
         """Bring a running replica that has joining = true up to date, then make it a member."""
         split_address(member.address)
         split_address(member.peer_address)
@@ -210,7 +225,13 @@ class Replica:
             await self._check_reachable(member)
         change_membership = self._node.change_membership
         await self._submit(
-            partial(change_membership, member.name, member, _ADDITION_TIMEOUT_SECONDS)
+            partial(
+                change_membership,
+                member.name,
+                member,
+                _ADDITION_TIMEOUT_SECONDS,
+                known_index=known_index,
+            )
         )
 
     async def _check_reachable(self, member: Member) -> None:
@@ -230,10 +251,16 @@ class Replica:
             "address, and that the replica is running"
         )
 
-    async def remove_member(self, name: str) -> None:
-        """Remove a member, if it is one. Raise ConflictError if no majority would remain."""
+    async def remove_member(self, name: str, known_index: int | None = None) -> None:
+        """Remove a member, if it is one. Raise ConflictError if too few voters would remain."""
         await self._submit(
-            partial(self._node.change_membership, name, None, _REMOVAL_TIMEOUT_SECONDS)
+            partial(
+                self._node.change_membership,
+                name,
+                None,
+                _REMOVAL_TIMEOUT_SECONDS,
+                known_index=known_index,
+            )
         )
 
     async def vouch(self, operator_name: str) -> None:

@@ -17,6 +17,8 @@ _QUERY_RETRY_SECONDS = 0.3
 
 # Called once, with a result and None, or with None and an error.
 Completion: TypeAlias = Callable[[object, RiverbendError | None], None]
+# The name, new_member and known_index of a MembershipRequest.
+MembershipChange: TypeAlias = tuple[str, Member | None, int | None]
 
 
 @dataclass(slots=True)
@@ -32,8 +34,8 @@ class _Query:
     """Callers that wait until the replica has applied an index that the leader names."""
 
     waiters: list[tuple[float, Completion]]
-    # The member's name, and the member if it is to be added. None for a read.
-    change: tuple[str, Member | None] | None = None
+    # None for a read.
+    change: MembershipChange | None = None
     retry_time: float = 0.0
     is_answered: bool = False
 
@@ -75,10 +77,10 @@ class RequestTracker:
         self._unsent_read.waiters.append((deadline, complete))
 
     def add_membership_change(
-        self, name: str, new_member: Member | None, deadline: float, complete: Completion
+        self, change: MembershipChange, deadline: float, complete: Completion
     ) -> None:
-        """Queue the addition of new_member or, if that is None, the removal of name."""
-        self._queries[self._create_id()] = _Query([(deadline, complete)], (name, new_member))
+        """Queue the addition or the removal of a member."""
+        self._queries[self._create_id()] = _Query([(deadline, complete)], change)
 
     def has_requests(self) -> bool:
         """Return whether any request is pending."""
@@ -169,7 +171,7 @@ class RequestTracker:
         if query is None or query.is_answered:
             return
         query.is_answered = True
-        if query.change == (self._core.name, None):
+        if query.change and query.change[:2] == (self._core.name, None):
             # A removed replica receives no further entries.
             self._core.is_removed = True
             index = 0

@@ -28,6 +28,7 @@ from riverbend.consensus.page_checksum import (
     compute_checksum_change,
     read_last_commit,
     read_page_checksums,
+    read_page_numbers,
 )
 from riverbend.consensus.records import SnapshotInfo
 from riverbend.system.files import replace_file, sync_path
@@ -132,12 +133,24 @@ class StateStorage:
                     raise
             if self._compute_file_checksum(path) != self.checksum:
                 raise DamagedStorageError(f"{path} does not match its checksum")
+        self._rewrite_checkpointed_pages()
         # A killed process may have left the file or the manifest's name in the page cache only.
         sync_path(path)
         sync_path(self._directory)
         self._get_path("-wal").unlink(missing_ok=True)
         self.snapshot = self._inspect_file(path)
         self.delete_unused_files()
+
+    def _rewrite_checkpointed_pages(self) -> None:
+        """After a checkpoint's failed sync, Linux caches its pages but never writes them."""
+        wal_path = self._get_path("-wal")
+        if not wal_path.exists():
+            return
+        with wal_path.open("rb") as wal, self._get_path().open("r+b") as stream:
+            for page_number in sorted(read_page_numbers(wal.fileno()) - {0}):
+                offset = (page_number - 1) * PAGE_BYTES
+                page = os.pread(stream.fileno(), PAGE_BYTES, offset)
+                files.write_fully(stream.fileno(), page, offset)
 
     @staticmethod
     def _inspect_file(path: Path) -> SnapshotInfo:

@@ -5,6 +5,7 @@ from typing import Literal
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.records import DiskStatus
+from riverbend.consensus.timing import UNREACHABLE_SECONDS
 from riverbend.protocol.replica_status import (
     REPLACEMENT_ADVICE,
     MemberStatus,
@@ -19,8 +20,8 @@ _STATES: dict[DiskStatus, _MemberState] = {
     DiskStatus.RECOVERING: "recovering",
     DiskStatus.STALE: "stale",
 }
-# Longer than the longest interval between two campaigns.
-_UNREACHABLE_SECONDS = 2.0
+# A replica that has just started or lost its leader hears from its running peers within this time.
+_CONTACT_SECONDS = 1.5
 
 
 def _get_member_state(core: RaftCore, name: str) -> _MemberState:
@@ -29,7 +30,7 @@ def _get_member_state(core: RaftCore, name: str) -> _MemberState:
     if core.leader and core.leader not in (core.name, name):
         return "unknown"
     contact = core.contacts.get(name)
-    if contact and core.clock.is_recent(contact[1], _UNREACHABLE_SECONDS):
+    if contact and core.clock.is_recent(contact[1], UNREACHABLE_SECONDS):
         return _STATES[contact[0]]
     return "unreachable"
 
@@ -54,11 +55,20 @@ def describe_problem(core: RaftCore) -> str:
     role = get_role(core)
     if role == "removed":
         return "It has been removed from its group and can be shut down."
+    if role == "joining" and core.candidacies and not core.leader:
+        return "It has lost its disk, and is waiting for its group to elect a leader."
     if role == "joining":
         return "It is waiting to be added to its group with `riverbend group add`."
     if core.leader:
         is_recovering = role == "recovering"
         return f"It is catching up with {core.leader} before it serves." if is_recovering else ""
+    if diverged := ", ".join(sorted(core.diverged_names)):
+        return (
+            f"Its disk has another history than that of {diverged}: one is from before a restore "
+            "or a vouch. Start that replica with an empty disk."
+        )
+    if names := core.list_preferred_candidates():
+        return f"It is waiting for the election of {' or '.join(names)}, which has newer data."
     states = {name: _get_member_state(core, name) for name in core.voter_names}
     active, stale, unreachable = (
         [name for name, state in states.items() if state == expected_state]
@@ -67,6 +77,8 @@ def describe_problem(core: RaftCore) -> str:
     majority = get_majority(len(states))
     if len(active) >= majority or (not unreachable and len(stale) < majority):
         return "The group is electing a leader."
+    if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:
+        return f"It has no leader yet, and is contacting {', '.join(unreachable)}."
     summary = (
         f"Too few replicas remain to elect a leader safely: {len(active)} of {len(states)} are "
         f"known to have a current disk, and {majority} are needed."
@@ -76,9 +88,9 @@ def describe_problem(core: RaftCore) -> str:
         return f"{summary} Start or reconnect {', '.join(unreachable)}. {REPLACEMENT_ADVICE}"
     return (
         f"{summary} The disks of {', '.join(stale)} are old, empty or damaged. Put their current "
-        "disks back or, if those are gone, run `riverbend node vouch` on the "
-        f"{majority - len(active)} recovering replica(s) with the newest data. Whatever only the "
-        "other disks held is then lost."
+        "disks back, and start any member that was added later than these disks know. If that is "
+        f"impossible, run `riverbend node vouch` on {majority - len(active)} recovering "
+        "replica(s). Whatever no running replica holds is then lost."
     )
 
 
@@ -90,7 +102,7 @@ def build_status(
     if core.leadership:
         match_indexes = {name: item.match_index for name, item in core.leadership.followers.items()}
         match_indexes[core.name] = core.synced_index
-    lags = {name: core.log.last_index - index for name, index in match_indexes.items()}
+    lags = {name: core.log.last_index - index for name, index in match_indexes.items() if index}
     member_statuses = [
         MemberStatus(
             name=member.name,

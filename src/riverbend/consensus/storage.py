@@ -59,7 +59,7 @@ class Storage:
         matches_witness = None if witness_digest is None else False
         hard_state = None
         log = RaftLog(self.log.read_entry)
-        for digest, batch in self.log.load_batches():
+        for digest, batch in self.log.load_batches(witness_digest):
             log.replay_batch(batch, snapshot)
             hard_state = batch.hard_state
             if digest == witness_digest:

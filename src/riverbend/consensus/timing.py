@@ -19,6 +19,8 @@ LEADER_STICKINESS_SECONDS = 0.6
 CONTACT_TIMEOUT_SECONDS = 1.2
 # The first interval between campaigns. It doubles up to ELECTION_TIMEOUT_SECONDS.
 CAMPAIGN_RETRY_SECONDS = 0.05
+# Without a leader, a peer is unreachable after this. It exceeds the longest interval of campaigns.
+UNREACHABLE_SECONDS = 2.0
 # The gap between successive members' campaigns after the leader's connection has closed.
 CAMPAIGN_STAGGER_SECONDS = 0.02
 # A heartbeat asks for a response after this much silence, so an idle follower answers every other.

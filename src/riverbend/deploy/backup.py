@@ -17,12 +17,12 @@ from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 
-from riverbend.consensus.core import get_epoch
+from riverbend.consensus.epochs import get_epoch
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.format import measure_intact_prefix
+from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.state.machine import HubState
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import (
@@ -57,11 +57,14 @@ class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
 class _ReferencedBlob(NamedTuple):
     id: int
     byte_count: int
-    erased_offsets: set[int]
+    erasures: list[Extent]
+    # False if an entry that may be uncommitted has released it.
+    is_required: bool
 
     def is_intact(self, content: bytes) -> bool:
         """Return whether content has every referenced item."""
-        return measure_intact_prefix(self.id, content, self.erased_offsets) >= self.byte_count
+        erased_offsets = {extent.offset for extent in self.erasures}
+        return measure_intact_prefix(self.id, content, erased_offsets) >= self.byte_count
 
 
 def is_node_running(config: NodeConfig) -> bool:
@@ -95,13 +98,15 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
             if not is_copied or (verified := _verify_copy(config, copy)) is None:
                 problem = f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification"
                 continue
-            last_index, blobs = verified
-            if missing_count := _complete_blobs(config.blob_directory, copy, blobs):
+            last_index, blobs, is_learner = verified
+            required_blobs = [blob for blob in blobs if blob.is_required and not is_learner]
+            if missing_count := _complete_blobs(config.blob_directory, copy, required_blobs):
                 problem = (
                     f"{config.name} lacks {missing_count} blobs that its log references, "
                     "and fetches missing or damaged ones after a start"
                 )
                 continue
+            _remove_unreferenced_items(copy, blobs)
             description = BackupDescription(
                 name=config.name,
                 group=config.group,
@@ -177,6 +182,17 @@ def _complete_blobs(source: Path, destination: Path, blobs: list[_ReferencedBlob
     return len(missing)
 
 
+def _remove_unreferenced_items(directory: Path, blobs: list[_ReferencedBlob]) -> None:
+    """Remove the envelopes that the hub has refused or may yet refuse. No debit covers them."""
+    files = BlobFiles(directory)
+    sizes = files.list_sizes()
+    files.delete_blobs(sizes.keys() - {blob.id for blob in blobs})
+    for blob in blobs:
+        if blob.id in sizes and (blob.erasures or sizes[blob.id] > blob.byte_count):
+            files.erase_items(blob.id, blob.erasures)
+            files.truncate_blob(blob.id, min(blob.byte_count, sizes[blob.id]))
+
+
 def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | None) -> None:
     """Add the blobs of source. The replaced state keeps links to the blobs that it references."""
     for path in blob_directory.glob(_BLOB_PATTERN):
@@ -205,8 +221,10 @@ def _copy_files(source: Path, destination: Path) -> bool:
     return True
 
 
-def _verify_copy(config: NodeConfig, directory: Path) -> tuple[int, list[_ReferencedBlob]] | None:
-    """Return the last log index and the required blobs, or None if the files are damaged."""
+def _verify_copy(
+    config: NodeConfig, directory: Path
+) -> tuple[int, list[_ReferencedBlob], bool] | None:
+    """Return the last log index, the blobs and is_learner, or None if the files are damaged."""
     if not (directory / "manifest").exists():
         return None
     storage = Storage(directory, Witness(directory.parent, "backup", "backup"))
@@ -217,9 +235,8 @@ def _verify_copy(config: NodeConfig, directory: Path) -> tuple[int, list[_Refere
         stored.log.adopt_snapshot(stored.snapshot)
         members = stored.log.memberships[-1].members
         is_learner = any(member.name == config.name and member.is_learner for member in members)
-        has_all_blobs = config.group == HUB_GROUP and not is_learner
-        blobs = _list_referenced_blobs(storage, stored) if has_all_blobs else []
-        return stored.log.last_index, blobs
+        blobs = _list_referenced_blobs(storage, stored) if config.group == HUB_GROUP else []
+        return stored.log.last_index, blobs, is_learner
 
 
 def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_ReferencedBlob]:
@@ -228,19 +245,24 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
     storage.state.begin_transaction()
     state = HubState()
     state.open(cast("Any", storage.state.database))
+    blobs: dict[int, _ReferencedBlob] = {}
+
+    def collect_blobs(is_required: bool) -> None:
+        for blob_id, byte_count, _ in state.blobs.list_blobs(""):
+            blobs[blob_id] = _ReferencedBlob(blob_id, byte_count, [], is_required)
+        for extent in state.blobs.list_erasures():
+            blobs[extent.blob_id].erasures.append(extent)
+
     log = stored.log
     for index in range(stored.snapshot.position.index + 1, log.last_index + 1):
+        if index > stored.hard_state.commit_position.index:
+            collect_blobs(is_required=False)
         entry = log.get_entry(index)
         if get_epoch(entry.term) != get_epoch(log.get_position(index - 1).term):
             state.begin_epoch()
         if entry.command is not None:
             state.apply(index, entry.command)
-    blobs = {
-        blob_id: _ReferencedBlob(blob_id, byte_count, set())
-        for blob_id, byte_count, _ in state.blobs.list_blobs("")
-    }
-    for extent in state.blobs.list_erasures():
-        blobs[extent.blob_id].erased_offsets.add(extent.offset)
+    collect_blobs(is_required=True)
     return list(blobs.values())
 
 
@@ -255,6 +277,10 @@ def _write_archive(directory: Path, backup_path: Path) -> None:
             archive.add(path, path.name)
     os.chmod(archive_path, 0o600)
     sync_path(archive_path)
+    try:
+        backup_path.touch(0o600, exist_ok=False)
+    except FileExistsError:
+        raise ConflictError(f"{backup_path} was created meanwhile and is not overwritten") from None
     archive_path.rename(backup_path)
     sync_path(backup_path.absolute().parent)
 

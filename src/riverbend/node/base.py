@@ -27,6 +27,7 @@ from riverbend.transport.identity import ROLES, Credentials, Identity
 _logger = logging.getLogger(__name__)
 # A burst allocates many short-lived objects, and few cycles.
 GC_THRESHOLDS = (50_000, 20, 20)
+_MAX_LAG_SECONDS, _PROGRESS_TIMEOUT_SECONDS = 5.0, 3.0
 _Fields = ParamSpec("_Fields")
 
 
@@ -81,6 +82,7 @@ class Node(abc.ABC):
         self._exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self.replica.on_applied = self.handle_applied
         self.service.register(calls.GetNodeStatus, ROLES, self._get_status)
+        self.service.register(calls.CheckProgress, ["operator", "admin"], self._check_progress)
         self.service.register(calls.AddMember, ["operator", "admin"], self._add_member)
         self.service.register(calls.RemoveMember, ["operator", "admin"], self._remove_member)
         self.service.register(calls.Vouch, ["operator", "admin"], self._vouch)
@@ -115,6 +117,8 @@ class Node(abc.ABC):
             return [status.detail]
         if status.role not in ("leader", "follower", "learner") or status.leader is None:
             return [f"the replica is {status.role} and knows no leader"]
+        if (lag_seconds := self.replica.measure_lag_seconds()) > _MAX_LAG_SECONDS:
+            return [f"a log entry has waited {lag_seconds:.0f} s to be synced and applied"]
         return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
 
     def get_warnings(self) -> list[str]:
@@ -220,15 +224,19 @@ class Node(abc.ABC):
             hub_silence_seconds=self.get_hub_silence_seconds(),
         )
 
+    async def _check_progress(self, caller: Identity, _call: calls.CheckProgress) -> None:
+        self._check_operator(caller)
+        await self.replica.check_progress(_PROGRESS_TIMEOUT_SECONDS)
+
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
         self._check_operator(caller)
         if call.member.is_learner and self.config.group != HUB_GROUP:
             raise InvalidRequestError(f"only the hub has learners, not {self.config.group}")
-        await self.replica.add_member(call.member)
+        await self.replica.add_member(call.member, call.known_index)
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
-        await self.replica.remove_member(call.name)
+        await self.replica.remove_member(call.name, call.known_index)
 
     async def _vouch(self, caller: Identity, _call: calls.Vouch) -> None:
         self._check_operator(caller)

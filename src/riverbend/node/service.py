@@ -73,7 +73,9 @@ class Service:
         """Start answering one call, and return the task that does."""
         if self._is_stopped:
             raise UnavailableError("the node is stopping")
-        self._credentials.revocations.check_identity(caller)
+        # A refusal of a child's own call would reach a client as final, and prevent its failover.
+        if caller is not self._credentials.identity:
+            self._credentials.revocations.check_identity(caller)
         call = decode_union(body, self._call_union)
         handler, roles = self._handlers[type(call)]
         if caller.role not in roles:

@@ -3,6 +3,7 @@
 import gc
 import logging
 import pkgutil
+import resource
 import sys
 from pathlib import Path
 
@@ -31,6 +32,9 @@ def run_node(class_name: str, child_module: str) -> None:
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)
+        # Each client has a connection, and a login shell allows only 1,024 descriptors.
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
         with config.lock_path.open("a") as lock_file:
             if not try_lock_file(lock_file.fileno()):

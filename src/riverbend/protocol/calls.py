@@ -5,7 +5,7 @@ from typing import Any, Generic, TypeVar, get_args
 
 import msgspec
 
-from riverbend.protocol.encoding import Name, decode_union
+from riverbend.protocol.encoding import Count, Name, decode_union
 from riverbend.protocol.replica_status import ReplicaStatus
 from riverbend.system.configuration import Member
 
@@ -48,16 +48,22 @@ class GetNodeStatus(Call[NodeStatus], frozen=True):
     """Answered from local state, also while the replica recovers."""
 
 
+class CheckProgress(Call[None], frozen=True):
+    """Fail unless the receiving replica can sync its log and serve a read now."""
+
+
 class AddMember(Call[None], frozen=True):
-    """Add a replica to the group."""
+    """Add a replica to the group, unless the members have changed after the log's known_index."""
 
     member: Member
+    known_index: Count | None = None
 
 
 class RemoveMember(Call[None], frozen=True):
-    """Remove a replica from the group."""
+    """Remove a replica from the group, unless the members have changed after known_index."""
 
     name: Name
+    known_index: Count | None = None
 
 
 class Vouch(Call[None], frozen=True):

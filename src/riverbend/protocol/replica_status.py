@@ -21,7 +21,8 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     peer_address: str
     is_learner: bool = False
     state: Literal["active", "recovering", "stale", "unreachable", "unknown"]
-    # The number of the leader's entries that the member has not synced. None unless it leads.
+    # The number of the leader's entries that the member has not synced. None unless the reporting
+    # replica leads, and the member has acknowledged an entry to it.
     lag: int | None = None
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import resource
 import select
 import socket
 import time
@@ -19,6 +20,8 @@ CONNECT_TIMEOUT_SECONDS = 10.0
 _ACCEPT_TIMEOUT_SECONDS = 30.0
 _HANDSHAKE_SECONDS_PER_ITERATION = 0.002
 _BACKLOG = 4096
+# The descriptors that accepted connections leave for files and for dialed connections.
+_RESERVED_DESCRIPTOR_COUNT = 256
 
 
 def bind_socket(address: str, listen_host: str = "") -> socket.socket:
@@ -56,17 +59,62 @@ class _HandshakeQueue:
             self._loop.call_soon(self._start_handshakes)
 
 
+class _StreamLimit:
+    """Keeps a listener within the descriptor limit, by closing the streams of idle users.
+
+    A client dials again for its next call.
+    """
+
+    def __init__(self) -> None:
+        limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_count = max(limit - _RESERVED_DESCRIPTOR_COUNT, limit // 2)
+        self._node_streams: set[TlsStream] = set()
+        # In the order of their last use.
+        self._other_streams: collections.OrderedDict[TlsStream, None] = collections.OrderedDict()
+
+    def add_stream(self, stream: TlsStream) -> None:
+        self._other_streams[stream] = None
+        if len(self._node_streams) + len(self._other_streams) > self._max_count:
+            self._other_streams.popitem(last=False)[0].abort()
+
+    def exempt_stream(self, stream: TlsStream) -> None:
+        self.remove_stream(stream)
+        self._node_streams.add(stream)
+
+    def record_use(self, stream: TlsStream) -> None:
+        if stream in self._other_streams:
+            self._other_streams.move_to_end(stream)
+
+    def remove_stream(self, stream: TlsStream) -> None:
+        self._other_streams.pop(stream, None)
+        self._node_streams.discard(stream)
+
+
 class _AcceptedStream(TlsStream):
     """Waits in a _HandshakeQueue with the peer's first bytes."""
 
     def __init__(
-        self, credentials: Credentials, connection: Connection, queue: _HandshakeQueue
+        self,
+        credentials: Credentials,
+        connection: Connection,
+        queue: _HandshakeQueue,
+        limit: _StreamLimit,
     ) -> None:
         super().__init__(lambda: credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
         self._queue: _HandshakeQueue | None = queue
+        self._limit = limit
         self._first_bytes = b""
 
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._limit.add_stream(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._limit.remove_stream(self)
+        super().connection_lost(exc)
+
     def data_received(self, data: bytes) -> None:
+        self._limit.record_use(self)
         if self._queue is None:
             super().data_received(data)
         elif data:
@@ -98,15 +146,18 @@ async def listen(
         revocations = credentials.revocations
         return revocations.encoded if revocations.number > decode(encoded_number, int) else b""
 
-    def check_peer(connection: Connection) -> None:
-        credentials.revocations.check_identity(connection.peer)
-        connection.on_ping = get_newer_revocations
-        on_open(connection)
-
     def create_stream() -> TlsStream:
-        return _AcceptedStream(credentials, Connection(check_peer), queue)
+        def check_peer(connection: Connection) -> None:
+            credentials.revocations.check_identity(connection.peer)
+            connection.on_ping = get_newer_revocations
+            on_open(connection)
+            if connection.peer.role in NODE_ROLES:
+                limit.exempt_stream(stream)
 
-    loop, queue = asyncio.get_running_loop(), _HandshakeQueue()
+        stream = _AcceptedStream(credentials, Connection(check_peer), queue, limit)
+        return stream
+
+    loop, queue, limit = asyncio.get_running_loop(), _HandshakeQueue(), _StreamLimit()
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 

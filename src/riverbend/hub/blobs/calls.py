@@ -29,6 +29,7 @@ class ReadItems(Call[list[bytes | None]], frozen=True):
 
 
 class ListMissingBlobs(Call[list[Count]], frozen=True):
-    """Return the ids of the blobs of which the store has less than their size."""
+    """Return the ids of the blobs of which the store has less than their size intact."""
 
     sizes: list[tuple[Count, Count]]
+    erasures: list[Extent] = []

@@ -1,8 +1,8 @@
 """Keeps one machine's blob directory equal to what the state references.
 
 Each pass fetches missing blobs, erases refused items, deletes unreferenced chunks and verifies a
-few files. A voter keeps every blob, so that any voter's backup is complete. A learner keeps the
-blobs that were written to it.
+few files. A voter keeps every blob, so that any voter's backup is complete. A learner keeps only
+the blobs that release 0.2 wrote to it.
 """
 
 import asyncio
@@ -44,6 +44,7 @@ class StoreMaintenance:
         self._orphan_pass_counts: dict[tuple[int, int], int] = {}
         # The size of the longest copy of each blob that no machine had whole at the last attempt.
         self._surviving_sizes: dict[int, int] = {}
+        self._reported_damages: set[messages.ReportLostBlob] = set()
         self._damaged_ids: set[int] = set()
         self._unverified_ids: list[int] = []
         self._verification_time = 0.0
@@ -127,6 +128,13 @@ class StoreMaintenance:
         erased_offsets = {extent.offset for extent in self._erasures.get(blob_id, ())}
         return measure_intact_prefix(blob_id, content, erased_offsets)
 
+    async def _read_own_copy(self, blob_id: int) -> bytes | None:
+        """Return this machine's copy, which is empty if it is missing, or None if unreadable."""
+        try:
+            return await asyncio.to_thread(self._files.read_blob, blob_id) or b""
+        except OSError:
+            return None
+
     async def _verify_blobs(self, stored_sizes: dict[int, int]) -> None:
         now = asyncio.get_running_loop().time()
         if not self._unverified_ids and now >= self._verification_time:
@@ -140,7 +148,7 @@ class StoreMaintenance:
             if 0 < (size := self._sizes.get(blob_id, 0)) <= stored_sizes.get(blob_id, 0):
                 byte_count += size
                 self._damaged_ids.add(blob_id)
-                content = await asyncio.to_thread(self._files.read_blob, blob_id)
+                content = await self._read_own_copy(blob_id)
                 if self._measure_intact_prefix(blob_id, content or b"") >= size:
                     self._damaged_ids.remove(blob_id)
                 else:
@@ -157,30 +165,47 @@ class StoreMaintenance:
                 missing_count += not result
         return missing_count
 
+    def _merge_copies(self, blob_id: int, copies: list[bytes]) -> bytes:
+        """Return the longest prefix of a blob of which each item is intact in one of copies."""
+        prefix, previous_size = b"", -1
+        while len(prefix) > previous_size:
+            previous_size = len(prefix)
+            for copy in copies:
+                if len(copy) > len(prefix):
+                    content = prefix + copy[len(prefix) :]
+                    prefix = content[: self._measure_intact_prefix(blob_id, content)]
+        return prefix
+
     async def _fetch_blob(self, blob_id: int) -> bool:
-        """Copy a blob from a peer, and return whether that succeeded."""
+        """Rebuild a blob from the machines' copies, and return whether that succeeded."""
         size, last_surviving_size = self._sizes[blob_id], self._surviving_sizes.pop(blob_id, None)
-        is_lost = blob_id not in self._damaged_ids and bool(self._store.peers)
-        surviving_size = 0
+        is_lost = bool(self._store.peers)
+        copies, content = [], b""
         for peer in [self._store.peers[name] for name in self._store.list_peer_names(blob_id)]:
             try:
-                content = (await peer.call(calls.ReadBlob(blob_id)) or b"")[:size]
+                copies.append((await peer.call(calls.ReadBlob(blob_id)) or b"")[:size])
             except UnavailableError:
                 is_lost = False
                 continue
-            surviving_size = max(surviving_size, self._measure_intact_prefix(blob_id, content))
-            if surviving_size == size:
-                await self._store_copy(blob_id, content)
-                self._damaged_ids.discard(blob_id)
-                return True
-            is_lost &= len(content) < size
-        own_copy = await asyncio.to_thread(self._files.read_blob, blob_id) or b""
-        if is_lost and len(own_copy) < size:
-            surviving_size = max(surviving_size, self._measure_intact_prefix(blob_id, own_copy))
-            self._surviving_sizes[blob_id] = surviving_size
+            if len(content := self._merge_copies(blob_id, copies)) == size:
+                break
+        else:
+            own_copy = await self._read_own_copy(blob_id)
+            is_lost &= own_copy is not None
+            copies.append((own_copy or b"")[:size])
+            content = self._merge_copies(blob_id, copies)
+        if len(content) == size:
+            await self._store_copy(blob_id, content)
+            self._damaged_ids.discard(blob_id)
+            return True
+        if is_lost:
+            self._surviving_sizes[blob_id] = len(content)
+            report = messages.ReportLostBlob(blob_id, len(content), size in map(len, copies))
             # A copy can move between two peers during one round, so the loss takes two.
-            if surviving_size == last_surviving_size:
-                await self._link.call(messages.ReportLostBlob(blob_id, surviving_size))
+            if len(content) == last_surviving_size and report not in self._reported_damages:
+                await self._link.call(report)
+                if report.is_damaged:
+                    self._reported_damages.add(report)
         return False
 
     async def _store_copy(self, blob_id: int, content: bytes) -> None:
@@ -190,22 +215,25 @@ class StoreMaintenance:
 
 
 async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.CheckRemoval) -> None:
-    """Raise UnavailableError unless every blob has call.copy_count copies on call.store_names."""
-    sizes = (await link.call(messages.ListBlobs())).sizes
-    blob_ids = {blob_id for blob_id, _ in sizes}
+    """Raise UnavailableError unless every blob is intact on call.copy_count of store_names."""
+    listing = await link.call(messages.ListBlobs())
+    query = calls.ListMissingBlobs(listing.sizes, listing.erasures)
+    blob_ids = {blob_id for blob_id, _ in listing.sizes}
     copy_counts = collections.Counter(dict.fromkeys(blob_ids, 0))
 
     async def count_copies(name: str) -> None:
         if peer := store.peers.get(name):
-            missing_ids = await peer.call(calls.ListMissingBlobs(sizes))
+            missing_ids = await peer.call(query)
         else:
-            missing_ids = await store.list_missing_blobs(sizes)
+            missing_ids = await store.list_missing_blobs(query)
         copy_counts.update(blob_ids.difference(missing_ids))
 
-    checks = (asyncio.wait_for(count_copies(name), 2.0) for name in call.store_names)
-    await asyncio.gather(*checks, return_exceptions=True)
+    # The verifications continue after the timeout, for a repetition of the call.
+    checks = asyncio.gather(*map(count_copies, call.store_names), return_exceptions=True)
+    await asyncio.wait([checks], timeout=2.0)
     if count := sum(copy_count < call.copy_count for copy_count in copy_counts.values()):
         raise UnavailableError(
-            f"{count} blobs have fewer than {call.copy_count} copies on the remaining hub machines "
-            "that answer; repeat the removal when `group status` shows those as healthy"
+            f"{count} blobs have fewer than {call.copy_count} verified copies on the remaining "
+            "voters; repeat the removal when `group status` shows those as healthy, and they have "
+            "had time to read their blobs"
         )

@@ -1,8 +1,7 @@
 """Writes each blob to a quorum of the hub's machines, and reads items from whichever has them.
 
-A blob is sent to as many machines as the hub has voters: this one and its successors by name. It
-may be referenced once a majority of that number have synced it, so it survives the loss of as many
-disks as the log does.
+A blob is sent to the hub's voters. It may be referenced once a majority of them have synced it, so
+it survives the loss of the same disks as the log does.
 
 A new file costs several times as much as an append, so a writer extends its blob by further chunks.
 A store acknowledges them all with the incarnation in which it got the first, so one fence voids
@@ -10,7 +9,9 @@ every chunk that is not referenced yet. After any failure, the writer starts ano
 """
 
 import asyncio
+import collections
 import contextlib
+import errno
 import functools
 import os
 import zlib
@@ -21,7 +22,7 @@ from typing import NamedTuple
 from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.format import BlobBuilder, Extent, Item
+from riverbend.hub.blobs.format import BlobBuilder, Extent, Item, measure_intact_prefix
 from riverbend.hub.messages import StoreMap
 from riverbend.hub.state.commands import StoredBlob
 from riverbend.node.service import Service
@@ -42,6 +43,8 @@ _ORIGIN_MASK = 0xFF
 # A larger blob gets no further chunk. A repair copies a whole blob, and one open run keeps it.
 MAX_EXTENDED_BYTES = 2**18
 _MAX_OPEN_COPY_COUNT = 256
+# A verification can outlast its call, so its result is valid for this multiple of its duration.
+_VERIFICATION_LIFETIME_FACTOR = 10
 
 
 def _hash_name(name: str) -> int:
@@ -69,8 +72,11 @@ class _OpenCopy:
 class PeerStore:
     """Another machine's store."""
 
-    def __init__(self, endpoint: Endpoint) -> None:
-        self.endpoint = endpoint
+    def __init__(self, credentials: Credentials, create_endpoint: Callable[[], Endpoint]) -> None:
+        self.endpoint = create_endpoint()
+        self._create_endpoint = create_endpoint
+        self._credentials = credentials
+        self._certificate = credentials.certificate
         self._loop = asyncio.get_running_loop()
         # The start of the first call since the last reply.
         self._unanswered_time: float | None = None
@@ -79,6 +85,13 @@ class PeerStore:
 
     async def call(self, call: Call[Reply]) -> Reply:
         """Make one attempt at call. Every failure raises UnavailableError."""
+        if self._certificate != self._credentials.certificate:
+            # The peer judges each call by the certificate of its connection's handshake.
+            self._loop.call_later(_CALL_TIMEOUT_SECONDS, self.endpoint.close)
+            self.endpoint, self._certificate = (
+                self._create_endpoint(),
+                self._credentials.certificate,
+            )
         started_at = self._loop.time()
         if self._unanswered_time is None:
             self._unanswered_time = started_at
@@ -128,6 +141,9 @@ class BlobStore:
         self._open_copies: dict[int, _OpenCopy] = {}
         self._readers: dict[int, Batcher[list[Extent], list[bytes]]] = {}
         self._writes: set[asyncio.Task[int]] = set()
+        self._verification_lock = asyncio.Lock()
+        self._verified_sizes: dict[int, int] = {}
+        self._verification_expiry_time = 0.0
 
     def set_map(self, store_map: StoreMap) -> None:
         """Adopt the hub's current machines, and this store's incarnation."""
@@ -137,10 +153,11 @@ class BlobStore:
                 self.peers.pop(name).endpoint.close()
         for name, address in store_map.addresses.items():
             if name != self._config.name and name not in self.peers:
-                endpoint = Endpoint(address, self._credentials, HUB_GROUP, self._config.peer_proxy)
+                arguments = (address, self._credentials, HUB_GROUP, self._config.peer_proxy)
+                peer = PeerStore(self._credentials, functools.partial(Endpoint, *arguments))
                 # The first write would otherwise wait for a handshake.
-                endpoint.start_dial()
-                self.peers[name] = PeerStore(endpoint)
+                peer.endpoint.start_dial()
+                self.peers[name] = peer
 
     def register_calls(self, service: Service) -> None:
         """Serve this machine's store to its peers."""
@@ -158,13 +175,31 @@ class BlobStore:
         service.register(calls.ReadBlob, ["hub"], read_blob)
         service.register(calls.ReadItems, ["hub"], read_items)
         service.register(
-            calls.ListMissingBlobs, ["hub"], lambda _, call: self.list_missing_blobs(call.sizes)
+            calls.ListMissingBlobs, ["hub"], lambda _, call: self.list_missing_blobs(call)
         )
 
-    async def list_missing_blobs(self, sizes: list[tuple[int, int]]) -> list[int]:
-        """Return the id of each (id, byte count) of which this machine has fewer bytes."""
-        stored_sizes = await asyncio.to_thread(self.files.list_sizes)
-        return [blob_id for blob_id, size in sizes if stored_sizes.get(blob_id, 0) < size]
+    async def list_missing_blobs(self, call: calls.ListMissingBlobs) -> list[int]:
+        """Read this machine's copies of call.sizes, and return the ids of those not intact."""
+        erased_offsets: dict[int, set[int]] = collections.defaultdict(set)
+        for extent in call.erasures:
+            erased_offsets[extent.blob_id].add(extent.offset)
+
+        def measure_copy(blob_id: int) -> int:
+            content = self.files.read_blob(blob_id) or b""
+            return measure_intact_prefix(blob_id, content, erased_offsets[blob_id])
+
+        loop, sizes = asyncio.get_running_loop(), self._verified_sizes
+        async with self._verification_lock:
+            start_time = loop.time()
+            if start_time >= self._verification_expiry_time:
+                sizes.clear()
+                self._verification_expiry_time = start_time
+            for blob_id, size in call.sizes:
+                if sizes.get(blob_id, 0) < size:
+                    sizes[blob_id] = await asyncio.to_thread(measure_copy, blob_id)
+            duration_seconds = loop.time() - start_time
+            self._verification_expiry_time += _VERIFICATION_LIFETIME_FACTOR * duration_seconds
+        return [blob_id for blob_id, size in call.sizes if sizes.get(blob_id, 0) < size]
 
     def list_peer_names(self, blob_id: int) -> list[str]:
         """Return the peers, starting with the responsive ones that most likely have blob_id."""
@@ -172,7 +207,10 @@ class BlobStore:
         origin = blob_id & _ORIGIN_MASK
         start = next((index for index, name in enumerate(names) if _hash_name(name) == origin), 0)
         ring = [name for name in names[start:] + names[:start] if name in self.peers]
-        return sorted(ring, key=lambda name: self.peers[name].check_suspicion())
+        return sorted(
+            ring,
+            key=lambda name: (self.peers[name].check_suspicion(), name in self._map.learner_names),
+        )
 
     def _compute_hedge_seconds(self) -> float:
         """When every peer is slow, the hub is overloaded, and a hedge would only add to that."""
@@ -180,13 +218,15 @@ class BlobStore:
         return _MIN_HEDGE_SECONDS + 3 * min(filter(None, durations), default=0.0)
 
     def _list_candidates(self) -> list[str]:
-        """Return every store, in the order in which this machine's blobs are sent to them."""
-        return [self._config.name, *self.list_peer_names(_hash_name(self._config.name))]
+        """Return the voters, in the order in which this machine's blobs are sent to them."""
+        names = [self._config.name, *self.list_peer_names(_hash_name(self._config.name))]
+        voter_names = self._map.addresses.keys() - self._map.learner_names
+        return [name for name in names if name in voter_names]
 
     def _list_targets(self, candidates: list[str]) -> list[str]:
         return [
             name
-            for name in candidates[: self._map.voter_count]
+            for name in candidates
             if name not in self.peers or not self.peers[name].check_suspicion()
         ]
 
@@ -212,7 +252,7 @@ class BlobStore:
         )
         self._open_blob = blob if blob.byte_count < MAX_EXTENDED_BYTES else None
         quorum_count = self._map.voter_count // 2 + 1
-        store_names = candidates[: self._map.voter_count]
+        store_names = sorted(candidates)
         writes: dict[asyncio.Task[int], str] = {}
 
         def start_copy(name: str) -> None:
@@ -245,7 +285,6 @@ class BlobStore:
                     incarnations[name] = incarnation
                 else:
                     raise UnavailableError(f"{name} cannot extend blob {blob.id:016x}")
-        store_names = sorted({*store_names, *incarnations})
         return StoredBlob(
             blob.id, blob.byte_count, store_names, incarnations, quorum_count, call.offset
         )
@@ -280,7 +319,8 @@ class BlobStore:
                 is_written = await asyncio.to_thread(self.files.write_chunk, *arguments)
         except OSError as error:
             copy.has_failed = True
-            self._on_disk_failure(error)
+            if error.errno not in (errno.EMFILE, errno.ENFILE):
+                self._on_disk_failure(error)
             raise UnavailableError(f"{name} cannot write a blob: {error}") from None
         return incarnation if is_written else 0
 

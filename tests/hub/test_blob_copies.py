@@ -1,0 +1,120 @@
+"""Which copies of a blob count, and what happens when each of them is damaged."""
+
+import errno
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from riverbend.hub import messages
+from riverbend.hub.blobs import calls, store
+from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.maintenance import check_removal
+from riverbend.system.errors import UnavailableError
+from tests.hub import test_blob_faults
+from tests.hub.test_blob_faults import BLOB_ID, CONTENT, OFFSETS, append_chunks
+
+VOTERS, LEARNERS = ["hub-1", "hub-2", "hub-3"], ["hub-4", "hub-5", "hub-6"]
+machines = test_blob_faults.machines
+
+
+class FakeEndpoint:
+    """Like a connection, it keeps the certificate that it was opened with."""
+
+    def __init__(self, address, credentials, *_):
+        self.address, self._credentials = address, credentials
+        self._certificate = credentials.certificate
+        self.start_dial = self.close = lambda: None
+
+    async def call(self, _call, _timeout_seconds):
+        if {self.address, self._certificate} & self._credentials.refused:
+            raise UnavailableError("refused")
+        return 1
+
+
+@pytest.fixture
+def credentials(monkeypatch):
+    monkeypatch.setattr(store, "Endpoint", FakeEndpoint)
+    return SimpleNamespace(certificate=b"first", refused=set())
+
+
+def create_store(name, credentials, directory):
+    config = SimpleNamespace(name=name, peer_proxy="")
+    blob_store = store.BlobStore(config, credentials, BlobFiles(directory), pytest.fail)
+    addresses = {member: member for member in VOTERS + LEARNERS}
+    blob_store.set_map(messages.StoreMap(addresses, len(VOTERS), 1, 0, frozenset(LEARNERS)))
+    return blob_store
+
+
+@pytest.mark.parametrize("name", ["hub-3", "hub-4"])
+async def test_only_voters_form_the_quorum_of_a_write(credentials, tmp_path, name):
+    blob_store = create_store(name, credentials, tmp_path)
+    blob = await blob_store.write_chunk(blob_store.create_builder())
+    assert len(blob.incarnations) >= 2
+    assert blob.incarnations.keys() <= set(VOTERS)
+    credentials.refused = {"hub-1", "hub-2"}
+    with pytest.raises(UnavailableError, match="no 2 blob stores"):
+        await blob_store.write_chunk(blob_store.create_builder())
+
+
+async def test_store_calls_its_peers_with_the_reloaded_certificate(credentials, tmp_path):
+    blob_store = create_store("hub-1", credentials, tmp_path)
+    credentials.certificate, credentials.refused = b"renewed", {b"first"}
+    assert len((await blob_store.write_chunk(blob_store.create_builder())).incarnations) >= 2
+
+
+async def test_removal_counts_no_damaged_copy(machines):
+    machine, call = machines[0], messages.CheckRemoval([machines[0].name], 1)
+    await append_chunks(machines, 0, 1, 2)
+    await check_removal(machine, machine.store, call)
+    machine.path.write_bytes(CONTENT.replace(b"second", b"SECOND"))
+    machine.restart_node()
+    with pytest.raises(UnavailableError, match="1 blobs have fewer"):
+        await check_removal(machine, machine.store, call)
+
+
+async def test_copies_that_are_damaged_in_different_items_are_merged(machines):
+    await append_chunks(machines, 0, 1, 2)
+    for machine, item in zip(machines, (b"first", b"second", b"third"), strict=True):
+        machine.path.write_bytes(CONTENT.replace(item, item.upper()))
+    for machine in machines:
+        await machine.run_passes()
+        assert (machine.path.read_bytes(), machine.missing_count) == (CONTENT, 0)
+
+
+@pytest.mark.parametrize("reporter_index", [0, 1])
+async def test_chunk_that_is_torn_in_its_only_copy_is_dropped(machines, reporter_index):
+    await append_chunks(machines, 0, 1, 2)
+    machines[0].path.write_bytes(CONTENT[: OFFSETS[2]].ljust(len(CONTENT), b"\0"))
+    for machine in machines[1:]:
+        machine.path.unlink()
+    reporter = machines[reporter_index]
+    answer_call = reporter.call
+
+    async def apply_loss(call):
+        if isinstance(call, messages.ReportLostBlob):
+            return reporter.table.truncate_blob(call.blob_id, call.offset)
+        return await answer_call(call)
+
+    reporter.call = apply_loss
+    await reporter.run_passes(2)
+    for machine in machines:
+        await machine.run_passes(4)
+        assert (machine.path.read_bytes(), machine.missing_count) == (CONTENT[: OFFSETS[2]], 0)
+
+
+async def test_lack_of_descriptors_is_no_disk_failure(machines):
+    machine = machines[0]
+    machine.files.write_chunk = mock.Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+    with pytest.raises(UnavailableError):
+        await machine.store._write_copy(machine.name, calls.WriteBlob(BLOB_ID, 0, CONTENT))
+    assert machine.disk_errors == []
+
+
+async def test_unreadable_copy_is_replaced(machines):
+    machine = machines[0]
+    await append_chunks(machines, 0, 1, 2)
+    machine.path.write_bytes(bytes(len(CONTENT)))
+    machine.files.read_blob = mock.Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    await machine.run_passes()
+    assert machine.path.read_bytes() == CONTENT
