@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from riverbend.consensus import messages
+from riverbend.consensus.peers import CONTACT_DELAY_SECONDS
 from riverbend.consensus.raft_state import DivergedError
 from riverbend.consensus.status import build_status, describe_problem
 from riverbend.protocol.replica_status import REPLACEMENT_ADVICE
@@ -59,7 +60,7 @@ def has_key(replica, key):
     return replica.state_machine.get_value(key) is not None
 
 
-def grow_and_restore_founders(are_disks_empty):
+def grow_and_restore_founders(are_disks_empty, running_added_count=0):
     scenario = Scenario(3)
     first, second, third = scenario.replicas
     disks = dict.fromkeys([first, second]) if are_disks_empty else copy_disks([first, second])
@@ -69,7 +70,11 @@ def grow_and_restore_founders(are_disks_empty):
     for replica in added:
         replica.lose_power()
     restore_disks(disks, is_rebooted=True)
+    for replica in added[:running_added_count]:
+        replica.start()
     third.start()
+    for replica in scenario.replicas:
+        replica.node.core.contact_delay_seconds = CONTACT_DELAY_SECONDS
     scenario.run_for(10)
     assert scenario.group.find_leader() is None
     scenario.finish()
@@ -77,6 +82,10 @@ def grow_and_restore_founders(are_disks_empty):
 
 def test_empty_disks_do_not_refound_a_grown_group():
     grow_and_restore_founders(are_disks_empty=True)
+
+
+def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs():
+    grow_and_restore_founders(are_disks_empty=False, running_added_count=1)
 
 
 @pytest.mark.xfail(

@@ -47,6 +47,8 @@ class RaftCore(RaftState):
         self.contacts: dict[str, tuple[DiskStatus, float]] = {}
         # The last position and the time of each voter's last request for this replica's vote.
         self.candidacies: dict[str, tuple[Position, float]] = {}
+        # How long the driver takes to hear from every running replica that knows this one.
+        self.contact_delay_seconds = 0.0
         # The voters whose last granted vote named a committed entry that this log lacks.
         self.diverged_names: set[str] = set()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
@@ -101,16 +103,28 @@ class RaftCore(RaftState):
         """Return whether a vouch started the current epoch, and position is in an earlier one."""
         return is_vouched(self.term) and get_epoch(position.term) != self.epoch
 
+    def _get_newer_candidates(self) -> dict[str, Position]:
+        """Return the last position of each running voter whose log is more complete."""
+        return {
+            name: position
+            for name, (position, request_time) in self.candidacies.items()
+            if self._compare_log(position) > 0
+            and self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
+        }
+
     def list_preferred_candidates(self) -> list[str]:
         """Return the voters to which this one yields after a vouch, since they have more data."""
-        own_position = self.log.get_last_position()
-        return [
-            name
-            for name, (position, request_time) in self.candidacies.items()
-            if self._precedes_vouch(position)
-            and position.compare_to(own_position) > 0
-            and self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
-        ]
+        positions = self._get_newer_candidates()
+        return [name for name, position in positions.items() if self._precedes_vouch(position)]
+
+    def list_unknown_voters(self) -> list[str]:
+        """Return the running voters that were added after this log ends."""
+        return [name for name in self._get_newer_candidates() if name not in self.voter_names]
+
+    def _may_have_unknown_voters(self) -> bool:
+        """Return whether the group may have grown since this disk, which unanimity cannot show."""
+        is_starting = self.log.last_index > 0 and self.clock.now < self.contact_delay_seconds
+        return is_starting or bool(self.list_unknown_voters())
 
     # Timers and hints
 
@@ -217,7 +231,8 @@ class RaftCore(RaftState):
         if not self.clock.is_recent(self.leader_contact_time, timing.ELECTION_TIMEOUT_SECONDS):
             self.leader = None
         retry_seconds = self._campaign_retry_seconds
-        self._campaign_retry_seconds = min(2 * retry_seconds, timing.ELECTION_TIMEOUT_SECONDS)
+        if self.clock.now >= self.contact_delay_seconds:
+            self._campaign_retry_seconds = min(2 * retry_seconds, timing.ELECTION_TIMEOUT_SECONDS)
         self._schedule_campaign(retry_seconds * (1 + self._draw_random()))
         if self.name in self.voter_names:
             self._pre_vote = self._request_votes(self.draw_id(), is_pre_vote=True)
@@ -277,7 +292,8 @@ class RaftCore(RaftState):
                 self._accept_vouch()
             return
         if election.is_pre_vote:
-            if not self.list_preferred_candidates():
+            is_unsafe = election.may_lack_entries() and self._may_have_unknown_voters()
+            if not is_unsafe and not self.list_preferred_candidates():
                 self._start_election(election.get_nonces(), election.may_lack_entries())
             return
         self.election = self._pre_vote = None

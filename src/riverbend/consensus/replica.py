@@ -16,7 +16,12 @@ import apsw
 from riverbend.consensus import messages
 from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.node import ConsensusNode
-from riverbend.consensus.peers import PeerHandlers, PeerNetwork, SnapshotRequest
+from riverbend.consensus.peers import (
+    CONTACT_DELAY_SECONDS,
+    PeerHandlers,
+    PeerNetwork,
+    SnapshotRequest,
+)
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.requests import Completion
 from riverbend.consensus.snapshots import SnapshotManager
@@ -105,6 +110,7 @@ class Replica:
                 random.Random().random,
                 time.time,
             )
+            self._node.core.contact_delay_seconds = CONTACT_DELAY_SECONDS
             self._snapshots = SnapshotManager(
                 self._storage,
                 self._node,

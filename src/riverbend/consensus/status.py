@@ -67,8 +67,11 @@ def describe_problem(core: RaftCore) -> str:
             f"Its disk has another history than that of {diverged}: one is from before a restore "
             "or a vouch. Start that replica with an empty disk."
         )
-    if names := core.list_preferred_candidates():
-        return f"It is waiting for the election of {' or '.join(names)}, which has newer data."
+    if names := core.list_unknown_voters():
+        return (
+            f"Its disk is older than the membership of {', '.join(names)}. Start every member, or "
+            "stop those if they belong to a history that a restore has discarded."
+        )
     states = {name: _get_member_state(core, name) for name in core.voter_names}
     active, stale, unreachable = (
         [name for name, state in states.items() if state == expected_state]
@@ -76,6 +79,8 @@ def describe_problem(core: RaftCore) -> str:
     )
     majority = get_majority(len(states))
     if len(active) >= majority or (not unreachable and len(stale) < majority):
+        if names := core.list_preferred_candidates():
+            return f"It is waiting for the election of {' or '.join(names)}, which has newer data."
         return "The group is electing a leader."
     if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:
         return f"It has no leader yet, and is contacting {', '.join(unreachable)}."

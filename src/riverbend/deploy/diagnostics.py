@@ -135,7 +135,7 @@ def _check_snapshots(config: NodeConfig) -> Iterator[Finding]:
             snapshot.verify()
         except (OSError, SnapshotError) as error:
             (config.verification_directory / path.name).unlink(missing_ok=True)
-            yield Finding(check, "failed", f"{error}; a restart fetches it from a peer")
+            yield Finding(check, "failed", f"{error}; the node fetches it from a peer")
         else:
             yield Finding(check, "ok", f"{snapshot.row_count:,} rows of {snapshot.schema.table}")
 

@@ -91,6 +91,10 @@ class Node(abc.ABC):
     async def start_serving(self) -> None:
         """Start the listeners and children. The replica has started."""
 
+    async def drain_work(self) -> None:
+        """Before an orderly stop, finish what another replica could not take over in time."""
+        return
+
     def stop_serving(self) -> None:
         """End the calls, the background tasks and the children. The replica still runs."""
         self.service.stop()
@@ -203,6 +207,8 @@ class Node(abc.ABC):
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})
         exit_code = await self._exit_code
+        if exit_code == 0:
+            await self.drain_work()
         self.stop_serving()
         await self.replica.stop()
         return exit_code
