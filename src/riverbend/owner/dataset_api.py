@@ -18,6 +18,7 @@ from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
+from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import owner_calls
 from riverbend.protocol.ledger import SaltedDatasetEntry
 from riverbend.system.errors import ConflictError, UnavailableError
@@ -29,6 +30,7 @@ class DatasetApi:
     """Only this hospital's operators and replicas reach these handlers."""
 
     _name: str
+    _state: OwnerState
     _replica: Replica
     _snapshots: SnapshotStore
     _peers: Peers
@@ -37,12 +39,21 @@ class DatasetApi:
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
         register = service.register
+        register(owner_calls.GetDatasetSchema, ["operator"], self._get_schema)
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
         register(tasks.RunTask, ["owner"], self._run_task)
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
+
+    async def _get_schema(
+        self, _caller: Identity, call: owner_calls.GetDatasetSchema
+    ) -> owner_calls.DatasetSchema | None:
+        await self._replica.read_barrier()
+        entry = self._state.governance.datasets.get(call.dataset)
+        may_be_stale = self._state.restoration.confirmed_epoch < self._replica.epoch
+        return owner_calls.DatasetSchema(entry.schema, may_be_stale) if entry else None
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
         await self._snapshots.write_chunk(call)

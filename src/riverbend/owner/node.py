@@ -63,7 +63,9 @@ class OwnerNode(Node):
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
-        api = DatasetApi(config.name, self.replica, self.snapshots, self.peers, self.workers)
+        api = DatasetApi(
+            config.name, self.state, self.replica, self.snapshots, self.peers, self.workers
+        )
         api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
