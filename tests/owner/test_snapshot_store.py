@@ -1,11 +1,15 @@
 import asyncio
+import errno
 import shutil
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
+
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import create_synthetic_snapshots
 from riverbend.owner.snapshots import SnapshotStore
+from riverbend.system.errors import UnavailableError
 
 
 def create_store(directory):
@@ -59,3 +63,22 @@ def test_a_verification_in_progress_does_not_bring_back_a_removed_snapshot(tmp_p
     store._install_files = lambda _: manifest
     asyncio.run(verify_and_remove())
     assert not store.has_snapshot(path.name) and not path.exists()
+
+
+@pytest.mark.parametrize("failing_name", ["segment-0000.bin", "snapshots"])
+def test_files_whose_sync_failed_are_not_installed_by_a_repeated_call(tmp_path, failing_name):
+    directory = tmp_path / "snapshots"
+    store = create_store(directory)
+    [snapshot_id] = create_synthetic_snapshots(ClusterSettings().schema, [(1000, 0, tmp_path)])
+    (tmp_path / snapshot_id).rename(directory / f"staging-{snapshot_id}")
+
+    def sync_path(path):
+        if path.name == failing_name:
+            raise OSError(errno.EIO, "Input/output error")
+
+    with (
+        mock.patch("riverbend.owner.snapshots.sync_path", sync_path),
+        pytest.raises(UnavailableError, match="Input/output error"),
+    ):
+        asyncio.run(store.install_snapshot(snapshot_id))
+    assert not asyncio.run(store.install_snapshot(snapshot_id))

@@ -10,7 +10,7 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Attempt, Release, Work, WorkerId
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.owner.compute.slots import Slot
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import PermissionDeniedError, UnavailableError
 
 SNAPSHOT_ID = "5" * 64
 # The time of a task outside its scan.
@@ -57,6 +57,9 @@ class HospitalModel:
         # The CPU time that a worker adds to each scan, as when it rebuilds its lookup tables.
         self.extra_seconds = {}
         self.crashing_workers = set()
+        self.refusing_replicas = set()
+        # The time that a job takes besides its scan and OVERHEAD_SECONDS, by its first Work.
+        self.other_seconds = {}
         # Whether a run that ends with UnavailableError is submitted again, as a leader does.
         self.retries_runs = False
         self.attempts = []
@@ -123,6 +126,10 @@ class HospitalModel:
         task, slowdown = attempt.task, self.slowdowns.get(attempt.worker, 1)
         if slowdown == math.inf:
             return
+        time = self.now + OVERHEAD_SECONDS + self.other_seconds.get(attempt.job.works[0], 0.0)
+        if isinstance(task, tasks.PlanStatistic):
+            self._schedule(time, self.scheduler.finish_attempt, attempt, None, time)
+            return
         needed_seconds = self.compute_scan_seconds(task, self._has_patient)
         needed_seconds += self.extra_seconds.get(attempt.worker, 0.0) * (not task.exact_parts)
         cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
@@ -130,12 +137,15 @@ class HospitalModel:
         if task.exact_parts:
             assert sorted(task.exact_parts) == [b"%3d" % n for n in range(len(task.exact_parts))]
         candidates = task.runs if is_finished and task.part_count == 1 else []
-        exact_values = b"%3d" % task.part_index if is_finished and task.part_count > 1 else b""
+        has_exact_values = is_finished and (task.part_count > 1 or task.returns_exact_values)
+        exact_values = b"%3d" % task.part_index if has_exact_values else b""
         times = cpu_seconds, cpu_seconds * slowdown, cpu_seconds * (slowdown - 1)
         outcome = tasks.Computed(candidates, exact_values, *times)
         if attempt.worker in self.crashing_workers:
             outcome = UnavailableError("the worker crashed")
+        elif attempt.worker.replica in self.refusing_replicas:
+            outcome, cpu_seconds = PermissionDeniedError("the certificate has expired"), 0.0
         elif any(run.is_invalid for run in task.runs):
             outcome, cpu_seconds = tasks.ExecutionError("the run is invalid"), 0.0
-        time = self.now + OVERHEAD_SECONDS + cpu_seconds * slowdown
+        time += cpu_seconds * slowdown
         self._schedule(time, self.scheduler.finish_attempt, attempt, outcome, time)

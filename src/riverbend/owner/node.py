@@ -38,6 +38,8 @@ _MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
 _MAX_STALL_SECONDS = 5.0
 _SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
+# A leader that is stopped waits this long for its long jobs, and then this long for their holds.
+_DRAIN_TIMEOUT_SECONDS, _DRAIN_COMMIT_SECONDS = 60.0, 1.0
 # How often a replica looks for damage that no scan has reported.
 _SNAPSHOT_RECHECK_SECONDS = 2.0
 # A replaced snapshot is deleted after this long, unless it has just been uploaded again.
@@ -94,6 +96,11 @@ class OwnerNode(Node):
         self.start_task(self.hub.maintain_connections())
         self._handle_role_change()
 
+    async def drain_work(self) -> None:
+        """Finish the started long jobs, since the next leader would repeat their padding."""
+        if await self.compute.drain_long_jobs(_DRAIN_TIMEOUT_SECONDS):
+            await asyncio.sleep(_DRAIN_COMMIT_SECONDS)
+
     def stop_serving(self) -> None:
         """Also stop listening, and start no further hub session."""
         self._server.close()
@@ -113,6 +120,7 @@ class OwnerNode(Node):
         self._api.has_applied.set()
         self.debit_queue.needs_report.set()
         self.debit_queue.check_refusals()
+        self.compute.cancel_obsolete_work()
         if self._list_missing_snapshots():
             self._lacks_snapshot.set()
 
@@ -251,10 +259,12 @@ class OwnerNode(Node):
                 is_old = self.snapshots.get_age_seconds(snapshot_id) > _SNAPSHOT_GRACE_SECONDS
                 if is_old and self.replica.is_active and not self._list_missing_snapshots():
                     await self.snapshots.remove_snapshot(snapshot_id)
+                    self.compute.update_workers()
 
     async def _obtain_snapshot(self, snapshot_id: str) -> bool:
-        if await self.snapshots.install_snapshot(snapshot_id):
-            return True
+        with contextlib.suppress(RiverbendError):
+            if await self.snapshots.install_snapshot(snapshot_id):
+                return True
         for peer in self.peers.list_peers():
             with contextlib.suppress(RiverbendError):
                 if await self.snapshots.fetch_snapshot(snapshot_id, peer.endpoint):

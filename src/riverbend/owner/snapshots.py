@@ -122,13 +122,25 @@ class SnapshotStore:
                 _logger.error("a snapshot is damaged", extra={"path": path, "reason": str(error)})
                 continue
             if path != final_path:
-                for file_path in (*path.iterdir(), path):
-                    sync_path(file_path)
-                shutil.rmtree(final_path, ignore_errors=True)
-                path.rename(final_path)
-                sync_path(self._directory)
+                self._commit_files(path, final_path)
             return manifest
         return None
+
+    def _commit_files(self, staging_path: Path, final_path: Path) -> None:
+        """Make verified files durable under final_path, or else delete them."""
+        try:
+            for path in (*staging_path.iterdir(), staging_path):
+                sync_path(path)
+            shutil.rmtree(final_path, ignore_errors=True)
+            staging_path.rename(final_path)
+            staging_path = final_path
+            sync_path(self._directory)
+            sync_path(self._directory.parent)
+        except OSError as error:
+            # Linux reports a failed write only once, and keeps the pages. So these files would
+            # pass both the next verification and the next sync.
+            shutil.rmtree(staging_path, ignore_errors=True)
+            raise UnavailableError(f"cannot sync the snapshot: {error}") from None
 
     def _verify_files(self, snapshot_id: str, path: Path, manifest: Manifest) -> None:
         """Hash the files, which takes seconds, unless an earlier process of this boot has."""

@@ -19,7 +19,8 @@ from riverbend.system.files import try_lock_file
 from riverbend.system.retries import iterate_attempts
 
 _POLL_SECONDS = 0.02
-_TERMINATE_TIMEOUT_SECONDS = 10.0
+# A hospital's leader first finishes its long jobs, for up to a minute.
+_TERMINATE_TIMEOUT_SECONDS = 70.0
 _KILL_TIMEOUT_SECONDS = 60.0
 # A node that was just killed, or a concurrent get_pid, holds the lock for a moment.
 _LOCK_TIMEOUT_SECONDS = 2.0

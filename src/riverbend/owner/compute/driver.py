@@ -44,6 +44,12 @@ class _SlotKey(NamedTuple):
     snapshot_id: str
 
 
+class _RunSource(NamedTuple):
+    request_id: str
+    dataset: str
+    snapshot_id: str
+
+
 class ComputeDriver:
     """Only a leader submits work. Cancelling a call withdraws its work."""
 
@@ -66,6 +72,7 @@ class ComputeDriver:
         self._loop = asyncio.get_running_loop()
         self._timer = Timer(self._advance_scheduler)
         self._futures: dict[Work, asyncio.Future[Any]] = {}
+        self._works_by_source: dict[_RunSource, set[Work]] = {}
         self._slots: dict[_SlotKey, Slot] = {}
         self._slot_keys: dict[Slot, _SlotKey] = {}
         self._planning_locks: dict[_SlotKey, asyncio.Lock] = {}
@@ -99,8 +106,27 @@ class ComputeDriver:
         }
         if snapshot_ids != self._scheduler.workers:
             self._scheduler.workers = snapshot_ids
+            self.cancel_obsolete_work()
             self.needs_planning.set()
             self._timer.schedule_soon()
+
+    def cancel_obsolete_work(self) -> None:
+        """Fail the work of revoked requests and of deleted snapshots with UnavailableError."""
+        for source, works in self._works_by_source.items():
+            if reason := self._find_obsolescence(source):
+                for work in works:
+                    self._scheduler.cancel_work(work)
+                    complete_future(self._futures[work], None, UnavailableError(reason))
+                self._timer.schedule_soon()
+
+    async def drain_long_jobs(self, timeout_seconds: float) -> bool:
+        """Start no further long job, and wait for the started ones. Tell whether there were any."""
+        deadline, has_waited = self._loop.time() + timeout_seconds, False
+        self._scheduler.is_draining = True
+        while (works := self._scheduler.list_long_works()) and self._loop.time() < deadline:
+            futures, has_waited = [self._futures[work] for work in works], True
+            await asyncio.wait(futures, timeout=deadline - self._loop.time())
+        return has_waited
 
     async def compute_partial(
         self, task: tasks.ComputePartials, run: RunDocument, deadline: float
@@ -112,7 +138,7 @@ class ComputeDriver:
         slot = self._slots.get(key) or await self._load_slot(key, run.request_id, run.researcher)
         parameters = encode(run.parameters)
         work = Work(task, run.researcher, arrival_time, deadline, key.snapshot_id, slot, parameters)
-        candidate: Candidate = await self._run_work(work)
+        candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
         self._last_run_time = self._loop.time()
         return candidate
 
@@ -181,13 +207,37 @@ class ComputeDriver:
         task = tasks.PlanStatistic(request_id, key.dataset, key.snapshot_id)
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
-        limits: tasks.PlanLimits = await self._run_work(work)
+        limits: tasks.PlanLimits = await self._run_dataset_work(work, request_id, key.dataset)
         if key not in self._slots:
             get_slot = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
             seconds, count = get_slot(key.code_digest + _SLOT_KEY_SUFFIX)
             slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
             _, slot.earlier_overrun_count = get_slot(key.code_digest)
             self._slots[key], self._slot_keys[slot] = slot, key
+
+    def _find_obsolescence(self, source: _RunSource) -> str | None:
+        """Return why no work of source may or can be done any more, if so."""
+        governance = self._state.governance
+        if governance.requests[source.request_id, source.dataset].block_position:
+            return f"request {source.request_id} is revoked"
+        entry = governance.datasets.get(source.dataset)
+        is_current = entry and entry.snapshot_id == source.snapshot_id
+        if not is_current and not self._snapshots.has_snapshot(source.snapshot_id):
+            return f"snapshot {source.snapshot_id} has been replaced"
+        return None
+
+    async def _run_dataset_work(self, work: Work, request_id: str, dataset: str) -> Any:
+        source = _RunSource(request_id, dataset, work.snapshot_id)
+        if reason := self._find_obsolescence(source):
+            raise UnavailableError(reason)
+        works = self._works_by_source.setdefault(source, set())
+        works.add(work)
+        try:
+            return await self._run_work(work)
+        finally:
+            works.remove(work)
+            if not works:
+                del self._works_by_source[source]
 
     async def _run_work(self, work: Work) -> Any:
         future = self._futures[work] = self._loop.create_future()

@@ -45,8 +45,12 @@ class Batch:
     works: list[Work]
     slot: Slot | None
     accepts_runs: bool = True
+    # Whether a scan of long jobs has started for its runs.
+    is_long: bool = False
     # The replies of the finished parts. A batch without a slot adds those of an earlier one.
     parts: list[tasks.Computed] = field(default_factory=list)
+    # See ComputePartials.
+    skipped_run_counts: tuple[int, int] = (0, 0)
     part_count: int = 1
     distinct_run_count: int = 1
     scan_seconds: float = 0.0
@@ -76,6 +80,8 @@ class Job:
     # The attempts that were lost, and the hedges that timed out while an earlier attempt ran.
     ended_attempts: list["Attempt"] = field(default_factory=list)
     lost_attempt_count: int = 0
+    # The replicas that have answered with an error.
+    failed_replicas: set[str] = field(default_factory=set)
     # When another attempt is due.
     hedge_time: float = math.inf
     first_finished: "Attempt | None" = None

@@ -33,7 +33,7 @@ _PART_SECONDS, _CONTENDED_PART_SECONDS = 0.07, 0.3
 _BATCH_FACTOR = 12
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SECONDS = 0.4
-_LONG_JOB_SHARES = ((4.0, 1 / 4), (_LONG_JOB_SECONDS, 2 / 3))
+_LONG_JOB_SHARES = {4.0: 1 / 4, _LONG_JOB_SECONDS: 2 / 3}
 # A long job first waits this long, in which contention can show.
 _LONG_JOB_DELAY_SECONDS = 0.25
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
@@ -65,6 +65,8 @@ class Scheduler:
         self.wake_time = math.inf
         # In order of preference, with the snapshots that each can read. The caller sets this.
         self.workers: Mapping[WorkerId, frozenset[str]] = {}
+        # Once the caller sets this, no further long batch starts.
+        self.is_draining = False
         self._generator = generator
         self._now = 0.0
         self._effects: list[Effect] = []
@@ -92,17 +94,22 @@ class Scheduler:
         self._queue = [item for item in self._queue if work not in item.works or item.is_needed()]
 
     def finish_attempt(self, attempt: Attempt, outcome: object, now: float) -> None:
-        """Take a worker's reply or error. UnavailableError means that the attempt was lost."""
+        """Take a worker's reply or error. UnavailableError means that the attempt was lost.
+
+        Another error may be the fault of one replica, so it counts only if a majority has one.
+        """
         job, batch = attempt.job, attempt.job.batch
         if isinstance(outcome, UnavailableError):
-            self._idle_times[attempt.worker] = now + _LOSS_BACKOFF_SECONDS
-            job.ended_attempts.append(attempt)
-            job.attempts = [item for item in job.attempts if item not in job.ended_attempts]
+            self._drop_attempt(attempt, now + _LOSS_BACKOFF_SECONDS)
             job.lost_attempt_count += 1
             if not job.attempts and job.lost_attempt_count >= _MAX_ATTEMPT_COUNT:
                 job.outcome, job.end_time = outcome, -math.inf
-            job.hedge_time = -math.inf
             return
+        if isinstance(outcome, RiverbendError) and not job.first_finished:
+            job.failed_replicas.add(attempt.worker.replica)
+            if len(job.failed_replicas) <= len(self._list_untried_replicas(job)):
+                self._drop_attempt(attempt, now)
+                return
         scan_seconds = outcome.wall_seconds if isinstance(outcome, tasks.Computed) else 0.0
         base_time = max(now - scan_seconds, attempt.start_time) if batch.slot else self._now
         task = attempt.task
@@ -157,6 +164,12 @@ class Scheduler:
         self.wake_time = min([self.wake_time, *times, *self._idle_times.values()])
         return self._effects
 
+    def list_long_works(self) -> list[Work]:
+        """Return the unreleased runs whose long scan has started."""
+        batches = {*self._queue, *(job.batch for job in self._jobs)}
+        started = (batch for batch in batches if batch.is_long)
+        return [work for batch in started for work in batch.works if not work.has_ended]
+
     def get_queue_age_seconds(self, now: float) -> float:
         """Return how long the oldest queued work has waited."""
         return now - self._queue[0].works[0].arrival_time if self._queue else 0.0
@@ -174,6 +187,16 @@ class Scheduler:
 
     def _is_contended(self) -> bool:
         return self._contention.is_contended and self._now < self._contention.expiry_time
+
+    def _drop_attempt(self, attempt: Attempt, idle_time: float) -> None:
+        """Make another attempt due, in place of one that has ended without a result."""
+        job, self._idle_times[attempt.worker] = attempt.job, idle_time
+        job.ended_attempts.append(attempt)
+        job.attempts = [item for item in job.attempts if item not in job.ended_attempts]
+        job.hedge_time = -math.inf
+
+    def _list_untried_replicas(self, job: Job) -> set[str]:
+        return {worker.replica for worker in self._list_workers(job.works[0])} - job.failed_replicas
 
     def _queue_batch(self, batch: Batch) -> None:
         if batch.is_needed():
@@ -232,6 +255,8 @@ class Scheduler:
         batch, outcome = job.batch, job.outcome
         if job.first_finished:
             self._progress_time = self._now
+            # The time outside the scan, as for noise and sealing, can be most of the job.
+            self._charge_researchers(job, job.base_time - job.first_finished.start_time)
         if not isinstance(outcome, tasks.Computed):
             if len(batch.works) > 1:
                 # One of the runs may be the cause of the error.
@@ -240,11 +265,25 @@ class Scheduler:
         elif batch.slot and not self._record_scan(job, batch.slot, outcome):
             self._requeue_runs(batch, batch.accepts_runs)
         elif batch.part_count == 1:
+            self._share_values(batch, [outcome])
             self._release_works(batch, outcome.candidates)
         else:
             batch.parts.append(outcome)
             if len(batch.parts) == batch.part_count:
-                self._queue_batch(Batch(batch.works, None, parts=batch.parts))
+                self._share_values(batch, batch.parts)
+                self._queue_batch(
+                    Batch(batch.works, None, parts=batch.parts, is_long=batch.is_long)
+                )
+
+    def _share_values(self, batch: Batch, parts: list[tasks.Computed]) -> None:
+        """Give a long scan's exact values to the equal runs that have been queued meanwhile."""
+        if batch.slot and batch.is_long:
+            indexes = {work.parameters: index for index, work in enumerate(batch.works)}
+            for other in self._queue:
+                index = indexes.get(other.works[0].parameters)
+                if other.slot is batch.slot and not other.started_part_count and index is not None:
+                    other.slot, other.parts, other.is_long = None, parts, True
+                    other.skipped_run_counts = index, len(batch.works) - index - 1
 
     def _record_scan(self, job: Job, slot: Slot, outcome: tasks.Computed) -> bool:
         """Account for a scan's overrun and delay, and tell whether its result counts.
@@ -297,14 +336,16 @@ class Scheduler:
                 seconds *= self._is_contended() and not is_due
                 self._release_time = min(self._release_time, self._now + seconds)
 
-    def _list_idle_workers(self, work: Work) -> list[WorkerId]:
+    def _list_workers(self, work: Work) -> list[WorkerId]:
         return [
             worker
             for worker, snapshot_ids in self.workers.items()
-            if worker not in self._idle_times
-            and (work.snapshot_id in snapshot_ids or not work.snapshot_id)
+            if (work.snapshot_id in snapshot_ids or not work.snapshot_id)
             and work.required_worker in (None, worker)
         ]
+
+    def _list_idle_workers(self, work: Work) -> list[WorkerId]:
+        return [worker for worker in self._list_workers(work) if worker not in self._idle_times]
 
     def _repeat_job(self, job: Job) -> None:
         """Start another attempt, if possible on another replica."""
@@ -312,9 +353,14 @@ class Scheduler:
             job.hedge_time = math.inf
             if not job.attempts:
                 self._jobs.remove(job)
-        elif job.attempts and _awaits_noise_scale(job.batch):
             return
-        elif workers := self._list_idle_workers(job.works[0]):
+        slot, workers = job.batch.slot, self._list_idle_workers(job.works[0])
+        must_wait = not (slot and slot.is_measured) and not self._may_compile(job.works[0])
+        if job.attempts and (must_wait or _awaits_noise_scale(job.batch)):
+            return
+        if untried_replicas := self._list_untried_replicas(job):
+            workers = [worker for worker in workers if worker.replica in untried_replicas]
+        if workers:
             replicas = {attempt.worker.replica for attempt in job.attempts}
             self._start_attempt(job, min(workers, key=lambda worker: worker.replica in replicas))
 
@@ -379,35 +425,53 @@ class Scheduler:
         age_count = self.get_queue_age_seconds(self._now) / _AGE_SECONDS_PER_JOB
         return scan_count > backlog_seconds / _BACKLOG_SECONDS_PER_JOB + age_count
 
-    def _get_worker_limit(self, seconds: float) -> tuple[float, int]:
-        """Return the duration above which jobs count as equally long, and how many may run."""
-        for min_seconds, share in _LONG_JOB_SHARES:
-            if seconds > min_seconds:
-                return min_seconds, max(1, int(share * len(self.workers)))
-        return math.inf, len(self.workers)
+    def _count_workers(self, share: float) -> int:
+        return max(1, int(share * len(self.workers)))
+
+    def _may_compile(self, work: Work) -> bool:
+        """Tell whether work may take another worker for a compilation, whose duration is unknown.
+
+        A researcher's further compilations, and all planning in advance, count as long jobs.
+        """
+        own_count = long_count = 0
+        for job in self._jobs:
+            is_measured = job.batch.slot and job.batch.slot.is_measured
+            if job.batch.single_job_seconds > _LONG_JOB_SECONDS:
+                long_count += len(job.attempts)
+            elif job.works[0].researcher == work.researcher and not is_measured:
+                own_count += len(job.attempts)
+        max_count = self._count_workers(_LONG_JOB_SHARES[_LONG_JOB_SECONDS])
+        return not (own_count or work.required_worker) or own_count + long_count < max_count
 
     def _must_wait(self, batch: Batch) -> bool:
         """Tell whether the batch would take workers or cores that shorter jobs need."""
         if not (slot := batch.slot):
-            return False
+            return not batch.parts and not self._may_compile(batch.works[0])
         batches = [job.batch for job in self._jobs for _ in job.attempts]
         if not slot.is_measured and any(item.slot is slot and item.is_needed() for item in batches):
             return True
         seconds = batch.single_job_seconds or slot.split_scan(1, _PART_SECONDS, 1)[1]
         if seconds <= _LONG_JOB_SECONDS:
             return False
-        min_seconds, max_count = self._get_worker_limit(seconds)
-        count = sum(item.single_job_seconds > min_seconds for item in batches)
-        # On contended cores it would slow the shorter jobs, so it waits up to its own duration.
-        arrival_time = batch.works[0].arrival_time
-        start_time = max(arrival_time + _LONG_JOB_DELAY_SECONDS, self._contention.expiry_time)
-        return count >= max_count or not self._has_passed(min(start_time, arrival_time + seconds))
+        if self.is_draining and not batch.started_part_count:
+            return True
+        for min_seconds, share in _LONG_JOB_SHARES.items():
+            count = sum(item.single_job_seconds > min_seconds for item in batches)
+            if seconds > min_seconds and count >= self._count_workers(share):
+                return True
+        # On contended cores it would slow the shorter jobs, so it waits up to its own duration,
+        # while twice that remains.
+        work = batch.works[0]
+        start_time = min(self._contention.expiry_time, work.deadline - 2 * seconds)
+        start_time = max(work.arrival_time + _LONG_JOB_DELAY_SECONDS, start_time)
+        return not self._has_passed(min(start_time, work.arrival_time + seconds))
 
     def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
         """Add queued runs to a batch of one, and split it. Refuse a run that cannot be in time."""
         part_count, seconds = slot.split_scan(1, _PART_SECONDS, 1)
-        batch.single_job_seconds = seconds
-        seconds *= math.ceil(part_count / self._get_worker_limit(seconds)[1])
+        batch.single_job_seconds, batch.is_long = seconds, seconds > _LONG_JOB_SECONDS
+        shares = (share for limit, share in _LONG_JOB_SHARES.items() if seconds > limit)
+        seconds *= math.ceil(part_count / self._count_workers(min(shares, default=1)))
         if (remaining_seconds := batch.works[0].deadline - self._now) < seconds:
             message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
             self._release_works(batch, [DeadlineError(message)])
@@ -475,6 +539,8 @@ def _build_task(batch: Batch) -> tasks.Task:
         part_index=batch.started_part_count,
         part_count=batch.part_count,
         exact_parts=[part.exact_values for part in parts],
+        skipped_run_counts=batch.skipped_run_counts,
+        returns_exact_values=batch.is_long and not parts,
         part_versions=[part.engine_version for part in parts],
         max_cpu_seconds=batch.max_cpu_seconds or _CPU_LIMIT_SECONDS,
         plan_generation=slot.plan_generation if slot else 0,

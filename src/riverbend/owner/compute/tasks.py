@@ -103,6 +103,10 @@ class ComputePartials(Call[Computed], frozen=True):
     part_versions: list[bytes] = []
     # A worker plans the statistic again when this changes. See Slot.plan_generation.
     plan_generation: Count = 0
+    # How many other runs' values precede and follow those of runs in each of exact_parts.
+    skipped_run_counts: tuple[Count, Count] = (0, 0)
+    # Whether a reply with candidates also has their exact values.
+    returns_exact_values: bool = False
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

@@ -101,11 +101,13 @@ def _scan_rows(
 
 
 def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
-    byte_count = len(task.runs) * value_count * np.dtype(np.int64).itemsize
+    first_index, following_count = task.skipped_run_counts
+    run_count = first_index + len(task.runs) + following_count
+    byte_count = run_count * value_count * np.dtype(np.int64).itemsize
     if any(len(part) != byte_count for part in task.exact_parts):
         raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
     parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
-    return list(np.sum(parts, 0).reshape(len(task.runs), -1))
+    return list(np.sum(parts, 0).reshape(run_count, -1)[first_index:][: len(task.runs)])
 
 
 class _Worker:
@@ -185,8 +187,9 @@ class _Worker:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)
             return tasks.Computed([], b"", *times)
+        is_returned = task.part_count > 1 or task.returns_exact_values
+        exact_part = np.concatenate(exact_values).tobytes() if is_returned else b""
         if task.part_count > 1:
-            exact_part = np.concatenate(exact_values).tobytes()
             return tasks.Computed([], exact_part, *times, ENGINE_VERSION)
         # Parts from other software may add up to other exact values, which need other noise.
         is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
@@ -198,7 +201,7 @@ class _Worker:
             )
             noised_values = add_noise(release, values, run.document.epsilon, key)
             candidates.append(self._seal_candidate(run, noised_values, salt, engine_version))
-        return tasks.Computed(candidates, b"", *times)
+        return tasks.Computed(candidates, exact_part, *times, ENGINE_VERSION)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""

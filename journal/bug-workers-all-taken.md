@@ -1,0 +1,18 @@
+# Costly runs, large results or one approval took every worker
+
+Found by independent model testers of histories and of limits.
+
+**How it showed.** Another researcher's count missed its deadline beside three costly runs, behind 600 runs of 100,000 values, and
+after the approval of 110 slow regular expressions.
+
+**Cause.** A job over 4 s was checked only against its own quarter of the workers. The fair share counted only scans, not noise
+and sealing. A slow compilation was hedged on up to three workers, and then planned in advance on all.
+
+**Fix.** A long job has to fit every share that applies to it. A researcher is charged for the whole job; the time outside the
+scan does not depend on the data. Her further compilations, their hedges and planning in advance start only within the long jobs'
+two thirds.
+
+**Cost.** On three workers, a compilation is hedged only once. A researcher's first compilation always starts, so slow ones of
+several researchers, or one beside long jobs, can still take every worker.
+
+**Test.** `tests/owner/test_worker_shares.py`.

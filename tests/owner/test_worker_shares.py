@@ -1,0 +1,88 @@
+"""No replica's fault and no researcher's costly work excludes a healthy hospital."""
+
+import math
+
+import pytest
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.jobs import Work
+from tests.owner.test_scheduler import list_count_waits
+from tests.simulation.hospital_model import SNAPSHOT_ID, HospitalModel, create_slot
+
+SORTED_PAIRS_SECONDS = 11.6
+
+
+def submit_compilation(hospital, researcher, seconds, worker=None):
+    task = tasks.PlanStatistic("request", "hospital/visits", SNAPSHOT_ID)
+    work = Work(task, researcher, hospital.now, required_worker=worker)
+    hospital.other_seconds[work] = seconds
+    hospital.scheduler.add_work(work)
+    return work
+
+
+@pytest.mark.parametrize("replica", "abc")
+def test_error_of_one_replica_fails_no_run(replica):
+    hospital = HospitalModel(worker_count=4)
+    hospital.refusing_replicas = {replica}
+    works = [hospital.submit_run(create_slot(), 0.001) for _ in range(50)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 1
+
+
+def test_long_jobs_of_different_durations_leave_a_worker_for_short_ones():
+    hospital = HospitalModel()
+    for margin_seconds in (3, 3, SORTED_PAIRS_SECONDS):
+        hospital.submit_run(create_slot(margin_seconds), 0.01)
+    assert max(list_count_waits(hospital)) < 0.02
+
+
+def test_time_for_noise_and_sealing_counts_toward_the_fair_share():
+    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
+    slot.max_run_count = 1
+    for _ in range(600):
+        hospital.other_seconds[hospital.submit_run(slot, 0.001, timeout_seconds=600)] = 0.3
+    hospital.run_for(15)
+    assert max(list_count_waits(hospital)) < 0.5
+
+
+@pytest.mark.parametrize("is_planned_in_advance", [False, True])
+def test_slow_compilations_leave_a_worker_for_runs(is_planned_in_advance):
+    hospital = HospitalModel()
+    works = [
+        submit_compilation(hospital, "rika", 25, worker if is_planned_in_advance else None)
+        for worker in hospital.workers
+    ]
+    assert max(list_count_waits(hospital)) < 0.02
+    hospital.run_for(100)
+    assert set(works) <= hospital.releases.keys()
+
+
+def test_slow_compilation_is_not_hedged_on_every_worker():
+    hospital = HospitalModel()
+    submit_compilation(hospital, "rika", 25)
+    assert max(list_count_waits(hospital)) < 0.02
+
+
+@pytest.mark.parametrize(("margin_seconds", "seconds"), [(16.4, 16.4), (1.0, 4.5)])
+def test_runs_that_arrive_during_an_equal_long_scan_share_it(margin_seconds, seconds):
+    hospital, slot, works = HospitalModel(), create_slot(margin_seconds, seconds), []
+    for _ in range(12):
+        works.append(hospital.submit_run(slot, 0.01, parameters=b"equal"))
+        hospital.run_for(0.1)
+    other = hospital.submit_run(slot, 0.01, timeout_seconds=60, parameters=b"other")
+    hospital.run_for(60)
+    assert max(map(hospital.get_wait, works)) < hospital.get_wait(works[0]) + 0.1 < 30
+    scans = [item.task for item in hospital.attempts if not item.task.exact_parts]
+    assert other.task.runs in [task.runs for task in scans]
+
+
+def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
+    hospital, slot = HospitalModel(), create_slot(0.004, 0.032)
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 8)
+    for index in range(300):
+        hospital.submit_run(slot, 0.015, f"researcher-{index}")
+        hospital.run_for(0.1)
+        if index == 20:
+            work = hospital.submit_run(create_slot(16.4), 0.01)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < math.inf
