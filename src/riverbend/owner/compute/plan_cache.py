@@ -13,6 +13,7 @@ from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
 from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
+from riverbend.query.release_equality import has_same_release
 from riverbend.query.render.evaluation import get_memory_database
 from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
@@ -38,7 +39,7 @@ def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[
     """Check the SQL here, and require the release that the data owners were shown."""
     code = decode(encoded_code, tasks.Code)
     plan = load_plan(code.statistic, schema, directory, ENGINE_VERSION)
-    if plan.release != code.release or plan.columns_read != code.columns_read:
+    if not has_same_release(plan, code.release, code.columns_read):
         raise InvalidRequestError("the request's release does not follow from its SQL and schema")
     return code, plan
 
