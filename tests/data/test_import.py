@@ -134,7 +134,7 @@ EQUIVALENT_FILES = {
         date_format: format_dates(date_format)
         for date_format in (
             *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123-08:00", "%Y-%m-%dT08:12:00Z", "%Y%m%d"),
-            *("%d.%m.%Y", "%d/%m/%Y 14:35", "%-m/%-d/%Y 2:30 PM", "%d-%b-%Y", "%B %d, %Y"),
+            *("%d.%m.%Y", "%d/%m/%Y 14:35", "%-m/%-d/%Y 2:35 PM", "%d-%b-%Y", "%B %d, %Y"),
         )
     },
 }
@@ -243,7 +243,6 @@ def test_invalid_mapping_is_refused(import_content, mapping, expected_message):
     [
         ("patient_id", "", "the value is missing"),
         ("patient_id", "NULL", "'NULL' is missing"),
-        ("patient_id", "1.23457E+11", "scientific notation"),
         ("age", "111", "'111' is outside the range 0 to 110"),
         ("age", "9" * 40, "is outside the range"),
         ("age", "40.5", "is no integer"),
@@ -312,6 +311,9 @@ REFUSED_FILES = {
     "line 3, column diagnosis_code.*not utf-8 text": format_csv(
         replace_field(1, "diagnosis_code", "é")
     ).encode("cp1252"),
+    "line 42, column patient_id: .*scientific notation": format_csv(
+        replace_field(40, "patient_id", "1.23457E+11")
+    ),
     "set encoding, for example to utf-16": CLEAN_TEXT.encode("utf-16"),
     "Save a workbook as CSV": create_zip("xl/workbook.xml"),
     "lacks the column 'sex'.*Unused columns of the file: 'gender'": CLEAN_TEXT.replace(

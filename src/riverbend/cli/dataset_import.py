@@ -23,8 +23,10 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import Schema, load_schema
 from riverbend.protocol.documents import get_owner
+from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.configuration import HUB_GROUP
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.system.text import parse_assignments
 
 if TYPE_CHECKING:
@@ -44,7 +46,11 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
     help="CSV, compressed CSV or Parquet files, or directories of them: all of the rows.",
 )
 @optional_profile_option
-@click.option("--dataset", metavar="NAME", help="Default: HOSPITAL/TABLE.")
+@click.option(
+    "--dataset",
+    metavar="NAME",
+    help="Default: HOSPITAL/TABLE; without --schema, the hospital's only dataset.",
+)
 @click.option(
     "--schema",
     "schema_name",
@@ -141,9 +147,9 @@ def import_dataset(
                 )
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
-            old_schemas = [item.schema for item in client.list_datasets([dataset])]
+            previous = _get_schema(client, dataset)
             client.publish_dataset(dataset, report.snapshot_id, budget)
-            if old_schemas and old_schemas != [schema]:
+            if previous and previous.schema != schema:
                 report.notes.append(
                     f"the schema of {dataset} changed, so a run excludes it unless its request "
                     "still has the same keys, bounds and types"
@@ -162,15 +168,37 @@ def _load_mapping(name: str | None, assignments: Sequence[str], **options: Any) 
 
 def _find_current_dataset(client: Client | None, name: str | None) -> tuple[str | None, Schema]:
     """Return the dataset's name and current schema, so that an omitted --schema changes neither."""
-    candidates = [
-        (dataset.name, dataset.schema)
-        for dataset in (client.list_datasets() if client else [])
-        if client and dataset.owner == client.group and name in (None, dataset.name)
-    ]
+    candidates = list(_list_current_schemas(client, name).items()) if client else []
     if len(candidates) > 1:
         names = ", ".join(name for name, _ in candidates)
         raise InvalidRequestError(f"your hospital has the datasets {names}; pass --dataset")
     return candidates[0] if candidates else (name, load_default_schema())
+
+
+def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]:
+    """The hub's list may be stale or lack the hospital, so only other roles' dry runs use it."""
+    if client.role != "operator" or client.group == HUB_GROUP:
+        return {
+            dataset.name: dataset.schema
+            for dataset in client.list_datasets()
+            if dataset.owner == client.group and name in (None, dataset.name)
+        }
+    if name:
+        check_dataset_name(name)
+    schemas = {}
+    for dataset_name in [name] if name else [budget.dataset for budget in client.list_budgets()]:
+        if current := _get_schema(client, dataset_name):
+            if current.may_be_stale:
+                raise UnavailableError(
+                    f"{client.group} was restored, so the schema of {dataset_name} may be out of "
+                    "date; pass --schema, or wait until the hospital has reached the hub"
+                )
+            schemas[dataset_name] = current.schema
+    return schemas
+
+
+def _get_schema(client: Client, dataset: str) -> DatasetSchema | None:
+    return client.run_coroutine(client.asynchronous.call_hospital(GetDatasetSchema(dataset)))
 
 
 def _check_target(client: Client, dataset: str) -> str:

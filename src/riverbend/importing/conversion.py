@@ -4,7 +4,7 @@ Plain values are cast. Otherwise, only a batch's distinct values are converted, 
 the work that every value needs, and Python parses the rest.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from decimal import Decimal
 
@@ -13,12 +13,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from riverbend.importing.dates import DateParser
-from riverbend.importing.distinct_values import Evidence, Problems, has_match
+from riverbend.importing.distinct_values import DistinctValues, Problems, has_match, match_texts
+from riverbend.importing.evidence import Evidence, TableEvidence
 from riverbend.importing.mapping import Mapping
-from riverbend.importing.numbers import NumberParser, parse_boolean
+from riverbend.importing.numbers import NumberParser, parse_boolean, remove_trailing_zeros
 from riverbend.importing.plain_values import convert_plain_values
+from riverbend.importing.replacements import Replacements
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.importing.texts import TextParser, fold_text, parse_identifiers
+from riverbend.model.codes import FLOAT_INTEGER_PATTERN
 from riverbend.model.schema import MAX_TEXT_BYTES, Column
 from riverbend.storage.arrow_columns import Array, get_text_buffers, view_stored_values
 from riverbend.system.text import quote_value
@@ -55,10 +58,10 @@ class ColumnConverter:
         column: Column,
         mapping: Mapping,
         delimiter: str = "",
-        read_column: Callable[[], Iterable[pa.Array]] = tuple,
+        evidence: Evidence | None = None,
         has_na_marker: Callable[[], bool] = bool,
     ) -> None:
-        """delimiter is empty unless the file is CSV. read_column reads the whole column again.
+        """delimiter is empty unless the file is CSV. Without evidence, no value proves another.
 
         has_na_marker returns whether the file writes NA in a column where it cannot be text.
         """
@@ -68,13 +71,10 @@ class ColumnConverter:
         self._is_csv = bool(delimiter)
         self._is_verbatim = column.name in mapping.verbatim_columns
         self._may_round = mapping.round_decimals or column.import_rules.round_decimals
-        evidence = Evidence(
-            lambda: (self._trim_texts(_print_values(_encode_values(a)[0])) for a in read_column())
-        )
-        self._dates = DateParser(evidence, mapping.date_format, mapping.time_zone)
-        self._numbers = NumberParser(
-            column, evidence, mapping.decimal_separator, delimiter, self._may_round
-        )
+        self._evidence = evidence = evidence or Evidence(TableEvidence(self.read_values), tuple)
+        self._dates = DateParser(column, evidence, mapping)
+        separator = mapping.decimal_separator or ""
+        self._numbers = NumberParser(column, evidence, separator, delimiter, self._may_round)
         has_numeric_codes = column.name in mapping.integer_code_columns
         self._texts = TextParser(column, evidence, self._is_verbatim, has_numeric_codes)
         self._is_open_text = column.type == "text" and not column.values
@@ -86,12 +86,22 @@ class ColumnConverter:
                 markers += _AMBIGUOUS_NULL_MARKERS
                 self._has_ambiguous_markers = self._is_open_text
         self._has_exact_markers = self._is_open_text and mapping.null_values is None
-        if not self._has_exact_markers:
-            markers = tuple(set(map(str.lower, markers)) - set(map(fold_text, column.values)))
-        self._null_markers = pa.array(["", *markers])
-        replacements = mapping.values.get(column.name, {})
-        self._replaced_values = pa.array([key.strip().lower() for key in replacements], pa.string())
-        self._replacements = pa.array(map(str, replacements.values()), pa.string())
+        declared_values = set(map(fold_text, column.values))
+        # None may be Python's NULL, or the declared value none.
+        similar_markers = [
+            marker
+            for marker in markers
+            if column.nullable
+            and marker not in column.values
+            and fold_text(marker) in declared_values
+        ]
+        is_default = mapping.null_values is None
+        self._ambiguous_declared_values = similar_markers if delimiter and is_default else []
+        markers = tuple(marker for marker in markers if fold_text(marker) not in declared_values)
+        self._exact_markers = pa.array(["", *markers, *([] if is_default else similar_markers)])
+        self._null_markers = Replacements(dict.fromkeys(["", *markers], ""), separator)
+        replacements = {key: str(text) for key, text in mapping.values.get(column.name, {}).items()}
+        self._replacements = Replacements(replacements, separator) if replacements else None
         # A marker such as -1 or 9999-12-31 has the form of a plain value.
         self._may_cast = not any(map(str.isdigit, "".join(markers))) and not replacements
         self._has_text_format = (
@@ -109,11 +119,11 @@ class ColumnConverter:
         distinct_values, indexes = _encode_values(source)
         problems = Problems()
         source_texts = _print_values(distinct_values)
-        texts = self._clean_texts(source_texts, problems)
+        chunk = DistinctValues(source_texts, _get_source_type(distinct_values), indexes)
+        texts = self._clean_texts(chunk, problems)
         if pa.types.is_floating(distinct_values.type):
             texts = self._reject_imprecise_floats(texts, distinct_values, problems)
-        source_type = pa.string() if _is_text(distinct_values) else distinct_values.type
-        values = self._parse_texts(texts, source_type, problems)
+        values = self._parse_texts(chunk._replace(texts=texts), problems)
         if self._column.type == "text":
             values = values.dictionary_encode()
         converted = ConvertedColumn(values.take(indexes))
@@ -129,20 +139,73 @@ class ColumnConverter:
                 converted.problems[row] = f"{subject} {problems.causes[codes[row]]}"
         return converted
 
-    def _trim_texts(self, texts: pa.Array) -> pa.Array:
+    def read_values(self, source: pa.Array) -> DistinctValues:
+        """Return the values that count as evidence: replaced, and without NULL markers."""
+        distinct_values, indexes = _encode_values(source)
+        chunk = DistinctValues(
+            _print_values(distinct_values), _get_source_type(distinct_values), indexes
+        )
+        texts, is_missing = self._replace_texts(chunk, Problems())
+        return chunk._replace(texts=pc.if_else(is_missing, None, texts))
+
+    def _replace_texts(
+        self, chunk: DistinctValues, problems: Problems
+    ) -> tuple[pa.Array, pa.Array]:
+        """Return the texts trimmed and replaced, and whether each is a NULL marker."""
+        texts = chunk.texts
         if (get_text_buffers(texts)[1] == ord('"')).any():
             texts = pc.replace_substring_regex(texts, _LITERAL_QUOTES_PATTERN, r"\2")
-        texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
-        if len(self._replacements):
-            positions = pc.index_in(pc.utf8_lower(texts), self._replaced_values)
-            texts = pc.coalesce(self._replacements.take(positions), texts)
-        return texts
+        texts = unreplaced_texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
+        numbers = None
+        if self._null_markers.has_numbers or (
+            self._replacements and self._replacements.has_numbers
+        ):
+            numbers = self._normalize_numbers(chunk._replace(texts=texts))
+        if self._replacements:
+            replacements = self._replacements.find_replacements(texts, numbers, problems)
+            unreplaced_texts = pc.if_else(replacements.is_valid(), None, texts)
+            texts = pc.coalesce(replacements, texts)
+            if numbers is not None:
+                numbers = pc.if_else(replacements.is_valid(), None, numbers)
+        if self._ambiguous_declared_values:
+            problems.reject_texts(
+                texts,
+                pc.is_in(unreplaced_texts, pa.array(self._ambiguous_declared_values)),
+                "may be a declared value or a missing one; in a mapping, translate it under "
+                f"[values.{self._column.name}], or list it in null_values",
+                is_ambiguous=True,
+            )
+        is_missing = pc.is_in(texts, self._exact_markers)
+        if not self._has_exact_markers:
+            markers = self._null_markers.find_replacements(texts, numbers, problems)
+            is_missing = pc.or_(is_missing, markers.is_valid())
+        return texts, is_missing
 
-    def _clean_texts(self, texts: pa.Array, problems: Problems) -> pa.Array:
+    def _normalize_numbers(self, chunk: DistinctValues) -> pa.Array | None:
+        """Return the shortest spelling of each text that the column reads as a number."""
+        texts = chunk.texts
+        if chunk.source_type != pa.string():
+            return texts
+        if self._column.type in ("integer", "decimal"):
+            return self._numbers.normalize_numbers(chunk)
+        if self._is_verbatim:
+            return None
+        if self._is_open_text:
+            numbers = self._texts.restore_numeric_codes(texts, Problems())
+        else:
+            numbers = pc.replace_substring_regex(texts, f"^{FLOAT_INTEGER_PATTERN}$", r"\1")
+            is_declared = pc.is_in(texts, pa.array(self._column.values, pa.string()))
+            may_have_thousands = match_texts(texts, r"-?[1-9]\d{0,2}[.,]000")
+            numbers = pc.if_else(pc.or_(is_declared, may_have_thousands), None, numbers)
+        return pc.if_else(pc.equal(numbers, texts), None, numbers)
+
+    def _clean_texts(self, chunk: DistinctValues, problems: Problems) -> pa.Array:
         """Return texts trimmed and replaced, with NULL for missing and for invalid values."""
-        texts = self._trim_texts(texts)
+        texts, is_missing = self._replace_texts(chunk, problems)
         if pc.ascii_is_printable(texts).false_count:
-            cause = f"is not {self._mapping.encoding} text; set encoding, for example to cp1252"
+            cause = (
+                f"is not {self._mapping.get_encoding()} text; set encoding, for example to cp1252"
+            )
             if not self._is_csv:
                 cause = (
                     "is binary data or is not UTF-8; export the column as UTF-8 text, or a binary "
@@ -153,7 +216,7 @@ class ColumnConverter:
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
         if self._has_ambiguous_markers:
-            is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null(texts)
+            is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
             texts = problems.reject_texts(
                 texts,
                 pc.is_in(texts, pa.array(["None"] if is_na_null else _AMBIGUOUS_NULL_MARKERS)),
@@ -161,15 +224,13 @@ class ColumnConverter:
                 "verbatim_columns, or the value in null_values",
                 is_ambiguous=True,
             )
-        spellings = texts if self._has_exact_markers else pc.utf8_lower(texts)
-        is_missing = pc.is_in(spellings, self._null_markers)
         if not self._column.nullable:
             problems.reject_texts(texts, is_missing, "is missing, and the column is not nullable")
         texts = pc.if_else(is_missing, None, texts)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
 
-    def _is_na_null(self, texts: pa.Array) -> bool:
+    def _is_na_null(self) -> bool:
         """Return whether the pattern or the file's other columns show that NA means NULL."""
         column = self._column
         if not column.nullable:
@@ -177,15 +238,14 @@ class ColumnConverter:
         if column.pattern and not column.import_rules.allows_other_text:
             return not has_match(pa.array(["NA"]), column.pattern)
         # Among K and CL, it may be a code even in a file that writes NA for NULL.
-        others = texts.filter(pc.not_equal(texts, "NA"))
-        return not has_match(others, "[A-Z]{1,3}") and self._has_na_marker()
+        return self._has_na_marker() and not self._evidence.table.count_facts(_list_symbol_facts)
 
     def _reject_imprecise_floats(
         self, texts: pa.Array, floats: pa.Array, problems: Problems
     ) -> pa.Array:
         """Refuse a float that is the nearest one to several values of the column."""
-        is_number = self._column.type in ("integer", "decimal")
-        if is_number and self._may_round:
+        is_decimal = self._column.type == "decimal"
+        if is_decimal and self._may_round:
             return texts
         with np.errstate(invalid="ignore", over="ignore"):
             spacings = np.spacing(np.abs(floats.fill_null(0).to_numpy())).astype(float)
@@ -193,26 +253,35 @@ class ColumnConverter:
             texts,
             pc.and_(pa.array(spacings > 10.0**-self._column.scale), texts.is_valid()),
             f"is a {floats.type.bit_width}-bit float, which has lost its last digits; export it as "
-            + ("a decimal, or set round_decimals" if is_number else "an integer or as text"),
+            + ("a decimal, or set round_decimals" if is_decimal else "an integer or as text"),
             is_ambiguous=True,
         )
 
-    def _parse_texts(
-        self, texts: pa.Array, source_type: pa.DataType, problems: Problems
-    ) -> pa.Array:
-        column = self._column
+    def _parse_texts(self, chunk: DistinctValues, problems: Problems) -> pa.Array:
+        column, texts = self._column, chunk.texts
         if column.type == "identifier":
-            return texts if self._is_verbatim else parse_identifiers(texts, problems)
+            return (
+                texts if self._is_verbatim else parse_identifiers(texts, self._evidence, problems)
+            )
         if column.type == "text":
-            return self._texts.parse_values(texts, source_type, problems)
+            return self._texts.parse_values(texts, chunk.source_type, problems)
         if column.type == "boolean":
             values = problems.parse_texts(texts, parse_boolean, pa.int64())
         else:
             parser = self._dates if column.type == "date" else self._numbers
-            values = parser.parse_values(texts, source_type, problems)
+            values = parser.parse_values(chunk, problems)
         is_outside = pc.or_(pc.less(values, column.minimum), pc.greater(values, column.maximum))
         cause = f"is outside the range {column.describe_domain()}"
         return view_stored_values(column, problems.reject_texts(values, is_outside, cause))
+
+
+def _list_symbol_facts(values: DistinctValues) -> list[str]:
+    others = values.texts.filter(pc.not_equal(values.texts, "NA"))
+    return ["symbol"] * has_match(others, "[A-Z]{1,3}")
+
+
+def _get_source_type(values: pa.Array) -> pa.DataType:
+    return pa.string() if _is_text(values) else values.type
 
 
 def _is_text(values: pa.Array) -> bool:
@@ -240,5 +309,5 @@ def _print_values(values: pa.Array) -> pa.Array:
         has_exponent = pc.match_substring(texts, "e", ignore_case=True).fill_null(False)
         expanded = [f"{Decimal(text):f}" for text in texts.filter(has_exponent).to_pylist()]
         texts = pc.replace_with_mask(texts, has_exponent, pa.array(expanded, pa.string()))
-        return pc.replace_substring_regex(texts, r"\.0*$|(\.\d*[1-9])0+$", r"\1")
+        return remove_trailing_zeros(texts)
     return texts

@@ -52,7 +52,7 @@ class CsvSource:
         privacy_unit: str,
     ) -> None:
         self.path = path
-        self._encoding = mapping.encoding
+        self._encoding = mapping.get_encoding()
         with self._open_stream() as (_, stream):
             content = stream.read(_HEADER_SEARCH_BYTES)
         self.header, self.delimiter, header_line = _find_header(
@@ -183,8 +183,8 @@ def _find_header(
     match_count, header, delimiter, line = max(candidates, key=lambda candidate: candidate[0])
     if "\0" in ("".join(header) if match_count else sample):
         raise InvalidRequestError(
-            f"{path} is neither Parquet nor {mapping.encoding} text. Save a workbook as CSV, give "
-            "a compressed file its extension, or set encoding, for example to utf-16."
+            f"{path} is neither Parquet nor {mapping.get_encoding()} text. Save a workbook as CSV, "
+            "give a compressed file its extension, or set encoding, for example to utf-16."
         )
     if not match_count:
         raise InvalidRequestError(

@@ -1,187 +1,193 @@
 """Parses dates, and reduces timestamps to their dates."""
 
-import collections
 import contextlib
 import datetime
 import functools
 import re
+from collections import Counter
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from riverbend.importing.date_formats import DateFormat
 from riverbend.importing.distinct_values import (
     AmbiguousValueError,
-    Evidence,
+    DistinctValues,
     Problems,
-    has_match,
     match_texts,
 )
+from riverbend.importing.evidence import Evidence
+from riverbend.importing.mapping import Mapping
+from riverbend.importing.times import (
+    MIN_MIDNIGHT_SHARE,
+    NO_ZONE_PATTERN,
+    SECONDS_PER_DAY,
+    TIME_PATTERN,
+    UTC_PATTERN,
+    convert_to_local_seconds,
+    has_mostly_midnights,
+    parse_times,
+    parse_utc_minutes,
+)
 from riverbend.model.expressions import EPOCH
+from riverbend.model.schema import Column
 
 _DAY_MONTH_PATTERN = re.compile(r"([0-9]{1,2})([./-]) ?([0-9]{1,2})\2 ?([0-9]{4})")
+_DAY_MONTH_FORMATS = ("%d/%m/%Y", "%m/%d/%Y")
 _UNAMBIGUOUS_DATE_FORMATS = (
     *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d-%b-%Y", "%d%b%Y"),
     *("%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y", "%B %d %Y"),
 )
-_TIME_PATTERN = (
-    r"(?i)(?:T|,?[ \x{202f}]+|:)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
-    r"(?::(?P<second>[0-6]\d)(?:[.,]\d+)?)?[ \x{202f}]?(?P<half>[AP]M)? ?"
-    r"(?P<zone>Z|UTC|GMT|(?P<sign>[+-])(?P<zone_hour>\d\d)(?::?(?P<zone_minute>\d\d))?)?$"
-)
-_UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
-# Every time zone's offset is a multiple of 15 minutes.
-_QUARTER_HOUR_PATTERN = r"[^:]*:(00|15|30|45)(:00([.,]0+)?)?([^:.,\d].*)?"
 # Midnight in UTC+14 is 10:00 UTC of the previous day.
-_LATE_HOUR_PATTERN = r"[^:]*[T ](1\d|2[0-3]):(00|15|30)(:00([.,]0+)?)?"
-_MINUTES_PER_DAY = 1440
-_HAS_TIMES = "times of day"
-_MIN_MIDNIGHT_SHARE = 0.75
+_FIRST_EASTERN_MIDNIGHT = 600
+# In a file of fewer rows, one time of day may be a coincidence.
+_MIN_CONCLUSIVE_ROW_COUNT = 10
 
 
 class DateParser:
     """Parses one date column of one file."""
 
-    def __init__(self, evidence: Evidence, date_format: str, time_zone: str) -> None:
+    def __init__(self, column: Column, evidence: Evidence, mapping: Mapping) -> None:
+        self._column = column
         self._evidence = evidence
-        self._date_format = date_format
-        self._time_zone = time_zone
+        self._format = (
+            DateFormat(column, mapping.date_format, mapping.two_digit_year_start)
+            if mapping.date_format
+            else None
+        )
+        self._time_zone = mapping.time_zone
 
     def truncate_timestamps(self, source: pa.Array) -> pa.Array:
         """Return the dates of a timestamp array, or else source if it may hold local midnights."""
-        if source.type.tz and self._time_zone:
-            source = source.cast(pa.timestamp(source.type.unit, self._time_zone))
-        else:
-            times = source.cast(pa.time64("ns")).view(pa.int64()).drop_null().to_numpy()
-            if times.any() and (times % (15 * 60 * 10**9) == 0).mean() >= _MIN_MIDNIGHT_SHARE:
+        second = pa.scalar(datetime.timedelta(seconds=1), pa.duration(source.type.unit))
+        seconds = source.view(pa.int64()).fill_null(0).to_numpy() // second.value
+        # A day count of more than 32 bits would wrap.
+        if np.abs(seconds // SECONDS_PER_DAY).max(initial=0) >> 30:
+            return source
+        zone = self._time_zone or source.type.tz
+        local_seconds = convert_to_local_seconds(seconds, zone) if zone else seconds
+        if not self._time_zone:
+            times = (seconds % SECONDS_PER_DAY)[local_seconds == seconds]
+            if times.any() and (times[times > 0] % 900 == 0).mean() >= MIN_MIDNIGHT_SHARE:
                 return source
-        # A cast to date32 would wrap a day count of more than 32 bits.
-        ticks_per_day = pa.scalar(datetime.timedelta(1), pa.duration(source.type.unit)).value
-        days = pc.divide(source.view(pa.int64()), ticks_per_day)
-        return source if (pc.max(pc.abs(days)).as_py() or 0) >> 30 else source.cast(pa.date32())
+        elif not source.type.tz:
+            if ((local_seconds % SECONDS_PER_DAY == 0) & (local_seconds > seconds)).any():
+                return source
+            local_seconds = seconds
+        days = (local_seconds // SECONDS_PER_DAY).astype(np.int32)
+        return pa.array(days, pa.date32(), mask=np.asarray(source.is_null()))
 
-    def parse_values(
-        self, texts: pa.Array, source_type: pa.DataType, problems: Problems
-    ) -> pa.Array:
-        """Return the stored values of texts, which Arrow printed unless source_type is text."""
-        date_format = self._date_format if source_type == pa.string() else ""
-        if not pc.match_substring(texts, ":").true_count:
-            return self._parse_dates(texts, date_format, problems)
-        written_texts, texts = texts, self._mark_utc_midnights(texts, date_format)
-        if not self._time_zone:
-            texts = self._reject_local_midnights(texts, problems)
-        has_time_format = "%H" in date_format or "%I" in date_format
-        dates = texts if has_time_format else pc.replace_substring_regex(texts, _TIME_PATTERN, "")
-        days = self._parse_dates(dates, date_format, problems)
-        if not self._time_zone:
+    def parse_values(self, values: DistinctValues, problems: Problems) -> pa.Array:
+        """Return the stored value of each text."""
+        dates, timestamps = self._split_texts(values, problems)
+        days = self._parse_dates(dates, problems)
+        if not pc.match_substring(timestamps, ":").true_count:
             return days
-        minutes = pc.add(pc.multiply(days, _MINUTES_PER_DAY), _parse_utc_minutes(texts))
-        instants = pc.multiply(minutes, 60).view(pa.timestamp("s", self._time_zone))
-        # A time without a zone is local, unless as UTC it is a midnight in time_zone.
-        is_midnight = pc.equal(pc.add(pc.hour(instants), pc.minute(instants)), 0)
-        instants = pc.if_else(pc.or_(pc.equal(texts, written_texts), is_midnight), instants, None)
-        return pc.coalesce(instants.cast(pa.date32()).view(pa.int32()).cast(pa.int64()), days)
-
-    def _mark_utc_midnights(self, texts: pa.Array, date_format: str) -> pa.Array:
-        """Add the zone UTC where most times could be the midnights of one eastern time zone."""
-        if date_format or not (is_late := match_texts(texts, _LATE_HOUR_PATTERN)).true_count:
-            return texts
-        if self._evidence.find_reading("local times", _list_local_time_kinds, texts):
-            return texts
-        return pc.if_else(is_late, pc.binary_join_element_wise(texts, "Z", ""), texts)
-
-    def _reject_local_midnights(self, texts: pa.Array, problems: Problems) -> pa.Array:
-        """Refuse UTC timestamps that mostly have one time of day, or two an hour apart."""
-        if (
-            _list_time_kinds(texts[:100])
-            or not (is_utc := match_texts(texts, _UTC_PATTERN)).true_count
+        if self._time_zone:
+            return self._apply_time_zone(days, timestamps, self._time_zone, problems)
+        for pattern, count_times, first_minute in (
+            (UTC_PATTERN, self._count_utc_times, 1),
+            (NO_ZONE_PATTERN, self._count_zoneless_times, _FIRST_EASTERN_MIDNIGHT),
         ):
-            return texts
-        is_shifted = pc.and_(is_utc, pc.not_equal(_parse_utc_minutes(texts), 0)).fill_null(False)
-        if not is_shifted.true_count or self._evidence.find_reading(
-            "times", _list_time_kinds, texts
-        ):
-            return texts
-        return problems.reject_texts(
-            texts,
-            is_shifted,
-            "may be a local midnight stored as UTC, since the column has no other times of day; "
-            "set time_zone to the hospital's, such as Europe/Berlin, or to UTC",
-            is_ambiguous=True,
+            times = parse_times(timestamps, pattern)
+            # If a file has mostly midnights, so has one of its chunks.
+            if has_mostly_midnights(
+                times.count_rows(values.indexes), first_minute
+            ) and has_mostly_midnights(self._evidence.count_facts(count_times), first_minute):
+                days = problems.reject_texts(
+                    days,
+                    pa.array(times.minutes >= first_minute),
+                    "may be a local midnight stored as UTC, since the column has no other times of "
+                    "day; set time_zone to the hospital's, such as Europe/Berlin, or to UTC",
+                    is_ambiguous=True,
+                )
+        return days
+
+    def _split_texts(self, values: DistinctValues, problems: Problems) -> tuple[pa.Array, pa.Array]:
+        """Return the dates in forms that need no date_format, and texts that end with the times."""
+        texts = values.texts
+        date_format = self._format if values.source_type == pa.string() else None
+        if date_format and date_format.has_time:
+            texts = problems.parse_texts(texts, date_format.convert_to_iso, pa.string())
+        has_times = pc.match_substring(texts, ":").true_count
+        dates = pc.replace_substring_regex(texts, TIME_PATTERN, "") if has_times else texts
+        if date_format and not date_format.has_time:
+            dates = problems.parse_texts(dates, date_format.convert_to_iso, pa.string())
+        return dates, texts
+
+    def _count_utc_times(self, values: DistinctValues) -> Counter[int]:
+        _, timestamps = self._split_texts(values, Problems())
+        return parse_times(timestamps, UTC_PATTERN).count_rows(values.indexes)
+
+    def _count_zoneless_times(self, values: DistinctValues) -> Counter[int]:
+        _, timestamps = self._split_texts(values, Problems())
+        return parse_times(timestamps, NO_ZONE_PATTERN).count_rows(values.indexes)
+
+    def _apply_time_zone(
+        self, days: pa.Array, timestamps: pa.Array, time_zone: str, problems: Problems
+    ) -> pa.Array:
+        """A time without a zone is local, unless as UTC it is a midnight, as most times are."""
+        instants = pc.add(
+            pc.multiply(days, SECONDS_PER_DAY), pc.multiply(parse_utc_minutes(timestamps), 60)
         )
+        seconds = convert_to_local_seconds(instants.fill_null(0).to_numpy(), time_zone)
+        local_days = pc.if_else(instants.is_valid(), seconds // SECONDS_PER_DAY, days)
+        is_local = match_texts(timestamps, NO_ZONE_PATTERN)
+        is_shifted = pc.and_(is_local, pc.not_equal(local_days, days))
+        is_midnight = pc.and_(is_shifted, seconds % SECONDS_PER_DAY == 0).fill_null(False)
+        if is_midnight.true_count:
+            file_counts = self._evidence.count_facts(self._count_zoneless_times)
+            table_counts = self._evidence.table.count_facts(self._count_zoneless_times)
+            is_utc = has_mostly_midnights(table_counts, _FIRST_EASTERN_MIDNIGHT)
+            is_conclusive = is_utc or file_counts.total() >= _MIN_CONCLUSIVE_ROW_COUNT
+            if is_conclusive and is_utc != has_mostly_midnights(
+                file_counts, _FIRST_EASTERN_MIDNIGHT
+            ):
+                cause = (
+                    "may be a local time, or a midnight of time_zone stored as UTC, and the files "
+                    "disagree; export the column as dates, or with its UTC offsets"
+                )
+                problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
+            if is_utc:
+                is_local = pc.and_not(is_local, is_midnight)
+        return pc.if_else(is_local, days, local_days)
 
-    def _parse_dates(self, texts: pa.Array, date_format: str, problems: Problems) -> pa.Array:
-        if not date_format:
-            with contextlib.suppress(pa.ArrowInvalid):
-                return texts.cast(pa.date32()).view(pa.int32()).cast(pa.int64())
+    def _parse_dates(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        with contextlib.suppress(pa.ArrowInvalid):
+            return texts.cast(pa.date32()).view(pa.int32()).cast(pa.int64())
+        return problems.parse_texts(texts, self._parse_text, pa.int64())
 
-        @functools.cache
-        def find_format(separator: str) -> str:
-            list_formats = functools.partial(_list_day_month_formats, separator)
-            return self._evidence.find_reading(separator, list_formats, texts)
-
-        def parse_text(text: str) -> int:
-            if date_format:
-                return _parse_date(text, (date_format, "%Y-%m-%d"))
-            if match := _DAY_MONTH_PATTERN.fullmatch(text):
-                first, separator, second, year = match.groups()
-                proven_format = "%d/%m/%Y" if int(first) == int(second) else find_format(separator)
-                if not proven_format:
-                    formats = "%d/%m/%Y or %m/%d/%Y".replace("/", separator)
-                    raise AmbiguousValueError(
-                        "may start with the day or the month, and the other rows do not settle "
-                        f"which; set date_format to {formats}"
-                    )
-                return _parse_date(f"{first}/{second}/{year}", (proven_format,))
+    def _parse_text(self, text: str) -> int:
+        if not (match := _DAY_MONTH_PATTERN.fullmatch(text)):
             is_compact = len(text) == 8 and text.isdecimal()
             return _parse_date(text, ("%Y%m%d",) if is_compact else _UNAMBIGUOUS_DATE_FORMATS)
+        first, separator, second, year = match.groups()
+        formats = list(_DAY_MONTH_FORMATS[:1])
+        if int(first) != int(second):
+            proofs = self._evidence.count_facts(self._list_day_month_proofs)
+            formats = [item for item in _DAY_MONTH_FORMATS if proofs[separator, item]]
+        if len(formats) != 1:
+            options = " or ".join(_DAY_MONTH_FORMATS).replace("/", separator)
+            raise AmbiguousValueError(
+                "may start with the day or the month, and the file's other rows do not settle "
+                f"which; set date_format to {options}"
+            )
+        return _parse_date(f"{first}/{second}/{year}", (formats[0],))
 
-        return problems.parse_texts(texts, parse_text, pa.int64())
-
-
-def _parse_utc_minutes(texts: pa.Array) -> pa.Array:
-    """Return the minutes from 00:00 UTC of the written date, or NULL for a text without a zone."""
-    parts = pc.extract_regex(pc.ascii_upper(texts), _TIME_PATTERN)
-
-    def get_number(name: str) -> pa.Array:
-        return pc.ascii_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.int64())
-
-    def is_equal(name: str, text: str) -> pa.Array:
-        return pc.equal(pc.struct_field(parts, name), text)
-
-    hours = get_number("hour")
-    hours = pc.if_else(pc.and_not(pc.equal(hours, 12), is_equal("half", "")), 0, hours)
-    hours = pc.add(hours, pc.if_else(is_equal("half", "PM"), 12, 0))
-    offsets = pc.add(pc.multiply(get_number("zone_hour"), 60), get_number("zone_minute"))
-    offsets = pc.if_else(is_equal("sign", "-"), pc.negate(offsets), offsets)
-    minutes = pc.subtract(pc.add(pc.multiply(hours, 60), get_number("minute")), offsets)
-    return pc.if_else(is_equal("zone", ""), None, minutes)
-
-
-def _list_time_kinds(texts: pa.Array) -> set[str]:
-    """Neither 00:00, as in the marker 9999-12-31, nor a few other times are a proof of times."""
-    timestamps = texts.filter(match_texts(texts, _UTC_PATTERN))
-    quarter_hours = timestamps.filter(match_texts(timestamps, _QUARTER_HOUR_PATTERN))
-    counts = collections.Counter(_parse_utc_minutes(quarter_hours).drop_null().to_pylist())
-    total_count = len(timestamps) - counts.pop(0, 0)
-    midnight_count = max((counts[minute] + counts[minute + 60] for minute in counts), default=0)
-    return {_HAS_TIMES} if midnight_count < _MIN_MIDNIGHT_SHARE * total_count else set()
-
-
-def _list_local_time_kinds(texts: pa.Array) -> set[str]:
-    time_count = match_texts(texts, r"[^:]*([T ]00:00.*)?").false_count
-    late_count = match_texts(texts, _LATE_HOUR_PATTERN).true_count
-    if late_count < _MIN_MIDNIGHT_SHARE * time_count:
-        return {_HAS_TIMES}
-    return _list_time_kinds(pc.binary_join_element_wise(texts, "Z", ""))
-
-
-def _list_day_month_formats(separator: str, texts: pa.Array) -> set[str]:
-    day, month = r"(1[3-9]|2\d|3[01])", "(0?[1-9]|1[0-2])"
-    return {
-        date_format
-        for date_format, parts in (("%d/%m/%Y", (day, month)), ("%m/%d/%Y", (month, day)))
-        if has_match(texts, f"[{separator}] ?".join((*parts, r"\d{4}.*")))
-    }
+    def _list_day_month_proofs(self, values: DistinctValues) -> set[tuple[str, str]]:
+        """Return the separator and format of each date that has one reading, which is in range."""
+        proofs = set()
+        for text in self._split_texts(values, Problems())[0].unique().drop_null().to_pylist():
+            if match := _DAY_MONTH_PATTERN.fullmatch(text):
+                first, separator, second, year = match.groups()
+                date_format = _DAY_MONTH_FORMATS[int(second) > 12]
+                if max(int(first), int(second)) > 12 and (separator, date_format) not in proofs:
+                    with contextlib.suppress(ValueError):
+                        day = _parse_date(f"{first}/{second}/{year}", (date_format,))
+                        if self._column.minimum <= day <= self._column.maximum:
+                            proofs.add((separator, date_format))
+        return proofs
 
 
 @functools.lru_cache(maxsize=1 << 16)

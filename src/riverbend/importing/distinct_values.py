@@ -1,12 +1,21 @@
-"""What the parsers of all column types share: a chunk's problems, and a file's evidence."""
+"""What the parsers of all column types share: a chunk's distinct values and their problems."""
 
-import threading
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+
+class DistinctValues(NamedTuple):
+    """One column of one chunk. texts is NULL for a missing value."""
+
+    texts: pa.Array
+    # pa.string(), unless Arrow has printed the texts.
+    source_type: pa.DataType
+    # For each row, its index in texts.
+    indexes: pa.Array
 
 
 class AmbiguousValueError(ValueError):
@@ -50,31 +59,6 @@ class Problems:
                     if isinstance(errors[code], AmbiguousValueError):
                         self.ambiguous_indexes.append(index)
         return pa.array(values, value_type).take(encoded.indices)
-
-
-class Evidence:
-    """Settles an ambiguous value, such as 01/02/2024, by the other values of its file's column."""
-
-    def __init__(self, read_texts: Callable[[], Iterable[pa.Array]]) -> None:
-        self._read_texts = read_texts
-        self._lock = threading.Lock()
-        self._readings_by_question: dict[Hashable, set[str]] = {}
-
-    def find_reading(
-        self, question: Hashable, list_readings: Callable[[pa.Array], set[str]], texts: pa.Array
-    ) -> str:
-        """Return the one reading that texts prove, or else the file's first chunk that proves any.
-
-        The result is empty if no reading or several are proven.
-        """
-        readings = list_readings(texts)
-        if not readings:
-            with self._lock:
-                if question not in self._readings_by_question:
-                    proofs = filter(None, map(list_readings, self._read_texts()))
-                    self._readings_by_question[question] = next(proofs, set())
-            readings = self._readings_by_question[question]
-        return min(readings) if len(readings) == 1 else ""
 
 
 def match_texts(texts: pa.Array, pattern: str) -> pa.Array:

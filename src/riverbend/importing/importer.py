@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from riverbend.importing.files import list_table_files
-from riverbend.importing.mapping import Mapping, validate_mapping
+from riverbend.importing.mapping import Mapping, list_identifier_names, validate_mapping
 from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
@@ -92,9 +92,7 @@ def import_files(
                 schema,
                 directory,
                 on_progress=lambda completed, total: report_progress("writing", completed, total),
-                checks_spellings=not any(
-                    reader.has_verbatim_patients for reader in readers.values()
-                ),
+                checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),
                 pools=pools,
             )
     except OSError as error:

@@ -18,24 +18,26 @@ _COLUMN_SECTIONS = ("columns", "constants", "values", "verbatim_columns", "integ
 
 
 class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Import options. An empty string leaves an option to be inferred from the file."""
+    """Import options. None is an absent key, and "" leaves an option to be inferred."""
 
     format_version: Literal[1, 2] = 2
     # By schema column: the source column, if its name differs.
     columns: dict[str, str] = {}
-    # By schema column: the value of every row, for a column that the source lacks.
+    # By schema column: the value of every row, in the files that lack the column.
     constants: dict[str, str | int] = {}
     # By schema column: replacements of source values.
     values: dict[str, dict[str, str | int]] = {}
-    delimiter: str = ""
-    encoding: str = "utf-8"
-    date_format: str = ""
-    decimal_separator: str = ""
+    delimiter: str | None = None
+    encoding: str | None = None
+    date_format: str | None = None
+    # The first of the 100 years that %y can mean.
+    two_digit_year_start: int | None = None
+    decimal_separator: str | None = None
     # The IANA zone in which a timestamp with a zone or an offset takes its date.
-    time_zone: str = ""
+    time_zone: str | None = None
     # Replaces the default markers. An empty field is always NULL.
     null_values: tuple[str, ...] | None = None
-    round_decimals: bool = False
+    round_decimals: bool | None = None
     # Whether a quoted value of several lines is one value even if its lines resemble rows.
     multiline_values: bool | None = None
     # Text and identifier columns whose spellings are all meant: 7 and 007, or 250.0 and NA.
@@ -45,19 +47,24 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # By table: options that take precedence over those above.
     tables: "dict[str, Mapping]" = {}
 
+    def get_encoding(self) -> str:
+        """Return the encoding of CSV files."""
+        return self.encoding or "utf-8"
+
     def select_table(self, table: Schema) -> "Mapping":
         """Return the options of one table. Those above apply to each table that has the column."""
-        own, default = self.tables.get(table.table, Mapping()), Mapping()
+        own = self.tables.get(table.table, Mapping())
         names = {column.name for column in table.columns}
         options: dict[str, Any] = {}
         for key in set(self.__struct_fields__) - {"tables"}:
             shared_value, value = getattr(self, key), getattr(own, key)
             if key not in _COLUMN_SECTIONS:
-                options[key] = shared_value if value == getattr(default, key) else value
+                options[key] = shared_value if value is None else value
             elif isinstance(value, dict):
-                options[key] = {
-                    name: shared_value[name] for name in shared_value.keys() & names
-                } | value
+                # A table's source column replaces a shared constant, and the reverse.
+                overrides = [] if key == "values" else [*own.columns, *own.constants]
+                shared_names = names.intersection(shared_value).difference(overrides)
+                options[key] = {name: shared_value[name] for name in shared_names} | value
             else:
                 options[key] = (*names.intersection(shared_value), *value)
         options["verbatim_columns"] += tuple(
@@ -66,13 +73,12 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         return Mapping(**options)
 
     def get_source_names(self, schema: Schema) -> dict[str, list[str]]:
-        """Return the possible source names of each schema column that is not a constant."""
+        """Return the possible source names of each schema column."""
         return {
             column.name: [self.columns[column.name]]
             if column.name in self.columns
             else [column.name, *column.import_rules.aliases]
             for column in schema.columns
-            if column.name not in self.constants
         }
 
 
@@ -93,6 +99,28 @@ def validate_mapping(mapping: Mapping, schema: Schema) -> None:
             )
     for table in schema.list_tables():
         _check_options(mapping.select_table(table), table)
+    _check_verbatim_identifiers(mapping, schema)
+
+
+def list_identifier_names(mapping: Mapping, schema: Schema, *, is_verbatim: bool) -> frozenset[str]:
+    """Return the identifier columns that at least one table reads verbatim, or not verbatim."""
+    return frozenset(
+        column.name
+        for table in schema.list_tables()
+        for column in table.columns
+        if column.type == "identifier"
+        and is_verbatim == (column.name in mapping.select_table(table).verbatim_columns)
+    )
+
+
+def _check_verbatim_identifiers(mapping: Mapping, schema: Schema) -> None:
+    verbatim_names = list_identifier_names(mapping, schema, is_verbatim=True)
+    if names := verbatim_names & list_identifier_names(mapping, schema, is_verbatim=False):
+        raise InvalidRequestError(
+            f"the identifier {min(names)} is verbatim in only some tables, so equal values could "
+            "differ between them; list it in a mapping's top-level verbatim_columns, or make it "
+            "verbatim in no table"
+        )
 
 
 def _check_column_names(mapping: Mapping, schema: Schema) -> None:
@@ -111,13 +139,18 @@ def _check_options(mapping: Mapping, schema: Schema) -> None:
         raise InvalidRequestError(f"the mapping has {both[0]} in both [columns] and [constants]")
     if schema.privacy_unit in mapping.constants:
         raise InvalidRequestError(f"the privacy unit {schema.privacy_unit} cannot be a constant")
-    delimiter = mapping.delimiter
+    delimiter = mapping.delimiter or ""
     if len(delimiter.encode()) > 1 or delimiter in ('"', "\r", "\n", "\0"):
         raise InvalidRequestError(
             f"delimiter {delimiter!r} must be one ASCII character, and no quote or line break"
         )
-    if mapping.decimal_separator not in ("", ".", ","):
+    if mapping.decimal_separator not in (None, "", ".", ","):
         raise InvalidRequestError('decimal_separator must be "." or ","')
+    if (
+        mapping.two_digit_year_start is not None
+        and not 1000 <= mapping.two_digit_year_start <= 9900
+    ):
+        raise InvalidRequestError("two_digit_year_start must be a year from 1000 to 9900")
     required_directives = (("%Y", "%y"), ("%m", "%b", "%B"), ("%d",))
     if mapping.date_format and not all(
         sum(map(mapping.date_format.count, directives)) == 1 for directives in required_directives
@@ -126,7 +159,7 @@ def _check_options(mapping: Mapping, schema: Schema) -> None:
             f"date_format {mapping.date_format!r} must have one year, month and day, as in %d/%m/%Y"
         )
     try:
-        io.TextIOWrapper(io.BytesIO(), mapping.encoding)
+        io.TextIOWrapper(io.BytesIO(), mapping.get_encoding())
     except (LookupError, ValueError):
         raise InvalidRequestError(f"encoding {mapping.encoding!r} is unknown") from None
     if mapping.time_zone and mapping.time_zone not in zoneinfo.available_timezones():

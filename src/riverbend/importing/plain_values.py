@@ -82,6 +82,7 @@ def _parse_texts(column: Column, texts: pa.Array) -> pa.Array | None:
     if not (content == ord(".")).any():
         return _cast_values(column, texts.cast(pa.int64()))
     may_have_thousands = (content.take(offsets[1:][lengths > 4] - 4) == ord(".")).any()
-    if may_have_thousands or lengths.max() > MAX_PRECISION:
+    # A longer text may be a float that has lost digits, such as 9007199254740992.0.
+    if may_have_thousands or lengths.max() >= MAX_PRECISION:
         return None
     return _cast_values(column, texts.cast(pa.decimal128(2 * MAX_PRECISION, column.scale)))

@@ -6,6 +6,7 @@ import functools
 import lzma
 import zipfile
 import zlib
+import zoneinfo
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,6 +17,7 @@ import pyarrow.compute as pc
 
 from riverbend.importing.conversion import ColumnConverter
 from riverbend.importing.csv_source import CsvSource
+from riverbend.importing.evidence import Evidence, TableEvidence
 from riverbend.importing.files import DataFile
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.parquet_source import PARQUET_MAGIC, ParquetSource
@@ -28,7 +30,7 @@ from riverbend.importing.sources import (
     normalize_name,
 )
 from riverbend.importing.texts import group_spellings, is_code
-from riverbend.model.schema import Column, Schema
+from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import escape_for_terminal
 from riverbend.system.threads import ThreadPool
@@ -42,6 +44,7 @@ _READ_ERRORS = (
     lzma.LZMAError,
     zlib.error,
     zipfile.BadZipFile,
+    zoneinfo.ZoneInfoNotFoundError,
     pa.ArrowException,
 )
 _TRUNCATION = (
@@ -74,7 +77,11 @@ class TableReader:
         self, files: list[DataFile], schema: Schema, mapping: Mapping, may_skip: bool
     ) -> None:
         self._may_skip = may_skip
-        self._files = [_FileReader(file, schema, mapping) for file in files]
+        evidence = {
+            column.name: TableEvidence(ColumnConverter(column, mapping).read_values)
+            for column in schema.columns
+        }
+        self._files = [_FileReader(file, schema, mapping, evidence) for file in files]
         self._texts: dict[str, set[str]] = {
             column.name: set()
             for column in schema.columns
@@ -82,7 +89,6 @@ class TableReader:
             and not (column.values or column.name in mapping.verbatim_columns)
             and (column.import_rules.allows_other_text or not column.pattern)
         }
-        self.has_verbatim_patients = schema.privacy_unit in mapping.verbatim_columns
         self.byte_count = sum(file.byte_count for file in self._files)
         self.row_count = 0
         self.skipped_row_count = 0
@@ -145,7 +151,9 @@ class TableReader:
 class _FileReader:
     """One file, with the converters of its columns."""
 
-    def __init__(self, file: DataFile, schema: Schema, mapping: Mapping) -> None:
+    def __init__(
+        self, file: DataFile, schema: Schema, mapping: Mapping, evidence: dict[str, TableEvidence]
+    ) -> None:
         source_names = mapping.get_source_names(schema)
         partitions = {normalize_name(name): text for name, text in file.partition_values.items()}
         defaults = {
@@ -154,40 +162,58 @@ class _FileReader:
             for source_name in reversed(candidates)
             if normalize_name(source_name) in partitions
         }
+        optional_names = {*defaults, *mapping.constants}
         self._text_names = {column.name for column in schema.columns if column.type == "text"}
         with _translate_read_errors(file.path), file.path.open("rb") as stream:
             self.byte_count = file.path.stat().st_size
             self.source = (
-                ParquetSource(file.path, source_names, set(defaults), self._text_names)
+                ParquetSource(file.path, source_names, optional_names, self._text_names)
                 if stream.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
-                else CsvSource(file.path, source_names, set(defaults), mapping, schema.privacy_unit)
+                else CsvSource(
+                    file.path, source_names, optional_names, mapping, schema.privacy_unit
+                )
             )
         self._schema = schema
         self._mapping = mapping
-        self._constants = {
-            name: _convert_constant(file.path, schema.get_column(name), str(value), mapping)
-            for name, value in {**defaults, **mapping.constants}.items()
-            if name not in self.source.column_indexes
+        self._constant_texts = {name: str(value) for name, value in mapping.constants.items()} | {
+            name: text for name, text in defaults.items() if name not in self.source.column_indexes
+        }
+        self._evidence = {
+            name: Evidence(table, functools.partial(self._list_column_readers, name))
+            for name, table in evidence.items()
         }
         unused_names = list_unused_names(self.source.header, self.source.column_indexes)
         self.notes = [f"ignored the columns {format_names(unused_names)}"] if unused_names else []
+        if names := [name for name in mapping.constants if name in self.source.column_indexes]:
+            self.notes.append(f"read the columns {format_names(names)} in place of their constants")
 
     def list_tasks(self) -> Iterator[Callable[[], _ConvertedChunk]]:
         """Yield a function for each chunk, which converts it."""
+        constants = {name: self._convert_constant(name) for name in self._constant_texts}
         has_na_marker = functools.cache(self._has_na_marker)
         converters = {
             name: ColumnConverter(
                 self._schema.get_column(name),
                 self._mapping,
                 self.source.delimiter,
-                functools.partial(self._read_column, name),
+                self._evidence[name],
                 has_na_marker,
             )
             for name in self.source.column_indexes
         }
         with _translate_read_errors(self.source.path):
             for chunk in self.source.read_chunks():
-                yield functools.partial(self._convert_chunk, converters, chunk)
+                yield functools.partial(self._convert_chunk, converters, constants, chunk)
+
+    def _convert_constant(self, name: str) -> pa.Array:
+        column = self._schema.get_column(name)
+        converter = ColumnConverter(column, self._mapping, evidence=self._evidence[name])
+        constant = converter.convert_column(pa.array([self._constant_texts[name]]))
+        if constant.problems:
+            raise InvalidRequestError(
+                f"{self.source.path}, constant {name}: {constant.problems[0]}"
+            )
+        return constant.values
 
     def _has_na_marker(self) -> bool:
         return any(
@@ -197,8 +223,19 @@ class _FileReader:
             if name not in self._text_names
         )
 
-    def _read_column(self, name: str) -> Iterator[pa.Array]:
-        return (columns[name] for columns in self._read_columns())
+    def _list_column_readers(self, name: str) -> Iterator[Callable[[], pa.Array]]:
+        with _translate_read_errors(self.source.path):
+            for chunk in self.source.read_chunks():
+                yield functools.partial(self._read_column, name, chunk)
+
+    def _read_column(self, name: str, chunk: SourceChunk) -> pa.Array:
+        # The task of a faulty chunk reports its RecordError.
+        with _translate_read_errors(self.source.path), contextlib.suppress(RecordError):
+            batch = chunk.read_batch()
+            if name not in batch.columns:
+                return pa.repeat(self._constant_texts[name], len(batch.positions))
+            return batch.columns[name]
+        return pa.array([], pa.string())
 
     def _read_columns(self) -> Iterator[dict[str, pa.Array]]:
         # The task of the faulty chunk reports its error.
@@ -207,7 +244,10 @@ class _FileReader:
                 yield chunk.read_batch().columns
 
     def _convert_chunk(
-        self, converters: dict[str, ColumnConverter], chunk: SourceChunk
+        self,
+        converters: dict[str, ColumnConverter],
+        constants: dict[str, pa.Array],
+        chunk: SourceChunk,
     ) -> _ConvertedChunk:
         source, result = self.source, _ConvertedChunk(self, chunk.byte_count)
         with _translate_read_errors(source.path):
@@ -233,8 +273,9 @@ class _FileReader:
             problems[position] += _TRUNCATION
             result.fatal_problems.append((position, problems[position]))
         arrays = {name: column.values for name, column in columns.items()}
-        for name, value in self._constants.items():
-            arrays[name] = value.take(np.zeros(len(is_valid), np.int8))
+        for name, value in constants.items():
+            if name not in arrays:
+                arrays[name] = value.take(np.zeros(len(is_valid), np.int8))
         rows = pa.RecordBatch.from_pydict(arrays)
         result.rows = rows if is_valid.all() else rows.filter(is_valid)
         for name in self._text_names:
@@ -252,17 +293,10 @@ class _FileReader:
 def has_table_columns(file: DataFile, schema: Schema, mapping: Mapping) -> bool:
     """Return whether file can be opened as a part of the table schema."""
     try:
-        _FileReader(file, schema, mapping)
+        _FileReader(file, schema, mapping, {})
     except InvalidRequestError:
         return False
     return True
-
-
-def _convert_constant(path: Path, column: Column, text: str, mapping: Mapping) -> pa.Array:
-    constant = ColumnConverter(column, mapping).convert_column(pa.array([text]))
-    if constant.problems:
-        raise InvalidRequestError(f"{path}, constant {column.name}: {constant.problems[0]}")
-    return constant.values
 
 
 @contextlib.contextmanager

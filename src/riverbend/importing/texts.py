@@ -2,19 +2,28 @@
 
 import re
 import unicodedata
+from collections import Counter
 from collections.abc import Iterable
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from riverbend.importing.distinct_values import Evidence, Problems, has_match, match_texts
+from riverbend.importing.distinct_values import (
+    AmbiguousValueError,
+    DistinctValues,
+    Problems,
+    has_match,
+    match_texts,
+)
+from riverbend.importing.evidence import Evidence
 from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, list_code_spellings
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
 
 # ICD-9 has codes such as 250.0, but none with more digits before the point.
 _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
-_MIN_FLOAT_CODE_COUNT = 10
+_THOUSANDS_PATTERN = r"-?[1-9]\d{0,2}([.,]\d{3})+"
+_DOTTED_CODE = "dotted code"
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
 _TOTAL_PATTERN = (
@@ -67,12 +76,22 @@ class TextParser:
         if is_open and self._is_verbatim:
             return texts
         if is_open or self._has_numeric_codes:
-            texts = self._restore_numeric_codes(_reject_rounded_numbers(texts, problems), problems)
+            texts = self.restore_numeric_codes(_reject_rounded_numbers(texts, problems), problems)
         return self._apply_pattern(texts, problems) if self._column.pattern else texts
 
     def _find_declared_value(self, text: str) -> str:
         column = self._column
-        for spelling in (text, fold_text(text), re.sub(f"^{FLOAT_INTEGER_PATTERN}$", r"\1", text)):
+        integer = re.sub(f"^{FLOAT_INTEGER_PATTERN}$", r"\1", text)
+        if (
+            text not in self._declared_values
+            and re.fullmatch(_THOUSANDS_PATTERN, text)
+            and re.sub("[.,]", "", text) in self._declared_values
+        ):
+            raise AmbiguousValueError(
+                f"may have a thousands separator; in a mapping, translate it under "
+                f"[values.{column.name}]"
+            )
+        for spelling in (text, fold_text(text), integer):
             if spelling in self._declared_values:
                 return self._declared_values[spelling]
         listed_values = ", ".join(column.values[:10]) + (", ..." if column.values[10:] else "")
@@ -80,7 +99,7 @@ class TextParser:
             f"is not one of {listed_values}; translate it under [values.{column.name}] in a mapping"
         )
 
-    def _restore_numeric_codes(self, texts: pa.Array, problems: Problems) -> pa.Array:
+    def restore_numeric_codes(self, texts: pa.Array, problems: Problems) -> pa.Array:
         """Read 99213.0 as 99213, and 470.0 as 470 if the column was exported as floats."""
         if not has_match(texts, FLOAT_INTEGER_PATTERN):
             return texts
@@ -90,9 +109,15 @@ class TextParser:
         is_ambiguous = match_texts(restored, FLOAT_INTEGER_PATTERN)
         if not is_ambiguous.true_count:
             return restored
-        code_type = self._evidence.find_reading("code type", _list_code_types, texts)
-        if code_type:
-            return _remove_fraction(texts, FLOAT_INTEGER_PATTERN) if code_type == "float" else texts
+        facts = self._evidence.count_facts(_list_code_facts)
+        if facts[_DOTTED_CODE]:
+            return restored
+        if facts and not self._evidence.table.count_facts(_list_code_facts)[_DOTTED_CODE]:
+            is_float = pc.and_(is_ambiguous, pc.is_in(_get_fractions(texts), pa.array(list(facts))))
+            restored = pc.if_else(
+                is_float, _remove_fraction(texts, FLOAT_INTEGER_PATTERN), restored
+            )
+            is_ambiguous = pc.and_not(is_ambiguous, is_float)
         cause = (
             "may be a code with a dot, or an integer code exported as a float; in a mapping, list "
             "the column in verbatim_columns or in integer_code_columns"
@@ -124,7 +149,7 @@ class TextParser:
         return problems.reject_texts(values, pc.and_(texts.is_valid(), values.is_null()), cause)
 
 
-def parse_identifiers(texts: pa.Array, problems: Problems) -> pa.Array:
+def parse_identifiers(texts: pa.Array, evidence: Evidence, problems: Problems) -> pa.Array:
     """Undo the formatting of numbers and UUIDs, which would split one patient in two."""
     if (is_uuid := match_texts(texts, _UUID_PATTERN)).true_count:
         digits = pc.replace_substring(pc.ascii_trim(pc.ascii_lower(texts), "{}"), "-", "")
@@ -133,13 +158,13 @@ def parse_identifiers(texts: pa.Array, problems: Problems) -> pa.Array:
         return texts
     is_total = match_texts(texts, _TOTAL_PATTERN)
     texts = problems.reject_texts(texts, is_total, "marks a row of totals; remove that row")
-    texts = _reject_labels(texts, problems)
+    texts = _reject_labels(texts, evidence, problems)
     if not has_match(texts, r"-?\d+([.,]|[eE]\+).*"):
         return texts
     texts = _reject_rounded_numbers(texts, problems)
     texts = problems.reject_texts(
         texts,
-        match_texts(texts, r"-?[1-9]\d{0,2}([.,]\d{3})+"),
+        match_texts(texts, _THOUSANDS_PATTERN),
         "may be a number with a thousands separator; export it without one, or list the column "
         "in verbatim_columns",
         is_ambiguous=True,
@@ -175,12 +200,15 @@ def fold_text(text: str) -> str:
     return _compose_text(text).casefold()
 
 
-def _reject_labels(texts: pa.Array, problems: Problems) -> pa.Array:
+def _reject_labels(texts: pa.Array, evidence: Evidence, problems: Problems) -> pa.Array:
     """Refuse a word among numbered identifiers, which labels a total in whatever language."""
     is_word = match_texts(texts, _WORD_PATTERN)
-    if not 0 < is_word.true_count <= min(_MAX_LABEL_COUNT, is_word.false_count):
+    if not 0 < len(texts.filter(is_word).unique()) <= _MAX_LABEL_COUNT:
         return texts
-    if match_texts(texts.filter(pc.invert(is_word)), r"\D*\d[\d.-]*|[[:xdigit:]]{16,}").false_count:
+    kinds = Counter(kind for kind, _ in evidence.count_facts(_sample_identifiers))
+    if not kinds["numbered"]:
+        kinds = Counter(kind for kind, _ in evidence.table.count_facts(_sample_identifiers))
+    if kinds["irregular"] or kinds["word"] > min(_MAX_LABEL_COUNT, kinds["numbered"]):
         return texts
     cause = (
         "is a word among numbered identifiers, and may mark a row of totals or an unknown value; "
@@ -189,13 +217,27 @@ def _reject_labels(texts: pa.Array, problems: Problems) -> pa.Array:
     return problems.reject_texts(texts, is_word, cause, is_ambiguous=True)
 
 
+def _sample_identifiers(values: DistinctValues) -> list[tuple[str, str]]:
+    """Return a few identifiers of each kind, with that kind."""
+    texts = values.texts.unique()
+    is_word = match_texts(texts, _WORD_PATTERN)
+    is_numbered = match_texts(texts, rf"\D*\d[\d.-]*|[[:xdigit:]]{{16,}}|{_UUID_PATTERN}")
+    is_irregular = pc.invert(pc.or_(is_word, is_numbered))
+    masks = {"word": is_word, "numbered": is_numbered, "irregular": is_irregular}
+    return [
+        (kind, text)
+        for kind, mask in masks.items()
+        for text in texts.filter(mask)[: _MAX_LABEL_COUNT + 1].to_pylist()
+    ]
+
+
 def _reject_rounded_numbers(texts: pa.Array, problems: Problems) -> pa.Array:
     for pattern, cause in (
         (r"-?\d([.,]\d+)?[eE]\+\d+|-?\d[.,]\d+[eE]\d+", "is in scientific notation"),
         (r"-?(9\d{15}|\d{17,})\.0", "was exported as a float"),
     ):
         cause += ", which drops digits and merges values; export it as text"
-        texts = problems.reject_texts(texts, match_texts(texts, pattern), cause)
+        texts = problems.reject_texts(texts, match_texts(texts, pattern), cause, is_ambiguous=True)
     return texts
 
 
@@ -207,10 +249,14 @@ def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:
     return pc.replace_substring_regex(texts, f"^{pattern}$", r"\1")
 
 
-def _list_code_types(texts: pa.Array) -> set[str]:
-    """Return "text" if texts prove that their codes have dots, or "float" if they are floats."""
-    is_float = match_texts(texts, FLOAT_INTEGER_PATTERN)
-    if has_match(texts.filter(pc.invert(is_float)), r".*\d\.\d.*"):
-        return {"text"}
-    has_many = is_float.true_count >= _MIN_FLOAT_CODE_COUNT
-    return {"float"} if has_many or has_match(texts, _LONG_FLOAT_INTEGER_PATTERN) else set()
+def _get_fractions(texts: pa.Array) -> pa.Array:
+    return pc.ascii_ltrim(texts, "-0123456789")
+
+
+def _list_code_facts(values: DistinctValues) -> list[str]:
+    """Return the fractions that floats have, such as ".0", and _DOTTED_CODE if a code has a dot."""
+    texts = values.texts
+    floats = texts.filter(match_texts(texts, _LONG_FLOAT_INTEGER_PATTERN))
+    others = texts.filter(pc.invert(match_texts(texts, FLOAT_INTEGER_PATTERN)))
+    fractions: list[str] = _get_fractions(floats).unique().to_pylist()
+    return fractions + [_DOTTED_CODE] * has_match(others, r".*\d\.\d.*")

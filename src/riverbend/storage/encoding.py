@@ -13,6 +13,7 @@ from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import MONTH_SUFFIX
 from riverbend.storage.identifiers import (
     find_similar_identifiers,
+    find_spelling_conflict,
     hash_identifiers,
     hash_texts,
     mix_bits,
@@ -60,11 +61,11 @@ class BlockEncoder:
         self,
         layout: Layout,
         distinct_values: Sequence[Mapping[str, Iterable[Any]]],
-        checks_spellings: bool = False,
+        checked_identifiers: frozenset[str] = frozenset(),
     ) -> None:
         """distinct_values is by table and column, in the order of a ValueEncoder's numbers."""
         self._unit = layout.schema.privacy_unit
-        self._checks_spellings = checks_spellings
+        self._checked_identifiers = checked_identifiers
         self._tables = list(map(_TableEncoder, layout.list_tables(), distinct_values))
 
     def encode_block(self, tables: Sequence[EncodedRows]) -> PatientBlock:
@@ -75,28 +76,49 @@ class BlockEncoder:
         sample_rows = np.empty(ranks.max() + 1, np.int64)
         sample_rows[ranks] = np.arange(len(ranks))
         patient_ids = identifiers.take(sample_rows)
-        if self._checks_spellings and (spellings := find_similar_identifiers(patient_ids)):
+        is_checked = self._unit in self._checked_identifiers
+        if is_checked and (spellings := find_similar_identifiers(patient_ids)):
             raise InvalidRequestError(
                 f"{self._unit} has both {' and '.join(map(quote_value, spellings))}, which may be "
                 "one patient, whose privacy loss would then double. Export one spelling, or list "
                 "the column in a mapping's verbatim_columns if they are two."
             )
         patients = _split_like(ranks, arrays)
-        identifier_ranks = iter(
-            _rank_within_patients(
-                [
-                    (rows.identifiers[name], owners)
-                    for encoder, rows, owners in zip(self._tables, tables, patients, strict=True)
-                    for name in encoder.identifier_names
-                ]
-            )
-        )
+        columns = [
+            (rows.identifiers[name], owners)
+            for encoder, rows, owners in zip(self._tables, tables, patients, strict=True)
+            for name in encoder.identifier_names
+        ]
+        self._check_spellings(columns)
+        identifier_ranks = iter(_rank_within_patients(columns))
         hashes, blocks = hash_identifiers(patient_ids), []
         for encoder, rows, owners in zip(self._tables, tables, patients, strict=True):
             table_ranks = {name: next(identifier_ranks) for name in encoder.identifier_names}
             blocks.append(encoder.encode_rows(patient_ids, owners, table_ranks, rows.codes))
             hashes = mix_bits(hashes + encoder.hash_patients(blocks[-1]))
         return PatientBlock(hashes, blocks)
+
+    def _check_spellings(self, columns: list[tuple[pa.Array, Array]]) -> None:
+        """Refuse 11 and 0011 in the columns of one patient, any two of which SQL may compare."""
+        names = [name for encoder in self._tables for name in encoder.identifier_names]
+        arrays = [array for array, _ in columns]
+        if self._checked_identifiers.isdisjoint(names) or all(a.type == pa.int64() for a in arrays):
+            return
+        identifiers = concatenate_identifiers(arrays)
+        is_valid = np.asarray(identifiers.is_valid())
+        identifiers = identifiers.drop_null()
+        patients = np.concatenate([owners for _, owners in columns])[is_valid]
+        column_indexes = np.repeat(np.arange(len(arrays)), list(map(len, arrays)))[is_valid]
+        is_checked = np.isin(names, list(self._checked_identifiers))[column_indexes]
+        if rows := find_spelling_conflict(identifiers, patients, is_checked):
+            first, second = (
+                f"{names[column_indexes[row]]} {quote_value(str(identifiers[row]))}" for row in rows
+            )
+            raise InvalidRequestError(
+                f"one patient has both {first} and {second}, which may be one identifier that no "
+                "join would match. Export one spelling, or list the columns in a mapping's "
+                "verbatim_columns if they are two."
+            )
 
 
 class _TableEncoder:

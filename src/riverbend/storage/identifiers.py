@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from riverbend.storage.arrow_columns import Array, pad_texts
-from riverbend.storage.sorting import rank_integers, sort_rows
+from riverbend.storage.sorting import mark_changes, rank_integers, sort_rows
 
 _INTEGER_PATTERN = r"^(0|-?[1-9][0-9]{0,18})$"
-_SERIAL_NUMBER_PATTERN = r"^[^0-9]*(?P<number>[0-9]{1,19})$"
+_SERIAL_NUMBER_PATTERN = r"^[^0-9]*0*(?P<number>[0-9]{1,19})$"
 
 
 def mix_bits(values: Array) -> Array:
@@ -42,7 +42,7 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
         return mix_bits(np.abs(identifiers.to_numpy()).astype(np.uint64) + np.uint64(1))
     encoded = identifiers.dictionary_encode()
     numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
-    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(pc.utf8_lower(encoded.dictionary)))
+    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(_fold_identifiers(encoded.dictionary)))
     return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
 
 
@@ -53,11 +53,41 @@ def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
     """
     if pa.types.is_integer(identifiers.type):
         return []
-    is_number = pc.ascii_is_decimal(identifiers)
-    keys = pc.if_else(is_number, pc.ascii_ltrim(identifiers, "0"), pc.utf8_lower(identifiers))
-    indexes = keys.dictionary_encode().indices.to_numpy()
+    indexes = _fold_identifiers(identifiers).dictionary_encode().indices.to_numpy()
     similar = identifiers.filter(indexes == np.bincount(indexes).argmax()).to_pylist()
     return sorted(similar)[:2] if len(similar) > 1 else []
+
+
+def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: Array) -> list[int]:
+    """Return two rows of one patient that may spell one identifier in two ways, if any do.
+
+    is_checked is true for the first of them. No identifier is NULL.
+    """
+    if pa.types.is_integer(identifiers.type):
+        return []
+    encoded = identifiers.dictionary_encode()
+    texts = encoded.dictionary
+    if not is_checked.all():
+        # A verbatim column keeps the punctuation of UUIDs and floats, which the others lose.
+        is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
+        digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
+        texts = pc.replace_substring_regex(texts, r"^(-?\d+)[.,]0+$", r"\1")
+        texts = pc.if_else(is_uuid, digits, texts)
+    folded = _fold_identifiers(texts).dictionary_encode()
+    if len(folded.dictionary) == len(texts):
+        return []
+    spellings = encoded.indices.to_numpy()
+    keys = patients.astype(np.int64) * len(texts) + folded.indices.to_numpy().take(spellings)
+    # Each run of equal keys starts with a checked row, if it has one.
+    rows = np.lexsort((~is_checked, keys))
+    is_first = mark_changes(keys.take(rows))
+    first_rows = rows[is_first].take(is_first.cumsum() - 1)
+    conflicts = np.flatnonzero(is_checked[first_rows] & (spellings[first_rows] != spellings[rows]))
+    return [int(first_rows[conflicts[0]]), int(rows[conflicts[0]])] if len(conflicts) else []
+
+
+def _fold_identifiers(texts: pa.Array) -> pa.Array:
+    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_ltrim(texts, "0"), pc.utf8_lower(texts))
 
 
 def rank_identifiers(identifiers: pa.Array) -> Array:

@@ -27,7 +27,7 @@ class SpilledSegment(msgspec.Struct, frozen=True):
     distinct_values: list[dict[str, list[Any]]]
     # By block and table.
     blocks: list[list[SpilledRows]]
-    checks_spellings: bool
+    checked_identifiers: frozenset[str]
     thread_count: int
 
 
@@ -41,7 +41,7 @@ def write_spilled_segment(task: SpilledSegment, row_count: int) -> WrittenSegmen
 
 
 def _write_blocks(task: SpilledSegment, pool: ThreadPool) -> WrittenSegment:
-    encoder = BlockEncoder(task.layout, task.distinct_values, task.checks_spellings)
+    encoder = BlockEncoder(task.layout, task.distinct_values, task.checked_identifiers)
     schemas = task.layout.schema.list_tables()
 
     def encode_block(tables: list[SpilledRows]) -> PatientBlock:

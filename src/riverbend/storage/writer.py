@@ -68,15 +68,15 @@ def write_snapshot(
     *,
     on_progress: Callable[[int, int], None] | None = None,
     segment_row_count: int = SEGMENT_ROW_COUNT,
-    checks_spellings: bool = False,
+    checked_identifiers: frozenset[str] = frozenset(),
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
 
     For several tables, batches is by table. The rows may come in any order, which does not change
     the id. Once batches is exhausted, on_progress receives the written and the total row count.
-    checks_spellings refuses patients such as 7 and 007, who may be one. Without pools, the calling
-    thread does all the work.
+    In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
+    one identifier. Without pools, the calling thread does all the work.
     """
     pool, segment_pool = pools or (ThreadPool(), ThreadPool())
     batches_by_table = batches if isinstance(batches, Mapping) else {schema.table: batches}
@@ -106,7 +106,7 @@ def write_snapshot(
                 layout,
                 distinct_values,
                 [[spill.locate_buckets(block) for spill in spills] for block in blocks],
-                checks_spellings,
+                checked_identifiers,
                 thread_count if pools else 1,
             )
             return write_spilled_segment(task, row_counts[buckets.start : buckets.stop].sum())

@@ -1,0 +1,65 @@
+"""Reads a text in a mapping's date_format, without the guesses that strptime makes."""
+
+import contextlib
+import datetime
+import re
+
+from riverbend.importing.distinct_values import AmbiguousValueError
+from riverbend.model.expressions import EPOCH
+from riverbend.model.schema import Column
+
+_ADJACENT_NUMBERS_PATTERN = r"(?:%[HIMS])*%[Yymd](?:%[YymdHIMS])+"
+
+
+class DateFormat:
+    """The date_format of one column."""
+
+    def __init__(self, column: Column, date_format: str, first_year: int | None) -> None:
+        """first_year starts the 100 years of %y. Without it, the range of column decides."""
+        self._column = column
+        self._format = date_format
+        self._first_year = first_year
+        self._compact_formats = re.findall(_ADJACENT_NUMBERS_PATTERN, date_format)
+        self.has_time = "%H" in date_format or "%I" in date_format
+
+    def convert_to_iso(self, text: str) -> str:
+        """Return text in ISO 8601, with its time and zone if has_time, or raise ValueError."""
+        try:
+            parsed = datetime.datetime.strptime(text, self._format)
+        except (ValueError, re.error):
+            with contextlib.suppress(ValueError):
+                return datetime.datetime.strptime(text, "%Y-%m-%d").date().isoformat()
+            raise ValueError(f"is not a valid date of the form {self._format}") from None
+        for compact_format in self._compact_formats:
+            if parsed.strftime(compact_format.replace("%Y", f"{parsed.year:04}")) not in text:
+                raise AmbiguousValueError(
+                    f"has too few digits for {compact_format} in date_format; export it with its "
+                    "leading zeros"
+                )
+        if "%y" in self._format:
+            parsed = parsed.replace(year=self._find_year(parsed.date()))
+        if not self.has_time:
+            return parsed.date().isoformat()
+        # strptime ignores %Z, and a zone that the format has as a literal.
+        if not parsed.tzinfo and (offset := re.search(r"[+-]\d\d(:?\d\d)?$", self._format)):
+            return parsed.isoformat() + offset[0]
+        if not parsed.tzinfo and re.search(r"(?i)UTC|GMT|[\d ]Z$", text):
+            return parsed.isoformat() + "Z"
+        return parsed.isoformat()
+
+    def _find_year(self, date: datetime.date) -> int:
+        if self._first_year is not None:
+            return self._first_year + (date.year - self._first_year) % 100
+        years = []
+        for year in range(date.year % 100, datetime.MAXYEAR + 1, 100):
+            with contextlib.suppress(ValueError):
+                day = (date.replace(year=year) - EPOCH).days
+                # A time zone may still move the date by one day.
+                if self._column.minimum - 1 <= day <= self._column.maximum + 1:
+                    years.append(year)
+        if len(years) > 1:
+            raise AmbiguousValueError(
+                f"may be in {years[0]} or {years[1]}; in a mapping, set two_digit_year_start to "
+                "the first of the 100 years that the dates can be in"
+            )
+        return years[0] if years else date.year

@@ -1,0 +1,99 @@
+"""Times of day and time zones, as far as they decide the date of a timestamp."""
+
+import datetime
+import zoneinfo
+from collections import Counter
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from riverbend.importing.distinct_values import match_texts
+from riverbend.storage.arrow_columns import Array
+
+TIME_PATTERN = (
+    r"(?i)(?:T|,?[ \x{202f}]+|:)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
+    r"(?::(?P<second>[0-6]\d)(?:[.,]\d+)?)?[ \x{202f}]?(?P<half>[AP]M)? ?"
+    r"(?P<zone>Z|UTC|GMT|(?P<sign>[+-])(?P<zone_hour>\d\d)(?::?(?P<zone_minute>\d\d))?)?$"
+)
+UTC_PATTERN = r"(?i).*:.*(Z|UTC|GMT|[+-]00(:?00)?)"
+NO_ZONE_PATTERN = r"(?i).*[T \x{202f}:]\d\d?:\d\d([.,]\d+)?[ \x{202f}]?([AP]M)?"
+# The minutes at which some time zone has its midnight. SAS writes a colon after the date.
+_QUARTER_HOUR_PATTERN = (
+    r"(?i)([^:]*[T \x{202f}]|[^:]*(\d{4}|[a-z]{3}\d\d):)\d\d?:(00|15|30)(:00([.,]0+)?)?"
+    r"([^:.,\d].*)?"
+)
+SECONDS_PER_DAY = 86_400
+MIN_MIDNIGHT_SHARE = 0.75
+# The key of the times that are no quarter hour.
+_OTHER_TIMES = -1
+# Arrow applies no daylight saving time from 2038 on.
+_END_OF_ARROW_RULES = int(datetime.datetime(2038, 1, 1, tzinfo=datetime.UTC).timestamp())
+_CALENDAR_CYCLE_SECONDS = 146_097 * SECONDS_PER_DAY
+
+
+class Times(NamedTuple):
+    """The times of day of some texts, as written."""
+
+    # For each text, the minutes from 00:00, _OTHER_TIMES, or 0 if the text is not selected.
+    minutes: Array
+
+    def count_rows(self, indexes: pa.Array) -> Counter[int]:
+        """Return the row count of each time. 00:00, as in the marker 9999-12-31, proves nothing."""
+        counts = np.bincount(self.minutes.take(indexes.to_numpy()) - _OTHER_TIMES, minlength=2)
+        counts[-_OTHER_TIMES] = 0
+        return Counter({int(i) + _OTHER_TIMES: int(counts[i]) for i in np.flatnonzero(counts)})
+
+
+def parse_times(texts: pa.Array, pattern: str) -> Times:
+    """Return the times of the texts that match pattern: UTC_PATTERN or NO_ZONE_PATTERN."""
+    is_selected = np.asarray(match_texts(texts, pattern).fill_null(False))
+    minutes = np.where(is_selected, _OTHER_TIMES, 0)
+    if is_selected.any():
+        is_quarter_hour = np.asarray(match_texts(texts, _QUARTER_HOUR_PATTERN).fill_null(False))
+        indexes = np.flatnonzero(is_selected & is_quarter_hour)
+        minutes[indexes] = parse_utc_minutes(texts.take(indexes)).fill_null(_OTHER_TIMES)
+    return Times(minutes)
+
+
+def has_mostly_midnights(row_counts: Counter[int], first_minute: int = 1) -> bool:
+    """Return whether most rows have one time from first_minute on, or two an hour apart."""
+    counts = (row_counts[m] + row_counts[m + 60] for m in row_counts if m >= first_minute)
+    return max(counts, default=-1) >= MIN_MIDNIGHT_SHARE * row_counts.total()
+
+
+def parse_utc_minutes(texts: pa.Array) -> pa.Array:
+    """Return the minutes from 00:00 UTC of the written date. A time without a zone is UTC."""
+    parts = pc.extract_regex(pc.ascii_upper(texts), TIME_PATTERN)
+
+    def get_number(name: str) -> pa.Array:
+        return pc.ascii_lpad(pc.struct_field(parts, name), 1, "0").cast(pa.int64())
+
+    def is_equal(name: str, text: str) -> pa.Array:
+        return pc.equal(pc.struct_field(parts, name), text)
+
+    hours = get_number("hour")
+    hours = pc.if_else(pc.and_not(pc.equal(hours, 12), is_equal("half", "")), 0, hours)
+    hours = pc.add(hours, pc.if_else(pc.and_(is_equal("half", "PM"), pc.less(hours, 12)), 12, 0))
+    offsets = pc.add(pc.multiply(get_number("zone_hour"), 60), get_number("zone_minute"))
+    offsets = pc.if_else(is_equal("sign", "-"), pc.negate(offsets), offsets)
+    return pc.subtract(pc.add(pc.multiply(hours, 60), get_number("minute")), offsets)
+
+
+def convert_to_local_seconds(utc_seconds: Array, time_zone: str) -> Array:
+    """Return the wall-clock times in time_zone, which is an IANA name or an offset."""
+    seconds = np.minimum(utc_seconds, _END_OF_ARROW_RULES)
+    local_times = pc.local_timestamp(pa.array(seconds, pa.timestamp("s", time_zone)))
+    offsets = local_times.view(pa.int64()).to_numpy() - seconds
+    if (is_late := utc_seconds > seconds).any() and not time_zone.startswith(("+", "-")):
+        zone = zoneinfo.ZoneInfo(time_zone)
+        elapsed = (utc_seconds[is_late] - _END_OF_ARROW_RULES) % _CALENDAR_CYCLE_SECONDS
+        instants, indexes = np.unique(elapsed - elapsed % 900, return_inverse=True)
+        late_offsets = [
+            datetime.datetime.fromtimestamp(_END_OF_ARROW_RULES + instant, zone).utcoffset()
+            for instant in instants.tolist()
+        ]
+        offsets[is_late] = np.array(late_offsets, "timedelta64[s]").view(np.int64)[indexes]
+    local_seconds: Array = utc_seconds + offsets
+    return local_seconds
