@@ -172,7 +172,7 @@ def test_other_authorities_versions_and_files_are_refused(history, tmp_path):
     for content, cause in (
         (b"", "not a Riverbend export"),
         (history.ledger_path.read_text().encode("utf-16"), "UTF-8"),
-        (b'{"format": "riverbend-ledger", "version": 3}', "format version 3"),
+        (b'{"format": "riverbend-ledger", "version": 4}', "format version 4"),
     ):
         path.write_bytes(content)
         with pytest.raises(InvalidRequestError, match=cause):

@@ -88,6 +88,7 @@ def generate_command(rng, state):
         (hold, 8),
         (settle, 4),
         (commands.DebitBatch(settle, [hold, hold]), 3),
+        (commands.UpgradeRules(NOW), 2),
         (commands.PrepareSession(rng.randbytes(32)), 1),
         (commands.RecordOutcomes(NOW, fence, rng.sample(entries, 2)), 2),
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
@@ -128,7 +129,11 @@ def restore_and_recover(pair, rng, backup):
     position, last_record = reported[-1]
     record_hash = ledger.compute_record_hash(last_record)
     receipt = ledger.ReceiptDocument(position=position, record_hash=record_hash, records=[])
+    is_upgraded = pair.state.ledger.is_upgraded
     pair.restore_backup(backup)
+    # A session starts with this command, so no older release recovers a newer one's records.
+    if is_upgraded:
+        pair.apply_command(commands.UpgradeRules(NOW))
     resume_position = pair.state.ledger.position
     for _ in range(rng.randrange(4)):
         command = sign_documents(generate_command(rng, pair.state))

@@ -31,7 +31,9 @@ def wrap_document(document):
 
 
 @functools.cache
-def build_request(datasets=(DATASET,), max_runs=100, sql="SELECT COUNT(*) AS n FROM visits"):
+def build_request(
+    datasets=(DATASET,), max_runs=100, sql="SELECT COUNT(*) AS n FROM visits", collaborators=()
+):
     draft = load_request_draft(
         {
             "title": "Visits",
@@ -41,6 +43,7 @@ def build_request(datasets=(DATASET,), max_runs=100, sql="SELECT COUNT(*) AS n F
             "max_runs": max_runs,
             "max_rows_per_patient": 1,
             "sql": sql,
+            "collaborators": list(collaborators),
         }
     )
     plan = compile_statistic(draft.statistic, load_default_schema())
@@ -50,12 +53,14 @@ def build_request(datasets=(DATASET,), max_runs=100, sql="SELECT COUNT(*) AS n F
 
 
 class OwnerHarness:
-    def __init__(self, database=None):
+    def __init__(self, database=None, is_upgraded=True):
         self.database = database or sqlite3.connect(":memory:")
         self.state = OwnerState()
         self.state.open(self.database)
         self.clock, self.inputs_id = 1000, "inputs"
         if database is None:
+            if is_upgraded:
+                self.apply(commands.UpgradeRules)
             self.apply(commands.OpenYear, 2027)
             self.set_data_owner(*DATA_OWNER)
             self.publish_dataset("a")

@@ -19,6 +19,11 @@ def owner():
     return harness
 
 
+def list_records_without_voids(owner, position):
+    """Return the records as the receipts of releases 0.1 and 0.2 have them."""
+    return [row for row in list_records(owner, position) if b"SettlementEntry" not in row[1]]
+
+
 def hold_debit(owner):
     assert owner.hold("run", UNIT) == "held"
     return owner.state.ledger.position
@@ -79,7 +84,7 @@ def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
     for index in range(3):
         assert owner.hold(f"run-{index}", 4 * UNIT) == "held"
         owner.answer_claims(Outcome.REFUSED)
-    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
+    records = [record for _, record in list_records_without_voids(owner, position)]
     restored.apply(commands.RecoverRecords, records)
     assert not restored.state.restoration.are_budgets_current(epoch=0)
     assert restored.hold("new") == "not_ready"
@@ -97,7 +102,7 @@ def test_a_voided_debit_from_the_backup_shows_no_total_above_the_cap(owner):
     restored, position = owner.copy(), owner.state.ledger.position
     owner.answer_claims(Outcome.REFUSED)
     assert owner.hold("open", 4 * UNIT) == "held"
-    recover_ledger(restored, list_records(owner, position), position)
+    recover_ledger(restored, list_records_without_voids(owner, position), position)
     debit = list(restored.state.debits.outbox.values())[-1]
     command = commands.RestorePartial(debit.position, debit.entry.commitment, b"partial")
     restored.state.apply(1, encode(command))

@@ -3,7 +3,7 @@ import pytest
 from riverbend import ConflictError, InvalidRequestError, PermissionDeniedError
 from riverbend.owner.state import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
-from riverbend.protocol.ledger import Policy, ReceiptDocument
+from riverbend.protocol.ledger import Policy, ReceiptDocument, ZcdpMove
 from riverbend.protocol.owner_calls import ListDebits
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, wrap_document
 
@@ -196,13 +196,15 @@ def test_changes_since_a_restore_apply_on_top_of_the_recovered_policy(owner):
         record_hash=owner.state.ledger.record_hash,
         records=records,
     )
-    for changes, expected_budget in [({}, 2 * UNIT), ({"budget": 1}, 1)]:
+    moved = Policy(2 * UNIT, "zcdp", None, 3, UNIT, zcdp_move=ZcdpMove(UNIT, UNIT, UNIT))
+    # A change applies as a whole, or else not at all: the recovered debit exceeds a budget of 1.
+    for changes, expected_policy in [({}, moved), ({"budget": 1}, owner.get_budget().policy)]:
         copy = restored.copy()
         assert copy.set_policy(request_cap=3, accountant="zcdp", **changes) is None
         for _ in range(2):
             copy.apply(commands.RecoverRecords, records)
             copy.apply(commands.FinishRecovery, wrap_document(receipt), position)
-        assert copy.get_budget().policy == Policy(expected_budget, "basic", None, 3, UNIT)
+        assert copy.get_budget().policy == expected_policy
         assert copy.get_budget().spent == UNIT
 
 
@@ -225,8 +227,8 @@ def test_receipted_debit_supersedes_a_restored_debit_with_another_value(owner, e
     assert b"plaintext-uncommitted".hex().upper() not in "".join(restored.database.iterdump())
     # A second restore, to the first branch, replays these records and must keep the released value.
     records = [record for _, record in restored.state.ledger.list_reported_records(position, 100)]
-    assert len(records) == 1
-    owner.apply(commands.RecoverRecords, records)
+    assert [b"HoldEntry" in record for record in records].count(True) == 1
+    owner.apply(commands.RecoverRecords, records[:1])
     assert list_debits(owner) == [("run", "held", None)]
     owner.answer_claims()
     assert list_debits(owner) == [("run", "settled", b"plaintext-released")]

@@ -1,5 +1,7 @@
 """Changes and approvals that meet a restore of all of a hospital's disks."""
 
+from unittest import mock
+
 import pytest
 
 from riverbend.owner.leader.receipts import ReceiptBuilder
@@ -35,7 +37,7 @@ def recover_ledger(restored, receipted, position):
     records = [record for _, record in receipted]
     record_hash = compute_record_hash(records[-1])
     receipt = ReceiptDocument(position=receipted[-1][0], record_hash=record_hash, records=records)
-    assert restored.apply(commands.RecoverRecords, records) is None
+    assert restored.apply(commands.RecoverRecords, records, False, position) is None
     assert restored.apply(commands.FinishRecovery, wrap_document(receipt), position) is None
 
 
@@ -118,7 +120,9 @@ def test_a_receipt_after_a_recovery_does_not_cover_a_backup_from_before_it(owner
     backup = copy_owner(restored)
     owner.set_data_owner(DEPUTY[0], b"")
     recover_ledger(restored, list_records(owner, position), position)
-    [receipt] = send_receipts(restored, position)
+    # The first receipt ends before the recovered records.
+    with mock.patch("riverbend.owner.leader.receipts._MAX_RECORDS", 1):
+        receipt = send_receipts(restored, position)[0]
     assert backup.state.ledger.has_record(receipt.position, receipt.record_hash)
     assert backup.state.restoration.find_resume_position(receipt) is None
     assert restored.state.restoration.find_resume_position(receipt) == receipt.position

@@ -30,9 +30,21 @@ def compute_expected_cost(policy, epsilon, release):
     return math.ceil(cost)
 
 
-def compute_limit(policy, epsilon):
-    """Return the cost that epsilon allows, as a share of the policy's budget."""
-    return compute_cap(policy) * epsilon // max(policy.budget, 1)
+def get_charge(hold):
+    """Return the epsilon that a debit takes from its budget, its caps and the allowance."""
+    return getattr(hold, "charge", hold.cost)
+
+
+def compute_rho_cap(epsilon):
+    return compute_cap(ledger.Policy(max(epsilon, 0), "zcdp"))
+
+
+def compute_rho(hold):
+    if not isinstance(hold, ledger.ZcdpHoldEntry):
+        return 0
+    move = hold.zcdp_move
+    rate = Fraction(compute_rho_cap(move.remaining), move.remaining) if move else 1
+    return math.ceil(hold.cost * rate)
 
 
 class LedgerModel:
@@ -55,7 +67,15 @@ class LedgerModel:
 
     def sum_costs(self, year, is_included=lambda debit: debit.state != "voided"):
         debits = filter(is_included, self.debits.values())
-        return sum(debit.hold.cost for debit in debits if debit.hold.year == year)
+        return sum(get_charge(debit.hold) for debit in debits if debit.hold.year == year)
+
+    def is_covered(self, year, budget):
+        """Tell whether the year's charges, and its privacy loss, are within budget."""
+        debits = [debit for debit in self.debits.values() if debit.state != "voided"]
+        holds = [debit.hold for debit in debits if debit.hold.year == year]
+        epsilon = sum(hold.epsilon for hold in holds if not compute_rho(hold))
+        is_rho_covered = sum(map(compute_rho, holds)) <= compute_rho_cap(budget - epsilon)
+        return is_rho_covered and self.sum_costs(year) <= budget
 
     def append_record(self, encoded_record):
         """Check and apply the next record, and return it decoded."""
@@ -98,7 +118,7 @@ class LedgerModel:
                 if not record.is_recovered:
                     self._check_accountant(entry)
                 self._policies[entry.year] = policy = entry.policy
-                is_covered = self.sum_costs(entry.year) <= compute_limit(policy, policy.budget)
+                is_covered = self.is_covered(entry.year, policy.budget)
                 assert is_covered or record.is_recovered, "a budget was set below what is spent"
             case ledger.DataOwnerEntry():
                 self.listed_names.discard(entry.name)
@@ -134,8 +154,7 @@ class LedgerModel:
         assert hold.cost == compute_expected_cost(
             policy, hold.epsilon, self._releases[hold.request_id]
         ), "a hold has a wrong cost"
-        is_covered = self.sum_costs(hold.year) <= compute_limit(policy, policy.budget)
-        assert is_covered, "the debits exceed the budget"
+        assert self.is_covered(hold.year, policy.budget), "the debits exceed the budget"
         for field, cap in (
             ("request_id", policy.request_cap),
             ("researcher", policy.researcher_cap),
@@ -146,10 +165,10 @@ class LedgerModel:
                     debit.state != "voided" and getattr(debit.hold, field) == getattr(hold, field)
                 ),
             )
-            assert cap is None or cost <= compute_limit(policy, cap), f"a {field} exceeds its cap"
+            assert cap is None or cost <= cap, f"a {field} exceeds its cap"
         if hold.is_escrow:
             allowance = policy.escrow_allowance
-            limit = compute_limit(policy, policy.budget // 10 if allowance is None else allowance)
+            limit = policy.budget // 10 if allowance is None else allowance
             cost = self.sum_costs(
                 hold.year,
                 lambda debit: (
@@ -157,7 +176,7 @@ class LedgerModel:
                 ),
             )
             cost += sum(
-                item.cost
+                get_charge(item)
                 for item in self.superseded_holds
                 if item.is_escrow and item.year == hold.year
             )

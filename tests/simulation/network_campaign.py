@@ -77,6 +77,8 @@ RARE_PATHS = (
     "recovered EarlierRunsEntry",
     "recovered HoldEntry",
     "recovered PolicyEntry",
+    "recovered PublicationEntry",
+    "recovered SettlementEntry",
     "recovered YearEntry",
     "reference to a blob that a replaced disk had",
     "reference to a collected blob",

@@ -20,7 +20,7 @@ from tests.simulation import blob_checker
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.envelope_checker import EnvelopeChecker
 from tests.simulation.fakes import FakeVerifier
-from tests.simulation.ledger_model import LedgerModel, compute_limit
+from tests.simulation.ledger_model import LedgerModel, get_charge
 
 # "lost" is an accepted strict claim whose value a restore has destroyed. It stays charged.
 _ACCEPTED_ANSWERS = ("accepted", "delivered", "lost")
@@ -85,8 +85,6 @@ class PromiseChecker:
         self._restored_sent_holds = {}
         self._recovery_hashes = set()
         self._earlier_sent_holds = collections.defaultdict(dict)
-        # (owner, budget) of each change that a restored ledger could not compare with its debits.
-        self._unverified_budgets = set()
         # The owner's restore count when each candidate was drawn, by commitment.
         self._candidate_restore_counts = {}
         self._plaintexts = {}
@@ -293,6 +291,8 @@ class PromiseChecker:
         model = self.ledgers[owner]
         previous_position, previous_debit_count = model.position, len(model.debits)
         command = decode_union(encoded_command, owner_commands.OwnerCommand)
+        if isinstance(command, owner_commands.FinishRecovery):
+            self._refuse_low_budgets(owner)
         self.observe_owner_state(owner, state, command)
         if isinstance(command, owner_commands.DebitBatch):
             self._path_counts.update(f"candidate dropped: {item}" for item in result)
@@ -309,8 +309,8 @@ class PromiseChecker:
 
     def _observe_recovered_policy(self, owner, entry, is_repetition):
         changes = self._budget_changes[owner]
-        if not is_repetition and entry.author == "recovery":
-            # The restoration of an accountant is no user's change, and makes none stale.
+        if entry.author == "recovery":
+            # The restoration of a policy is no user's change, and makes none stale.
             return
         if not is_repetition:
             # A change that started before this receipted one, and has no receipt, must not undo it.
@@ -323,10 +323,19 @@ class PromiseChecker:
         elif "budget" in entry.changed_fields:
             # Receipts carry the repetition in place of the original.
             assert entry.policy.budget in dict(changes).values(), "a recovery invented a budget"
-            changes.append((self.ledgers[owner].record_hash, entry.policy.budget))
-        elif entry.author != "recovery" and entry.policy.budget == self._get_last_budget(owner):
+            self._observe_budget_change(owner, entry.policy.budget)
+        elif entry.policy.budget == self._get_last_budget(owner):
             # The repetition of another change also carries the budget to the hub.
-            changes.append((self.ledgers[owner].record_hash, entry.policy.budget))
+            self._observe_budget_change(owner, entry.policy.budget)
+
+    def _refuse_low_budgets(self, owner):
+        """A recovery refuses an unreceipted change whose budget the recovered debits exceed."""
+        model = self.ledgers[owner]
+        for record_hash, budget in self._budget_changes[owner]:
+            if record_hash not in self._receipted_hashes and not model.is_covered(
+                model.year, budget
+            ):
+                model.record_hashes.discard(record_hash)
 
     def _get_last_budget(self, owner):
         """Return the budget of the last change that the ledger or a receipt holds."""
@@ -339,11 +348,11 @@ class PromiseChecker:
 
     def _observe_budget_change(self, owner, budget):
         change = (self.ledgers[owner].record_hash, budget)
+        # A backup's log repeats its changes and recoveries, which keep their first order.
         if change not in self._budget_changes[owner]:
             self._budget_changes[owner].append(change)
         if self._lacks_accepted_debit(owner):
             self._path_counts["budget set before recovery"] += 1
-            self._unverified_budgets.add((owner, budget))
 
     def _lacks_accepted_debit(self, owner):
         return any(
@@ -360,7 +369,11 @@ class PromiseChecker:
             if record.is_recovered:
                 self._path_counts[f"recovered {type(record.entry).__name__}"] += 1
                 self.on_transition(owner)
-                if command and isinstance(record.entry, ledger.PolicyEntry):
+                if isinstance(record.entry, ledger.SettlementEntry):
+                    self._check_settlement(owner, record.entry)
+                elif isinstance(record.entry, ledger.UnsentEntry):
+                    self._check_settlement(owner, ledger.SettlementEntry([], record.entry.run_ids))
+                elif command and isinstance(record.entry, ledger.PolicyEntry):
                     is_repetition = isinstance(command, owner_commands.FinishRecovery)
                     self._observe_recovered_policy(owner, record.entry, is_repetition)
             elif isinstance(record.entry, ledger.RecoveryEntry):
@@ -418,18 +431,16 @@ class PromiseChecker:
     def _check_lost_envelopes(self, owner, year, policy):
         """After a recovery, the allowance also covers the envelopes that no receipt records."""
         model = self.ledgers[owner]
-        is_in_rho_units = policy.accountant == "zcdp" and not policy.zcdp_move
         lost_cost = sum(
-            hold.cost
+            get_charge(hold)
             for hold in self._earlier_sent_holds[owner].values()
             if self._receipted_values.get((hold.run_id, owner)) != hold.commitment
             and hold.year == year
-            and (isinstance(hold, ledger.ZcdpHoldEntry) and not hold.zcdp_move) == is_in_rho_units
         )
         if lost_cost:
             self._path_counts["escrow hold after a lost envelope"] += 1
             cost = model.sum_costs(year, self._uses_allowance)
-            limit = compute_limit(policy, policy.get_escrow_allowance())
+            limit = policy.get_escrow_allowance()
             assert lost_cost + cost <= limit, "a lost envelope is outside the allowance"
 
     def _uses_allowance(self, debit):
@@ -525,10 +536,9 @@ class PromiseChecker:
         debits, policy = self.ledgers[owner].debits, budget.policy
         assert debits.keys() >= set(delivered_ids), "a budget omits a released partial"
         holds = [debits[run_id].hold for run_id in delivered_ids]
-        released_cost = sum(hold.cost for hold in holds if hold.year == budget.year)
+        released_cost = sum(get_charge(hold) for hold in holds if hold.year == budget.year)
         assert budget.spent >= released_cost, "a budget omits a released partial"
-        if (owner, policy.budget) not in self._unverified_budgets:
-            assert budget.spent <= compute_limit(policy, policy.budget), "a read exceeds the budget"
+        assert budget.spent <= policy.budget, "a read exceeds the budget"
 
     def check_run_status(self, run_id, status, earlier_answers):
         """earlier_answers are the hub's committed answers at the start of the call."""
@@ -574,8 +584,7 @@ class PromiseChecker:
             self.changes.check_values(owner, model.get_policy(model.year), model.listed_names)
             for year in {debit.hold.year for debit in model.debits.values()}:
                 policy, spent = model.get_policy(year), model.sum_costs(year)
-                if (owner, policy.budget) not in self._unverified_budgets:
-                    assert spent <= compute_limit(policy, policy.budget), "the budget is overspent"
+                assert model.is_covered(year, policy.budget), "the budget is overspent"
                 budget = state.budgets.get_budget(f"{owner}/visits", year)
                 assert (budget.spent, budget.held) == (spent, 0), "the totals contradict the ledger"
             state.flush()

@@ -114,7 +114,7 @@ RELEASE_BUGS = {
     ),
     "lowering a budget below what is spent": (
         "set below what is spent",
-        (Budgets, "change_policy", "< budget.spent:", "< 0:"),
+        (Budgets, "change_policy", "if not charges.is_within_budget(", "if not bool("),
     ),
     "opening a year on one clock": (
         "without a majority of clocks",

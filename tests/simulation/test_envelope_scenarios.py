@@ -13,6 +13,7 @@ from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.restoration import Restoration
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Report
+from riverbend.protocol.ledger import REPORTED_ENTRY_TYPES, PublicationEntry
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.deployment import Deployment
 from tests.simulation.fakes import SNAPSHOT_IDS, install_fakes
@@ -130,8 +131,14 @@ def check_restore(import_time, expected_answer, scenario):
     """Restore the hospital while a run's report is in flight."""
     deployment = scenario.deployment
     backup = deployment.create_backup(OWNER)
-    if import_time == "before":
+    if import_time == "receipted":
         scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+        scenario.simulation.run_for(1)
+    elif import_time == "before":
+        # No receipt announces the inputs of new software, or of an import by release 0.2.
+        entry_types = tuple(set(REPORTED_ENTRY_TYPES) - {PublicationEntry})
+        with mock.patch("riverbend.owner.state.ledger.REPORTED_ENTRY_TYPES", entry_types):
+            scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
     scenario.is_lost = is_report
     scenario.start_run()
     scenario.is_lost = opens_session
@@ -140,7 +147,7 @@ def check_restore(import_time, expected_answer, scenario):
         scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
     assert scenario.finish()[0] == expected_answer
     repetition_count = scenario.simulation.path_counts["envelope repeated after a restore"]
-    assert repetition_count == (import_time == "never")
+    assert repetition_count == (import_time in ("never", "receipted"))
 
 
 def check_undelivered_claim(imports_rows, expected_answer, scenario):
@@ -182,6 +189,7 @@ SCENARIOS = {
     "lost envelope of the next leader": check_lost_envelope_of_the_next_leader,
     "restore": functools.partial(check_restore, "never", "delivered"),
     "import and restore": functools.partial(check_restore, "before", "delivered"),
+    "receipted import and restore": functools.partial(check_restore, "receipted", "delivered"),
     "restore and import": functools.partial(check_restore, "after", "restored"),
 }
 # For each bug: its scenario, the violation, and mutate_function's arguments.

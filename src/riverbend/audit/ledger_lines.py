@@ -13,12 +13,14 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.DataOwnerEntry: "data_owner",
     ledger.DatasetEntry: "dataset",
     ledger.SaltedDatasetEntry: "salted_dataset",
+    ledger.PublicationEntry: "publication",
     ledger.PolicyEntry: "policy",
     ledger.YearEntry: "year",
     ledger.DecisionEntry: "decision",
     ledger.IntegrationEntry: "integration",
     ledger.HoldEntry: "debit",
     ledger.ZcdpHoldEntry: "zcdp_debit",
+    ledger.ChargedZcdpHoldEntry: "charged_zcdp_debit",
     ledger.SettlementEntry: "settlement",
     ledger.OutcomeEntry: "outcome",
     ledger.DeclineEntry: "decline",
@@ -26,6 +28,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.UnsentEntry: "unsent",
     ledger.EarlierRunsEntry: "earlier_runs",
     ledger.RecoveryEntry: "recovery",
+    ledger.UpgradeEntry: "upgrade",
 }
 _ENTRY_TYPES = {_ENTRY_NAMES[entry_type]: entry_type for entry_type in get_args(ledger.LedgerEntry)}
 

@@ -29,7 +29,7 @@ from riverbend.transport.identity import Verifier
 Line = dict[str, Any]
 T = TypeVar("T", bound=msgspec.Struct)
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MAX_LINE_LENGTH = 64 * 2**20
 # What reading a field of the wrong name, type or range raises.
 MALFORMED_ERRORS = (
@@ -42,9 +42,23 @@ MALFORMED_ERRORS = (
     msgspec.MsgspecError,
 )
 
-_EPSILON_FIELDS = {"epsilon", "budget", "escrow_allowance", "request_cap", "researcher_cap"}
+_EPSILON_FIELDS = {
+    "epsilon",
+    "charge",
+    "budget",
+    "escrow_allowance",
+    "request_cap",
+    "researcher_cap",
+}
 _TIME_FIELDS = {"recorded_at", "signed_at"}
-_HEX_FIELDS = {"previous_hash", "record_hash", "commitment", "public_key", "run_digest"}
+_HEX_FIELDS = {
+    "previous_hash",
+    "record_hash",
+    "commitment",
+    "public_key",
+    "run_digest",
+    "ciphertext",
+}
 _STRUCT_FIELDS: dict[str, type[msgspec.Struct]] = {"policy": Policy, "draft": RequestDraft}
 _SIGNED_FIELDS: dict[str, type[documents.Document]] = {
     "decision": documents.DecisionDocument,

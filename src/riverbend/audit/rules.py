@@ -8,14 +8,14 @@ import dataclasses
 from fractions import Fraction
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.audit.lines import ViolationError, require_condition
 from riverbend.model.statistic import ParameterDomain, decode_parameters
+from riverbend.privacy import charges
 from riverbend.privacy.accountant import (
-    compute_cap,
     compute_cost,
-    compute_share,
     move_to_zcdp,
     sum_squared_shares,
 )
@@ -23,9 +23,11 @@ from riverbend.protocol import ledger
 from riverbend.protocol.documents import DecisionDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.hub_calls import BudgetStatus, PrivacyLoss
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Verifier
+
+_RECOVERABLE_ENTRY_TYPES = (*ledger.REPORTED_ENTRY_TYPES, ledger.SaltedDatasetEntry)
 
 
 class _RunLimits(NamedTuple):
@@ -72,6 +74,11 @@ class LedgerRules:
         self._verifier = verifier
         self._hospital = hospital
         self._year = 0
+        self._is_upgraded = False
+        # By run id: the debits that an UpgradeEntry converts, each with its state, and the charges
+        # that differ from what their entries state.
+        self._convertible_debits: dict[str, tuple[ledger.HoldEntry, str]] = {}
+        self._charges: dict[str, charges.Charge] = {}
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
         self._snapshots: set[tuple[str, str]] = set()
         self._request_states: dict[tuple[str, str], _RequestState] = collections.defaultdict(
@@ -95,7 +102,7 @@ class LedgerRules:
     def check_record(self, record: ledger.LedgerRecord, plaintext: bytes | None) -> None:
         """Apply the next record, or raise a RiverbendError with the rule that it breaks."""
         if record.is_recovered:
-            is_reported = isinstance(record.entry, ledger.REPORTED_ENTRY_TYPES)
+            is_reported = isinstance(record.entry, _RECOVERABLE_ENTRY_TYPES)
             require_condition(is_reported, "no receipt carries this kind of entry")
             self._recovered_positions.append(record.position)
         if self._superseded_debits:
@@ -128,6 +135,21 @@ class LedgerRules:
                 self._check_supersession(entry.run_id)
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
+            case ledger.UpgradeEntry():
+                self._convert_budgets()
+
+    def _convert_budgets(self) -> None:
+        require_condition(not self._is_upgraded, "the ledger was upgraded before")
+        self._is_upgraded = True
+        debits_by_key = collections.defaultdict(list)
+        for entry, state in self._convertible_debits.values():
+            debits_by_key[entry.dataset, entry.year].append((entry, state))
+        for key, budget in self.budgets.items():
+            self.budgets[key], new_charges = charges.convert_budget(budget, debits_by_key[key])
+            for (entry, state), charge in zip(debits_by_key[key], new_charges, strict=True):
+                self._charges[entry.run_id] = charge
+                self._add_spending(entry, (charge.epsilon - entry.cost) * (state != "voided"))
+        self._convertible_debits.clear()
 
     def find_missing_values(self) -> MissingValuesError | None:
         """After the last record, return the error of a charged strict debit without values."""
@@ -166,7 +188,12 @@ class LedgerRules:
         years = [key[1] for key in self.budgets if key[0] == dataset and key[1] < year]
         if not years:
             return None
-        return BudgetStatus(dataset, year, self.budgets[dataset, max(years)].policy.clear_move())
+        policy = self.budgets[dataset, max(years)].policy
+        return self._create_budget(dataset, year, policy.clear_move())
+
+    def _create_budget(self, dataset: str, year: int, policy: ledger.Policy) -> BudgetStatus:
+        loss = PrivacyLoss() if self._is_upgraded else None
+        return BudgetStatus(dataset, year, policy, privacy_loss=loss)
 
     def _get_listed_key(self, name: str, dataset: str) -> bytes:
         entry = self._data_owners.get(name)
@@ -188,10 +215,10 @@ class LedgerRules:
                 "the accountant changed after the year's first debit, other than by a move to zCDP",
             )
             require_condition(
-                compute_cap(policy) >= budget.spent,
+                charges.is_within_budget(replace(budget, policy=policy)),
                 "the budget was set below what was spent",
             )
-        budget = budget or BudgetStatus(entry.dataset, entry.year, policy)
+        budget = budget or self._create_budget(entry.dataset, entry.year, policy)
         self.budgets[entry.dataset, entry.year] = replace(budget, policy=policy)
 
     def _check_decision(self, entry: ledger.DecisionEntry, record: ledger.LedgerRecord) -> None:
@@ -281,53 +308,77 @@ class LedgerRules:
         budget = self._find_budget(entry.dataset, entry.year)
         if budget is None:
             raise ViolationError(f"{entry.dataset} had no budget in {entry.year}")
-        cost = compute_cost(budget.policy, entry.epsilon)
+        policy = budget.policy
+        if record.is_recovered and self._is_upgraded:
+            policy = _find_policy_of_debit(policy, entry)
+        cost = compute_cost(policy, entry.epsilon)
         if isinstance(entry, ledger.ZcdpHoldEntry):
             # A recovered debit may precede the integration that has its components.
             if limits := self._request_states[entry.request_id, entry.dataset].limits:
-                cost = compute_cost(budget.policy, entry.epsilon, limits.squared_shares)
+                cost = compute_cost(policy, entry.epsilon, limits.squared_shares)
             else:
                 cost = min(cost, entry.cost)
         require_condition(entry.cost == cost, f"the cost is {entry.cost}, and should be {cost}")
-        self.budgets[entry.dataset, entry.year] = replace(
-            budget, debit_count=budget.debit_count + 1
+        charge, expected = (
+            charges.derive_charge(budget, entry),
+            charges.compute_charge(budget, cost),
         )
-        self._adjust_totals(entry, spent=cost, held=cost, voided=0)
+        require_condition(
+            record.is_recovered or charges.read_charge(entry) == expected,
+            f"the charge is {charge.epsilon}, and should be {expected.epsilon}",
+        )
+        self._charges.pop(entry.run_id, None)
+        if charge != charges.read_charge(entry):
+            self._charges[entry.run_id] = charge
+        self._convertible_debits.pop(entry.run_id, None)
+        if not self._is_upgraded and charges.needs_conversion(policy, entry):
+            self._convertible_debits[entry.run_id] = (entry, "held")
+        self._count_debit(entry, 1)
+        self._adjust_totals(entry, "held", spent=1, held=1)
         if limit := self._find_exceeded_limit(entry, record.is_recovered):
-            # Receipts do not carry refunds, and the policy may have changed since the restore.
+            # The policy may have changed since the restore, and older receipts carry no refunds.
             require_condition(record.is_recovered, f"the debit exceeds the {limit}")
             self._excess_positions.setdefault(limit, record.position)
 
     def _find_exceeded_limit(self, entry: ledger.HoldEntry, is_recovered: bool) -> str | None:
         budget = self.budgets[entry.dataset, entry.year]
         policy = budget.policy
-        if budget.spent > compute_cap(policy):
+        if not charges.is_within_budget(budget):
             return f"budget of {entry.dataset}"
         for scope, key, cap in (
             ("request", entry.request_id, policy.request_cap),
             ("researcher", entry.researcher, policy.get_researcher_cap(entry.researcher)),
         ):
             spent = self._spending[entry.dataset, entry.year, scope, key]
-            if cap is not None and spent > compute_share(policy, cap):
+            if cap is not None and spent > charges.convert_limit(budget, cap):
                 return f"{scope} cap"
-        allowance = compute_share(policy, policy.get_escrow_allowance())
+        allowance = charges.convert_limit(budget, policy.get_escrow_allowance())
         # A recovery holds all of its debits at once, although they had settled one by one.
         is_new_escrow = entry.is_escrow and not is_recovered
         if is_new_escrow and budget.escrow_held + budget.escrow_voided > allowance:
             return "escrow allowance"
         return None
 
-    def _adjust_totals(self, entry: ledger.HoldEntry, spent: int, held: int, voided: int) -> None:
-        budget = self.budgets[entry.dataset, entry.year]
-        self.budgets[entry.dataset, entry.year] = replace(
-            budget,
-            spent=budget.spent + spent,
-            held=budget.held + held,
-            escrow_held=budget.escrow_held + held * entry.is_escrow,
-            escrow_voided=budget.escrow_voided + voided * entry.is_escrow,
+    def _count_debit(self, entry: ledger.HoldEntry, increment: int) -> None:
+        budget = self._find_budget(entry.dataset, entry.year)
+        assert budget
+        debit_count = budget.debit_count + increment
+        self.budgets[entry.dataset, entry.year] = replace(budget, debit_count=debit_count)
+
+    def _adjust_totals(self, entry: ledger.HoldEntry, state: str, **multiples: int) -> None:
+        """Add multiples of a debit's charge to the totals spent, held and voided."""
+        key = (entry.dataset, entry.year)
+        charge = self._charges.get(entry.run_id) or charges.read_charge(entry)
+        self.budgets[key] = charges.add_charge(
+            self.budgets[key], charge, entry.is_escrow, **multiples
         )
-        self._spending[entry.dataset, entry.year, "request", entry.request_id] += spent
-        self._spending[entry.dataset, entry.year, "researcher", entry.researcher] += spent
+        self._add_spending(entry, multiples.get("spent", 0) * charge.epsilon)
+        if entry.run_id in self._convertible_debits:
+            self._convertible_debits[entry.run_id] = (entry, state)
+
+    def _add_spending(self, entry: ledger.HoldEntry, amount: int) -> None:
+        self._spending[entry.dataset, entry.year, "request", entry.request_id] += amount
+        self._spending[entry.dataset, entry.year, "researcher", entry.researcher] += amount
 
     def _check_settlement(self, entry: ledger.SettlementEntry) -> None:
         for run_id in entry.settled:
@@ -336,22 +387,21 @@ class LedgerRules:
                 self._erased_strict_debits[run_id] = debit
             elif not debit.has_values and not debit.is_recovered:
                 raise MissingValuesError(run_id, self._debit_positions[run_id])
-            self._adjust_totals(debit.entry, spent=0, held=-debit.entry.cost, voided=0)
+            self._adjust_totals(debit.entry, "settled", held=-1)
             self.counts["release"] += debit.has_values
         for run_id in entry.voided:
             debit = self._pop_held_debit(run_id)
             require_condition(not debit.has_values, f"run {run_id} is refunded, but has values")
-            cost = debit.entry.cost
-            self._adjust_totals(debit.entry, spent=-cost, held=-cost, voided=cost)
+            self._adjust_totals(debit.entry, "voided", spent=-1, held=-1, voided=1)
             self.counts["voided"] += 1
             if debit.entry.is_escrow:
                 self._voided_escrow_debits[run_id] = debit.entry
 
     def _check_unsent_envelope(self, run_id: str) -> None:
         if entry := self._voided_escrow_debits.pop(run_id, None):
-            self._adjust_totals(entry, spent=0, held=0, voided=-entry.cost)
+            self._adjust_totals(entry, "voided", voided=-1)
         elif debit := self._erased_strict_debits.pop(run_id, None):
-            self._adjust_totals(debit.entry, spent=-debit.entry.cost, held=0, voided=0)
+            self._adjust_totals(debit.entry, "voided", spent=-1)
             self.counts["voided"] += 1
         else:
             raise ViolationError(f"run {run_id} is listed as unsent, but has no refused envelope")
@@ -361,6 +411,7 @@ class LedgerRules:
         debit = self._superseded_debits[run_id] = self.held_debits[run_id].entry
         self._check_settlement(ledger.SettlementEntry([], [run_id]))
         self._request_states[debit.request_id, debit.dataset].debit_count -= 1
+        self._count_debit(debit, -1 if self._is_upgraded else 0)
         del self._debit_positions[run_id]
 
     def _check_replacement(self, record: ledger.LedgerRecord) -> None:
@@ -374,7 +425,8 @@ class LedgerRules:
             and isinstance(entry, ledger.HoldEntry)
             and entry.run_id == run_id
             and not entry.has_equal_charge(superseded),
-            f"no recovered debit with another commitment follows the supersession of run {run_id}",
+            "no recovered debit with another commitment, cost or year follows the supersession of "
+            f"run {run_id}",
         )
 
     def _pop_held_debit(self, run_id: str) -> _HeldDebit:
@@ -397,6 +449,14 @@ class LedgerRules:
                 "recovered from receipts after a restore. Their debits have no values."
             )
         self._recovered_positions = []
+
+
+def _find_policy_of_debit(policy: ledger.Policy, entry: ledger.HoldEntry) -> ledger.Policy:
+    """A recovered debit may stem from a backup whose accountant the lost history replaced."""
+    if isinstance(entry, ledger.ZcdpHoldEntry):
+        return replace(policy, accountant="zcdp", zcdp_move=entry.zcdp_move or UNSET)
+    is_basic = entry.cost == entry.epsilon
+    return replace(policy.clear_move(), accountant="basic") if is_basic else policy
 
 
 def _check_limits(entry: ledger.HoldEntry, limits: _RunLimits, debit_count: int) -> None:

@@ -12,11 +12,11 @@ from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
+from riverbend.privacy import charges
 from riverbend.privacy.accountant import (
     Accountant,
+    compute_cap,
     compute_cost,
-    compute_share,
-    convert_to_epsilon,
     is_allowance_low,
     sum_squared_shares,
 )
@@ -32,6 +32,7 @@ from riverbend.views.requests import list_declarations
 from riverbend.views.schemas import tabulate_columns
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+_UNITS_PER_RHO = 2 * 10**12
 Item = TypeVar("Item", bound=msgspec.Struct)
 
 
@@ -196,8 +197,8 @@ def build_run(
     )
 
 
-class Budget(msgspec.Struct, frozen=True, kw_only=True):
-    """A dataset's budget in one year. Under zCDP, amounts are shares of the filter's cap."""
+class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """A dataset's budget in one year. Under zCDP, amounts are charges, not privacy losses."""
 
     dataset: str
     year: int
@@ -222,14 +223,21 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     held_at_move: Decimal | None = None
     # For the expected_version of set_policy. Empty in list_datasets, and unless year is open.
     policy_version: str = ""
+    # Under zCDP, the rho that further runs may take.
+    remaining_rho: Decimal | None = None
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
     ) -> Decimal:
         """Return how much of limit run_count runs at epsilon take; without release, at most."""
-        policy = self._build_policy()
-        cost = compute_cost(policy, parse_epsilon(epsilon), _sum_shares(release))
-        return to_decimal(convert_to_epsilon(policy, cost * run_count))
+        cost = self._compute_cost(self._build_policy(), epsilon, release) * run_count
+        if self.remaining_rho is not None:
+            limit, remaining = (
+                parse_epsilon(n, allow_zero=True) for n in (self.limit, self.remaining)
+            )
+            remaining_rho = int(self.remaining_rho * _UNITS_PER_RHO)
+            cost = charges.compute_zcdp_charge(limit, remaining, remaining_rho, cost)
+        return to_decimal(cost)
 
     def count_runs(
         self,
@@ -242,8 +250,16 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
         remaining = parse_epsilon(self.remaining, allow_zero=True)
         if accountant and accountant != self.accountant:
             policy = Policy(remaining, accountant)
+            remaining = compute_cap(policy)
+        elif self.remaining_rho is not None and remaining:
+            remaining = int(self.remaining_rho * _UNITS_PER_RHO)
+        return remaining // self._compute_cost(policy, epsilon, release)
+
+    @staticmethod
+    def _compute_cost(policy: Policy, epsilon: Decimal, release: ReleaseSpec | None) -> int:
+        """Return a run's epsilon under basic, and its rho under zCDP."""
         cost = compute_cost(policy, parse_epsilon(epsilon), _sum_shares(release))
-        return compute_share(policy, remaining) // cost
+        return charges.convert_to_rho(cost, policy.zcdp_move or None)
 
     def _build_policy(self) -> Policy:
         amounts = (self.limit, self.spent_at_move, self.remaining_at_move, self.held_at_move)
@@ -252,6 +268,13 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
         )
         move = ZcdpMove(spent, remaining, held) if remaining else msgspec.UNSET
         return Policy(limit, self.accountant, zcdp_move=move)
+
+    def __eq__(self, other: object) -> bool:
+        """Ignore policy_version, which an export and the hub's report lack."""
+        return (
+            isinstance(other, Budget)
+            and self.get_displayed_fields() == other.get_displayed_fields()
+        )
 
     def get_displayed_fields(self) -> dict[str, object]:
         """Return the fields that commands and notebooks show."""
@@ -268,15 +291,18 @@ def _sum_shares(release: ReleaseSpec | None) -> Fraction | int:
 
 
 def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
-    """Return a cost under a budget's accountant as epsilon."""
-    return to_decimal(convert_to_epsilon(status.policy, cost))
+    """Return one of a budget's amounts as epsilon."""
+    return to_decimal(charges.convert_amount(status, cost))
 
 
 def build_budget(status: hub_calls.BudgetStatus) -> Budget:
     """Convert a budget's units."""
     policy = status.policy
     limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
-    voided_epsilon = convert_to_epsilon(policy, status.escrow_voided)
+    voided_epsilon = charges.convert_amount(status, status.escrow_voided)
+    remaining_rho = None
+    if policy.accountant == "zcdp":
+        remaining_rho = Decimal(max(charges.compute_remaining_rho(status), 0)) / _UNITS_PER_RHO
     return Budget(
         dataset=status.dataset,
         year=status.year,
@@ -295,6 +321,7 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         held_at_move=to_decimal(policy.zcdp_move.held) if policy.zcdp_move else None,
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
         policy_version=status.policy_version,
+        remaining_rho=remaining_rho,
     )
 
 

@@ -129,6 +129,8 @@ class OwnerApi:
     async def _start_change(self, caller: Identity, call: owner_calls.StartChange) -> object:
         if caller.role == "data_owner":
             await self._begin_read(caller)
+        if not self._state.ledger.is_upgraded:
+            await record_command(self._replica, commands.UpgradeRules)
         entry = ChangeStartEntry(caller.name, call.salt)
         return await record_command(self._replica, commands.StartChange, entry)
 

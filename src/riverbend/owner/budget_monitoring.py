@@ -1,7 +1,8 @@
 """What a hospital's metrics and health endpoint say about its budgets."""
 
 from riverbend.model.epsilon import format_epsilon
-from riverbend.privacy.accountant import convert_to_epsilon, is_allowance_low
+from riverbend.privacy.accountant import is_allowance_low
+from riverbend.privacy.charges import convert_amount
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.monitoring import Metric, Sample
 
@@ -17,9 +18,9 @@ def _convert_amounts(budget: BudgetStatus) -> dict[str, int]:
     policy = budget.policy
     return {
         "budget_limit": policy.budget,
-        "budget_spent": convert_to_epsilon(policy, budget.spent),
+        "budget_spent": convert_amount(budget, budget.spent),
         "escrow_allowance": policy.get_escrow_allowance(),
-        "escrow_voided": convert_to_epsilon(policy, budget.escrow_voided),
+        "escrow_voided": convert_amount(budget, budget.escrow_voided),
     }
 
 

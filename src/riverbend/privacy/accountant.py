@@ -9,6 +9,7 @@ zcdp:  an epsilon-DP component is (epsilon^2 / 2)-zCDP. The cost is the sum of t
 
 A year that moves from basic to zcdp keeps the units of basic. rho is then that of the epsilon which
 remained, and a run that takes a share of that rho costs the same share of that epsilon.
+charges.py turns costs into the amounts that a budget counts.
 """
 
 import functools
@@ -26,7 +27,7 @@ Accountant = Literal["basic", "zcdp"]
 
 ZCDP_DELTA = Decimal("1e-9")
 _SQUARED_UNITS_PER_COST_UNIT = 10**6
-_MAX_ZCDP_CAP = 4 * 10**18
+MAX_ZCDP_CAP = 4 * 10**18
 _CAP_SIGNIFICANT_DIGITS = 3
 
 
@@ -46,8 +47,8 @@ def compute_cost(policy: Policy, epsilon: int, squared_shares: Fraction | int = 
         numerator *= move.remaining
         denominator *= _compute_zcdp_cap(move.remaining)
     # A cost that saturates exceeds every cap, so saturation never admits a run.
-    if numerator >= denominator * (_MAX_ZCDP_CAP + 1):
-        return _MAX_ZCDP_CAP + 1
+    if numerator >= denominator * (MAX_ZCDP_CAP + 1):
+        return MAX_ZCDP_CAP + 1
     return -(-numerator // denominator)
 
 
@@ -62,7 +63,7 @@ def compute_cap(policy: Policy) -> int:
     if policy.budget <= move.spent or not (moved_cap := _compute_zcdp_cap(move.remaining)):
         return min(policy.budget, spent)
     cap = _compute_zcdp_cap(policy.budget - move.spent) * move.remaining // moved_cap
-    return min(spent + cap, _MAX_ZCDP_CAP)
+    return min(spent + cap, MAX_ZCDP_CAP)
 
 
 def move_to_zcdp(policy: Policy, spent: int, held: int) -> Policy:
@@ -105,7 +106,7 @@ def _compute_zcdp_cap(budget: int) -> int:
         epsilon = Decimal(budget).scaleb(-9)
         rho = max((epsilon - offset) / order for order, offset in _compute_order_offsets())
         cap = Context(prec=_CAP_SIGNIFICANT_DIGITS, rounding=ROUND_FLOOR).plus(2 * rho.scaleb(12))
-    return max(0, min(int(cap), _MAX_ZCDP_CAP))
+    return max(0, min(int(cap), MAX_ZCDP_CAP))
 
 
 @functools.cache

@@ -134,6 +134,17 @@ class SaltedDatasetEntry(DatasetEntry, frozen=True):
         return hashlib.sha256(b"riverbend/2/publication\0" + self.salt).hexdigest()[:16]
 
 
+class PublicationEntry(_Entry, frozen=True):
+    """The SaltedDatasetEntry before it, as receipts carry it; see owner/state/publications.py."""
+
+    operator: Name
+    dataset: Name
+    publication_id: Name
+    schema: Schema
+    # Of the snapshot id and the salt.
+    ciphertext: bytes
+
+
 class PolicyEntry(_Entry, frozen=True):
     """The policy of a dataset from year onward."""
 
@@ -192,8 +203,17 @@ class ZcdpHoldEntry(HoldEntry, frozen=True):
     zcdp_move: ZcdpMove | None
 
 
+class ChargedZcdpHoldEntry(ZcdpHoldEntry, frozen=True):
+    """The form of every new zcdp debit. charge is the epsilon that it took from the budget."""
+
+    charge: Count
+
+
 class SettlementEntry(_Entry, frozen=True):
-    """The run ids of the debits that the hub accepted and refused."""
+    """The run ids of the debits that the hub accepted and refused.
+
+    Receipts omit one that only accepts escrow debits, since a recovered debit is charged anyway.
+    """
 
     settled: list[Name]
     voided: list[Name]
@@ -253,17 +273,25 @@ class RecoveryEntry(_Entry, frozen=True):
     receipt: Signed
 
 
+class UpgradeEntry(_Entry, frozen=True):
+    """The later records follow the rules of this state format version."""
+
+    version: Literal[3]
+
+
 LedgerEntry = (
     ChangeStartEntry
     | DataOwnerEntry
     | DatasetEntry
     | SaltedDatasetEntry
+    | PublicationEntry
     | PolicyEntry
     | YearEntry
     | DecisionEntry
     | IntegrationEntry
     | HoldEntry
     | ZcdpHoldEntry
+    | ChargedZcdpHoldEntry
     | SettlementEntry
     | OutcomeEntry
     | DeclineEntry
@@ -271,15 +299,19 @@ LedgerEntry = (
     | UnsentEntry
     | EarlierRunsEntry
     | RecoveryEntry
+    | UpgradeEntry
 )
 # Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
 REPORTED_ENTRY_TYPES = (
     ChangeStartEntry,
     DataOwnerEntry,
+    PublicationEntry,
     PolicyEntry,
     YearEntry,
     DecisionEntry,
     HoldEntry,
+    SettlementEntry,
+    UnsentEntry,
     OutcomeEntry,
     DeclineEntry,
     EarlierRunsEntry,

@@ -15,7 +15,7 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import BudgetStatus, PageSize
-from riverbend.protocol.ledger import DecisionEntry, HoldEntry, ZcdpHoldEntry
+from riverbend.protocol.ledger import ChargedZcdpHoldEntry, DecisionEntry, HoldEntry, ZcdpHoldEntry
 
 SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 
@@ -106,7 +106,7 @@ class DebitRow(msgspec.Struct, frozen=True, array_like=True):
     position: int
     recorded_at: int
     state: DebitState
-    hold: HoldEntry | ZcdpHoldEntry
+    hold: HoldEntry | ZcdpHoldEntry | ChargedZcdpHoldEntry
     plaintext: bytes | None
 
 

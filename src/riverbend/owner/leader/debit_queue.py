@@ -136,7 +136,7 @@ class DebitQueue:
         for position, outcome, _ in self.verdicts.values():
             debit = state.debits.outbox.get(position)
             if debit and debit.entry.is_escrow and outcome != Outcome.OPEN:
-                proposed_costs[debit.entry.dataset] -= debit.entry.cost
+                proposed_costs[debit.entry.dataset] -= debit.charge.epsilon
         holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
         # A run that was slow to compute does not also wait behind later runs for the allowance.
         holds.sort(key=lambda item: item.submitted_at)
@@ -147,7 +147,7 @@ class DebitQueue:
                 allows_strict or terms.dataset not in full_datasets
             ):
                 budget = state.budgets.get_budget(terms.dataset)
-                cost = state.release.compute_cost(budget.policy, terms)
+                cost = state.release.compute_charge(budget, terms).epsilon
                 mode = release.choose_mode(budget, cost, proposed_costs[terms.dataset])
                 if allows_strict:
                     queued = queued._replace(hold=replace(queued.hold, allows_strict=True))

@@ -17,6 +17,13 @@ from riverbend.transport.identity import DocumentKind
 
 _MAX_RECORDS = 1024
 _MAX_RECORD_BYTES = 2 * 2**20
+# No user's call waits for the receipt of these.
+_BACKGROUND_ENTRY_TYPES = (
+    ledger.OutcomeEntry,
+    ledger.DeclineEntry,
+    ledger.SettlementEntry,
+    ledger.UnsentEntry,
+)
 
 
 @dataclass
@@ -89,7 +96,7 @@ class ReceiptBuilder:
 
     def _add_entry(self, report: Report, entry: ledger.LedgerEntry) -> None:
         """Add what the hub must know of entry, since it does not read receipts."""
-        self.is_awaited |= not isinstance(entry, ledger.OutcomeEntry | ledger.DeclineEntry)
+        self.is_awaited |= not isinstance(entry, _BACKGROUND_ENTRY_TYPES)
         match entry:
             case ledger.PolicyEntry() | ledger.YearEntry():
                 self.changes_allowance = True

@@ -61,7 +61,7 @@ class Recovery:
             while records and byte_count <= _BATCH_BYTES:
                 batch.append(records.pop())
                 byte_count += len(batch[-1])
-            await record_command(self._replica, RecoverRecords, batch, keeps_approvals=True)
+            await record_command(self._replica, RecoverRecords, batch, True, position)
         await record_command(self._replica, FinishRecovery, session.receipt, position)
         _logger.warning("recovered the ledger", extra={"record_count": record_count})
         return position

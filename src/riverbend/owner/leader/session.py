@@ -62,6 +62,8 @@ class HubSession:
         state, link, queue = self._state, self._link, self._queue
         await self._replica.read_barrier()
         epoch = self._replica.epoch
+        if not state.ledger.is_upgraded:
+            await record_command(self._replica, commands.UpgradeRules)
         try:
             session = await link.call_hub(hub_calls.OpenSession(os.urandom(16)))
         except PermissionDeniedError:

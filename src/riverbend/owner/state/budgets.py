@@ -2,17 +2,17 @@
 
 import datetime
 import functools
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy import accountant
+from riverbend.privacy import accountant, charges
 from riverbend.privacy.accountant import compute_cap
-from riverbend.protocol.hub_calls import BudgetStatus
+from riverbend.protocol.hub_calls import BudgetStatus, PrivacyLoss
 from riverbend.protocol.ledger import HoldEntry, Policy, PolicyEntry, YearEntry
-from riverbend.protocol.owner_calls import PolicyChanges
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 
 TABLES = """
@@ -32,6 +32,8 @@ _MAX_FORFEITED_COST = 2**61
 def _get_forfeiture_key(budget: BudgetStatus) -> str:
     """Name the setting with the part of escrow_voided that no debit explains, in its units."""
     units = f"{budget.policy.accountant}/{bool(budget.policy.zcdp_move)}"
+    # Charges are epsilon, as the costs of basic are.
+    units = "basic/False" if budget.privacy_loss else units
     return f"forfeited/{budget.dataset}/{budget.year}/{units}"
 
 
@@ -49,7 +51,7 @@ class Budgets:
         self.year = store.get_setting("year")
         # By dataset and year.
         self.statuses = store.open_table("budgets", BudgetStatus)
-        # Costs by dataset, year, scope ("day", "request" or "researcher") and the key in it.
+        # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
     def open_year(self, year: int) -> None:
@@ -65,8 +67,12 @@ class Budgets:
             return budget
         if years := [other for name, other in self.statuses if name == dataset and other < year]:
             policy = self.statuses[dataset, max(years)].policy
-            return BudgetStatus(dataset, year, policy.clear_move())
+            return self._create_budget(dataset, year, policy.clear_move())
         return None
+
+    def _create_budget(self, dataset: str, year: int, policy: Policy) -> BudgetStatus:
+        loss = PrivacyLoss() if self._ledger.is_upgraded else None
+        return BudgetStatus(dataset, year, policy, privacy_loss=loss)
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         """Return a dataset's budget in year, by default the open one."""
@@ -78,9 +84,10 @@ class Budgets:
     def record_policy(self, entry: PolicyEntry) -> int:
         """Put a policy in force without the checks of change_policy, and return its position."""
         budget = self.find_budget(entry.dataset, entry.year)
-        budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
+        budget = budget or self._create_budget(entry.dataset, entry.year, entry.policy)
         cost = budget.escrow_voided
-        if entry.policy.accountant != budget.policy.accountant and not budget.debit_count:
+        has_new_units = not budget.privacy_loss and not budget.debit_count
+        if entry.policy.accountant != budget.policy.accountant and has_new_units:
             # Only a recovery voids escrow before the first debit. Its share of the budget stays.
             old_cap = compute_cap(Policy(accountant=budget.policy.accountant))
             new_cap = compute_cap(Policy(accountant=entry.policy.accountant))
@@ -90,7 +97,7 @@ class Budgets:
         return self._ledger.append_entry(entry)
 
     def change_policy(
-        self, author: str, dataset: str, changes: PolicyChanges, allows_move: bool
+        self, author: str, dataset: str, changes: Mapping[str, object], allows_move: bool
     ) -> None:
         """Change the named fields of a dataset's policy."""
         budget = self.get_budget(dataset)
@@ -106,11 +113,18 @@ class Budgets:
             policy = accountant.move_to_zcdp(policy, budget.spent, budget.held)
             if compute_cap(policy) == budget.spent:
                 raise ConflictError("too little of the budget remains to move to zcdp")
-        if compute_cap(policy) < budget.spent:
-            spent = accountant.convert_to_epsilon(budget.policy, budget.spent)
+        is_return = (budget.policy.accountant, policy.accountant) == ("zcdp", "basic")
+        if is_return and budget.privacy_loss and budget.escrow_voided:
+            # The allowance does not cover the epsilon of zcdp envelopes that were in flight.
+            raise ConflictError(
+                f"the accountant is fixed for {budget.year}, since a restore may have lost a debit"
+            )
+        if not charges.is_within_budget(replace(budget, policy=policy)):
+            spent = charges.convert_amount(budget, budget.spent)
+            remark = "; under zcdp, its rho is less than the debits'" * (spent <= policy.budget)
             raise ConflictError(
                 f"budget {format_epsilon(policy.budget)} is below what is already spent, "
-                f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}"
+                f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}{remark}"
             )
         self.record_policy(PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes))))
 
@@ -127,19 +141,25 @@ class Budgets:
     def forfeit_escrow(self, dataset: str, policy: Policy) -> None:
         """Count the whole escrow allowance of policy as voided in the open year."""
         budget = self.get_budget(dataset)
+        # Debits in flight cannot have exceeded the budget, whatever the allowance.
+        allowance = min(policy.get_escrow_allowance(), policy.budget)
+        if budget.privacy_loss:
+            # Recovered refunds do not reduce what an earlier call has forfeited.
+            key = f"forfeited_allowance/{dataset}/{budget.year}"
+            allowance = max(allowance, self._store.get_setting(key))
+            self._store.set_setting(key, allowance)
         policy = replace(
             budget.policy, budget=policy.budget, escrow_allowance=policy.escrow_allowance
         )
-        # Debits in flight cannot have exceeded the budget, whatever the allowance.
-        cost = accountant.compute_share(policy, min(policy.get_escrow_allowance(), policy.budget))
+        cost = charges.convert_limit(replace(budget, policy=policy), allowance)
         cost = max(budget.escrow_voided, min(cost, _MAX_FORFEITED_COST))
         self._add_forfeited_cost(budget, cost - budget.escrow_voided)
 
-    def reduce_forfeiture(self, hold: HoldEntry) -> None:
+    def reduce_forfeiture(self, hold: HoldEntry, charge: int) -> None:
         """Stop counting a recovered debit as forfeited, now that it counts as voided."""
         budget = self.get_budget(hold.dataset, hold.year)
         forfeited_cost = self._store.get_setting(_get_forfeiture_key(budget))
-        self._add_forfeited_cost(budget, -min(hold.cost, forfeited_cost, budget.escrow_voided))
+        self._add_forfeited_cost(budget, -min(charge, forfeited_cost, budget.escrow_voided))
 
     def _add_forfeited_cost(self, budget: BudgetStatus, cost: int) -> None:
         budget = replace(budget, escrow_voided=budget.escrow_voided + cost)
@@ -150,7 +170,7 @@ class Budgets:
             self._store.set_setting(key, self._store.get_setting(key) + cost)
 
     def list_spending(self, budget: BudgetStatus, scope: str) -> dict[str, int]:
-        """Return the cost spent of a budget, by "day", "request" or "researcher"."""
+        """Return the amount spent of a budget, by "day", "request" or "researcher"."""
         self._store.flush_tables()
         query = "SELECT key, cost FROM spending WHERE (dataset, year, scope) = (?, ?, ?) AND cost"
         return dict(self._store.execute(query, (budget.dataset, budget.year, scope)))

@@ -13,7 +13,7 @@ from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry
+from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry, PublicationEntry
 from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, build_nonce, get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
 
@@ -23,11 +23,14 @@ CREATE TABLE nonces (nonce BLOB PRIMARY KEY, position INTEGER, refusal TEXT) WIT
 """
 
 
-def get_subject(change: DataOwnerEntry | DatasetEntry | PolicyEntry | commands.SetPolicy) -> str:
+def get_subject(
+    change: DataOwnerEntry | DatasetEntry | PublicationEntry | PolicyEntry | commands.SetPolicy,
+) -> str:
     """Return a name for what changes, which is equal for changes that undo each other."""
     if isinstance(change, DataOwnerEntry):
         return f"data_owner/{change.name}"
-    return f"{'snapshot' if isinstance(change, DatasetEntry) else 'policy'}/{change.dataset}"
+    is_import = isinstance(change, DatasetEntry | PublicationEntry)
+    return f"{'snapshot' if is_import else 'policy'}/{change.dataset}"
 
 
 @dataclass
@@ -79,13 +82,17 @@ class Changes:
         """Make every change of subject that has started so far stale."""
         self._store.set_setting(f"changed_at/{subject}", self._ledger.position)
 
+    def get_change_position(self, subject: str) -> int:
+        """Return the position of the last change of subject, or 0."""
+        return self._store.get_setting(f"changed_at/{subject}")
+
     def save_outcome(self, nonce: bytes, position: int, refusal: str | None = None) -> None:
         """Note where a change is recorded or, with position 0, why it was refused or undone."""
         self._store.execute("REPLACE INTO nonces VALUES (?, ?, ?)", (nonce, position, refusal))
 
     def compute_policy_version(self, dataset: str) -> str:
         """Return a text that differs after each change of a policy, also to its earlier values."""
-        position = self._store.get_setting(f"changed_at/policy/{dataset}")
+        position = self.get_change_position(f"policy/{dataset}")
         policy = self._budgets.get_budget(dataset).policy.clear_move()
         fields = (self._ledger.find_record_hash(position), policy)
         return hashlib.sha256(encode(fields)).hexdigest()[:16]
@@ -104,7 +111,7 @@ class Changes:
     def _is_stale(self, nonce: bytes, subject: str) -> bool:
         position = min(get_nonce_position(nonce), self._ledger.position)
         has_start = nonce == build_nonce(position, self._ledger.find_record_hash(position))
-        return not has_start or position < self._store.get_setting(f"changed_at/{subject}")
+        return not has_start or position < self.get_change_position(subject)
 
     def _make_change(self, command: commands.Change) -> None:
         match command:

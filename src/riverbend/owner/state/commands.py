@@ -31,6 +31,10 @@ class PrepareSession(Command, frozen=True):
     noise_secret: NoiseSecret
 
 
+class UpgradeRules(RecordedCommand, frozen=True):
+    """End the rules of releases 0.1 and 0.2, by which all earlier commands replay."""
+
+
 class StartChange(RecordedCommand, frozen=True):
     """Record the start of a Change, and return its nonce."""
 
@@ -167,6 +171,8 @@ class RecoverRecords(RecordedCommand, frozen=True):
     records: list[bytes]
     # False in the log entries of release 0.1, in which a newer block discarded an approval.
     keeps_approvals: bool = False
+    # The hub's receipts cover this ledger up to here.
+    resume_position: Count = 0
 
 
 class FinishRecovery(RecordedCommand, frozen=True):
@@ -205,4 +211,4 @@ Change = SetDataOwner | PublishDataset | SetPolicy
 _GovernanceCommand = StartChange | Change | OpenYear | Decide | Integrate | StoreRevocations
 _RunCommand = Hold | Settle | DebitBatch | RecordOutcomes | RaiseSlot
 _SessionCommand = PrepareSession | RecoverRecords | FinishRecovery | RestorePartial | ConfirmLedger
-OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand
+OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | UpgradeRules

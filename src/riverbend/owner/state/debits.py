@@ -14,6 +14,8 @@ from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.privacy import charges
+from riverbend.privacy.charges import Charge
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry
@@ -33,6 +35,10 @@ ALTER TABLE outbox ADD COLUMN sender BLOB DEFAULT x'';
 ALTER TABLE outbox ADD COLUMN inputs_id TEXT DEFAULT '';
 CREATE TABLE refused_envelopes (position INTEGER PRIMARY KEY, sender BLOB);
 """
+# The charges of the zcdp debits of releases 0.1 and 0.2, whose entries state none.
+_CHARGES_TABLE = """
+CREATE TABLE IF NOT EXISTS charges (position INTEGER PRIMARY KEY, epsilon INTEGER, rho INTEGER)
+"""
 ANY_SENDER = b""
 _PAGE_BYTES = 8 * 2**20
 
@@ -46,16 +52,10 @@ class Debit:
     is_recovered: bool
     entry: HoldEntry
     is_settled: bool
+    charge: Charge
     partial: bytes = b""
     sender: bytes = ANY_SENDER
     inputs_id: str = ""
-
-
-def _decode_debit(encoded_record: bytes, state: str, *outbox_columns: Any) -> Debit:
-    record = decode(encoded_record, LedgerRecord)
-    assert isinstance(record.entry, HoldEntry)
-    fields = (record.position, record.recorded_at, record.is_recovered, record.entry)
-    return Debit(*fields, state == "settled", *outbox_columns)
 
 
 class Debits:
@@ -68,14 +68,52 @@ class Debits:
         self._ledger = ledger
         self._governance = governance
         self._budgets = budgets
+        store.execute(_CHARGES_TABLE)
         rows = store.execute(
             "SELECT position, record, state, partial, sender, inputs_id FROM outbox"
             " CROSS JOIN debits USING (position) CROSS JOIN ledger USING (position) ORDER BY 1"
-        )
+        ).fetchall()
         # The debits that await their verdict or a strict delivery, by ascending position.
-        self.outbox: dict[int, Debit] = {position: _decode_debit(*row) for position, *row in rows}
+        self.outbox: dict[int, Debit] = {key: self._decode_debit(*row) for key, *row in rows}
         # The sender of each refused debit whose envelope may never have left, by position.
         self.refused_senders: dict[int, bytes] = store.open_table("refused_envelopes", bytes)
+
+    def _decode_debit(self, encoded_record: bytes, state: str, *outbox_columns: Any) -> Debit:
+        record = decode(encoded_record, LedgerRecord)
+        assert isinstance(record.entry, HoldEntry)
+        query = "SELECT epsilon, rho FROM charges WHERE position = ?"
+        row = self._store.execute(query, (record.position,)).fetchone()
+        charge = Charge(*row) if row else charges.read_charge(record.entry)
+        fields = (record.position, record.recorded_at, record.is_recovered, record.entry)
+        return Debit(*fields, state == "settled", charge, *outbox_columns)
+
+    def convert_budgets(self) -> None:
+        """Turn every total of costs into one of charges."""
+        statuses = self._budgets.statuses
+        rows: dict[tuple[str, int], list[tuple[Debit, str]]] = {key: [] for key in statuses}
+        if any(budget.policy.accountant == "zcdp" for budget in statuses.values()):
+            query = (
+                "SELECT record, state FROM debits JOIN ledger USING (position) ORDER BY position"
+            )
+            for record, state in self._store.execute(query):
+                debit = self._decode_debit(record, state)
+                key = (debit.entry.dataset, debit.entry.year)
+                if charges.needs_conversion(statuses[key].policy, debit.entry):
+                    rows[key].append((self.outbox.get(debit.position, debit), state))
+        for key, debits in sorted(rows.items()):
+            entries = [(debit.entry, state) for debit, state in debits]
+            statuses[key], new_charges = charges.convert_budget(statuses[key], entries)
+            for (debit, state), charge in zip(debits, new_charges, strict=True):
+                if state != "voided":
+                    difference = charge.epsilon - debit.entry.cost
+                    self._budgets.add_spending(debit.entry, debit.held_at, difference)
+                debit.charge = charge
+                self._store_charge(debit)
+
+    def _store_charge(self, debit: Debit) -> None:
+        if debit.charge != charges.read_charge(debit.entry):
+            query = "INSERT INTO charges VALUES (?, ?, ?)"
+            self._store.execute(query, (debit.position, *debit.charge))
 
     def flush_outbox(self) -> None:
         """Store the outbox. Most debits leave it between two checkpoints, and cost no write."""
@@ -87,10 +125,14 @@ class Debits:
         """Return the DebitState of a run, or "" if it has no debit."""
         return self._store.fetch_value("SELECT state FROM debits WHERE run_id = ?", run_id) or ""
 
+    def find_position(self, run_id: str) -> int:
+        """Return the position of a run's debit, or 0 if it has none."""
+        return self._store.fetch_value("SELECT position FROM debits WHERE run_id = ?", run_id) or 0
+
     def read_debit(self, position: int) -> Debit:
         """Return the debit at position, without its partial. It need not be in the outbox."""
         query = "SELECT record, state FROM debits JOIN ledger USING (position) WHERE position = ?"
-        return _decode_debit(*self._store.execute(query, (position,)).fetchone())
+        return self._decode_debit(*self._store.execute(query, (position,)).fetchone())
 
     def has_valueless_debit(self) -> bool:
         """Tell whether a debit that a restore has left without a partial awaits its verdict."""
@@ -107,28 +149,46 @@ class Debits:
         row = (position, entry.run_id, entry.dataset, entry.request_id, entry.researcher)
         execute("INSERT INTO debits VALUES (?, ?, ?, ?, ?, ?, 'held')", (*row, entry.is_escrow))
         execute("INSERT INTO plaintexts VALUES (?, ?)", (position, plaintext))
-        self._governance.count_debit(entry, 1)
-        self._budgets.add_spending(entry, ledger.recorded_at, entry.cost)
-        self.adjust_budget(entry, spent=1, held=1)
-        self.outbox[position] = Debit(
-            position, ledger.recorded_at, ledger.is_recovering, entry, is_settled=False
-        )
-        return self.outbox[position]
+        charge = charges.derive_charge(self._budgets.get_budget(entry.dataset, entry.year), entry)
+        debit = Debit(position, ledger.recorded_at, ledger.is_recovering, entry, False, charge)
+        self.outbox[position] = debit
+        self._store_charge(debit)
+        self._count_debit(entry, 1)
+        self._budgets.add_spending(entry, ledger.recorded_at, charge.epsilon)
+        self.adjust_budget(debit, spent=1, held=1)
+        return debit
+
+    def _count_debit(self, entry: HoldEntry, increment: int) -> None:
+        self._governance.count_debit(entry, increment)
+        if increment > 0 or self._ledger.is_upgraded:
+            budget = self._budgets.get_budget(entry.dataset, entry.year)
+            budget = replace(budget, debit_count=budget.debit_count + increment)
+            self._budgets.statuses[entry.dataset, entry.year] = budget
 
     def settle_debit(self, debit: Debit) -> None:
         """Keep a held debit."""
         debit.is_settled = True
         self._set_state(debit.position, "settled")
-        self.adjust_budget(debit.entry, held=-1)
+        self.adjust_budget(debit, held=-1)
 
     def void_debit(self, debit: Debit) -> None:
         """Refund a debit in its own year, and erase its value."""
         self._set_state(debit.position, "voided")
         self._store.execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
-        self._budgets.add_spending(debit.entry, debit.held_at, -debit.entry.cost)
-        self.adjust_budget(debit.entry, spent=-1, held=0 if debit.is_settled else -1, voided=1)
+        self._budgets.add_spending(debit.entry, debit.held_at, -debit.charge.epsilon)
+        self.adjust_budget(debit, spent=-1, held=0 if debit.is_settled else -1, voided=1)
         if debit.is_recovered and debit.entry.is_escrow:
-            self._budgets.reduce_forfeiture(debit.entry)
+            self._budgets.reduce_forfeiture(debit.entry, debit.charge.epsilon)
+
+    def refund_unsent_envelope(self, position: int) -> str:
+        """Void a settled debit, or free the allowance of a voided one. Return its run id."""
+        self.refused_senders.pop(position, None)
+        debit = self.outbox.pop(position, None) or self.read_debit(position)
+        if debit.is_settled:
+            self.void_debit(debit)
+        else:
+            self.adjust_budget(debit, voided=-1)
+        return debit.entry.run_id
 
     def _set_state(self, position: int, state: str) -> None:
         self._store.execute("UPDATE debits SET state = ? WHERE position = ?", (state, position))
@@ -139,8 +199,7 @@ class Debits:
         A backup can hold an uncommitted Hold that the lost history replaced, and the restored group
         commits it. Its value must not be sent, and no receipt may carry it to a later recovery.
         """
-        query = "SELECT position FROM debits WHERE run_id = ?"
-        debit = self.outbox.get(self._store.fetch_value(query, receipted.run_id))
+        debit = self.outbox.get(self.find_position(receipted.run_id))
         if debit is None or debit.is_settled or debit.entry.has_equal_charge(receipted):
             return
         # Holds of release 0.1, which have no inputs_id, must replay as they first applied.
@@ -148,23 +207,16 @@ class Debits:
             return
         self.void_debit(self.outbox.pop(debit.position))
         self._store.execute("DELETE FROM debits WHERE position = ?", (debit.position,))
-        self._governance.count_debit(debit.entry, -1)
+        self._count_debit(debit.entry, -1)
         self._ledger.exclude_from_receipts(debit.position)
         self._ledger.append_entry(SupersessionEntry(receipted.run_id))
 
-    def adjust_budget(
-        self, entry: HoldEntry, *, spent: int = 0, held: int = 0, voided: int = 0
-    ) -> None:
-        """Add the given multiples of a debit's cost to its budget's totals."""
+    def adjust_budget(self, debit: Debit, **multiples: int) -> None:
+        """Add multiples of a debit's charge to the totals spent, held and voided of its budget."""
+        entry = debit.entry
         budget = self._budgets.get_budget(entry.dataset, entry.year)
-        escrow_cost = entry.cost if entry.is_escrow else 0
-        self._budgets.statuses[budget.dataset, budget.year] = replace(
-            budget,
-            spent=budget.spent + spent * entry.cost,
-            held=budget.held + held * entry.cost,
-            escrow_held=budget.escrow_held + held * escrow_cost,
-            escrow_voided=budget.escrow_voided + voided * escrow_cost,
-            debit_count=budget.debit_count + (spent > 0),
+        self._budgets.statuses[budget.dataset, budget.year] = charges.add_charge(
+            budget, debit.charge, entry.is_escrow, **multiples
         )
 
     def list_debits(self, call: ListDebits) -> list[DebitRow]:
@@ -177,7 +229,7 @@ class Debits:
         filters = (call.before_position or 2**62, call.dataset, call.researcher, call.request_id)
         rows = []
         for record, plaintext, state in self._read_page(clauses, *filters, call.limit):
-            debit = _decode_debit(record, state)
+            debit = self._decode_debit(record, state)
             rows.append(DebitRow(debit.position, debit.held_at, state, debit.entry, plaintext))
         return rows
 

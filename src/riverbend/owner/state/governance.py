@@ -6,6 +6,7 @@ from riverbend.node.store import Store
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.publications import decrypt_publication, encrypt_publication
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import (
@@ -16,6 +17,8 @@ from riverbend.protocol.ledger import (
     IntegrationEntry,
     Policy,
     PolicyEntry,
+    PublicationEntry,
+    SaltedDatasetEntry,
 )
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
@@ -56,6 +59,12 @@ class Governance:
         self.data_owners = store.open_table("data_owners", DataOwnerEntry)
         # By request id and dataset.
         self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
+        store.execute(
+            "CREATE TABLE IF NOT EXISTS outdated_datasets"
+            " (name TEXT PRIMARY KEY, publication_id TEXT) WITHOUT ROWID"
+        )
+        # The datasets whose rows a lost history replaced by a snapshot whose id is unknown.
+        self.outdated_datasets = store.open_table("outdated_datasets", str)
         self.datasets: dict[str, DatasetEntry] = {}
         for (position,) in store.execute("SELECT position FROM datasets ORDER BY name").fetchall():
             entry = ledger.read_entry(position)
@@ -91,6 +100,26 @@ class Governance:
         self.datasets[entry.dataset] = entry
         position = self._ledger.append_entry(entry)
         self._store.execute("REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position))
+        self.outdated_datasets.pop(entry.dataset, None)
+        if self._ledger.is_upgraded and isinstance(entry, SaltedDatasetEntry):
+            self._ledger.append_entry(encrypt_publication(entry, self.read_noise_secret()))
+
+    def recover_publication(self, entry: PublicationEntry) -> None:
+        """Repeat an import of a lost history, and append entry. Its replaced rows are not used."""
+        if published := decrypt_publication(entry, self.read_noise_secret()):
+            self.publish_dataset(published, budget=0)
+            return
+        current = self.datasets.get(entry.dataset)
+        if current and current.compute_publication_id() != entry.publication_id:
+            self.outdated_datasets[entry.dataset] = entry.publication_id
+        else:
+            self.outdated_datasets.pop(entry.dataset, None)
+        self._ledger.append_entry(entry)
+
+    def read_noise_secret(self) -> bytes:
+        """Return the secret, which is in no ledger record and empty until the first hub session."""
+        query = "SELECT value FROM settings WHERE name = 'noise_secret'"
+        return self._store.fetch_value(query) or b""
 
     def list_replaced_snapshots(self) -> set[str]:
         """Return the ids of snapshots that were published once and are no longer."""

@@ -1,5 +1,8 @@
 """The stored hash chain of an owner's ledger records."""
 
+import contextlib
+from collections.abc import Iterator
+
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.ledger import (
@@ -8,6 +11,7 @@ from riverbend.protocol.ledger import (
     LedgerEntry,
     LedgerRecord,
     PolicyEntry,
+    UpgradeEntry,
     compute_record_hash,
 )
 
@@ -22,20 +26,38 @@ class Ledger:
         # Set by the state machine for the command that it is applying.
         self.recorded_at = 0
         self.is_recovering = False
+        # False while the commands of releases 0.1 and 0.2 replay as they first applied.
+        self.is_upgraded = bool(store.get_setting("is_upgraded"))
         query = "SELECT position, record FROM ledger ORDER BY position DESC LIMIT 1"
         row = store.execute(query).fetchone()
         self.position: int = row[0] if row else 0
         self.record_hash = compute_record_hash(row[1]) if row else GENESIS_HASH
 
-    def append_entry(self, entry: LedgerEntry) -> int:
+    def record_upgrade(self) -> None:
+        """Append the UpgradeEntry."""
+        self.is_upgraded = True
+        self._store.set_setting("is_upgraded", 1)
+        self.append_entry(UpgradeEntry(3))
+
+    def append_entry(self, entry: LedgerEntry, needs_receipt: bool = True) -> int:
         """Append entry, and return its position."""
         self.position += 1
         header = (self.position, self.record_hash, self.recorded_at, self.is_recovering)
         record = encode(LedgerRecord(1, *header, entry))
         self.record_hash = compute_record_hash(record)
-        row = (self.position, isinstance(entry, REPORTED_ENTRY_TYPES), record)
+        row = (self.position, needs_receipt and isinstance(entry, REPORTED_ENTRY_TYPES), record)
         self._store.execute("INSERT INTO ledger VALUES (?, ?, ?)", row)
         return self.position
+
+    @contextlib.contextmanager
+    def append_as_recovered(self, recorded_at: int) -> Iterator[None]:
+        """Mark the records that the block appends as recovered, with the time of their original."""
+        command_time = self.recorded_at
+        self.is_recovering, self.recorded_at = True, recorded_at
+        try:
+            yield
+        finally:
+            self.is_recovering, self.recorded_at = False, command_time
 
     def read_entry(self, position: int) -> LedgerEntry | None:
         """Return the entry at position, if there is one."""
@@ -62,6 +84,23 @@ class Ledger:
         policies = (entry for entry in entries if isinstance(entry, PolicyEntry))
         return next((entry for entry in policies if entry.dataset == dataset), None)
 
+    def list_records(
+        self, entry_types: tuple[type, ...], after_position: int
+    ) -> list[LedgerRecord]:
+        """Return the later records whose entry has exactly one of entry_types, in order."""
+        tags = [encode(entry_type.__name__) for entry_type in entry_types]
+        condition = " OR ".join("instr(record, ?)" for _ in tags)
+        query = f"SELECT record FROM ledger WHERE position > ? AND ({condition}) ORDER BY position"
+        rows = self._store.execute(query, (after_position, *tags))
+        records = (decode(record, LedgerRecord) for (record,) in rows)
+        return [record for record in records if type(record.entry) in entry_types]
+
+    def iterate_backward(self) -> Iterator[LedgerRecord]:
+        """Yield the records, newest first."""
+        for position in range(self.position, 0, -1):
+            query = "SELECT record FROM ledger WHERE position = ?"
+            yield decode(self._store.fetch_value(query, position), LedgerRecord)
+
     def is_reported(self, position: int) -> bool:
         """Tell whether receipts carry the record at position."""
         query = "SELECT 1 FROM ledger WHERE position = ? AND is_reported"
@@ -70,6 +109,10 @@ class Ledger:
     def exclude_from_receipts(self, position: int) -> None:
         """Omit the record at position from later receipts. It stays in the chain."""
         self._store.execute("UPDATE ledger SET is_reported = 0 WHERE position = ?", (position,))
+
+    def include_in_receipts(self, position: int) -> None:
+        """Undo exclude_from_receipts."""
+        self._store.execute("UPDATE ledger SET is_reported = 1 WHERE position = ?", (position,))
 
     def list_reported_records(self, after_position: int, limit: int) -> list[tuple[int, bytes]]:
         """Return the (position, encoded record) pairs that belong in the next receipt."""

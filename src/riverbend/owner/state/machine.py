@@ -46,9 +46,7 @@ class OwnerState:
         runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
         self.release = ReleaseRule(*parts, self.debits, runs)
         self.restoration = restoration.Restoration(store, *parts, self.debits, runs, self.changes)
-        # It is in no ledger record, and empty until the first hub session.
-        query = "SELECT value FROM settings WHERE name = 'noise_secret'"
-        self.noise_secret: bytes = store.fetch_value(query) or b""
+        self.noise_secret = self.governance.read_noise_secret()
 
     @property
     def reported_position(self) -> int:
@@ -113,6 +111,11 @@ class OwnerState:
                 self.restoration.recover_records(command)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
+            case commands.UpgradeRules():
+                if not self.ledger.is_upgraded:
+                    self.ledger.record_upgrade()
+                    self.debits.convert_budgets()
+                    self.restoration.upgrade_recoveries()
             case commands.RestorePartial():
                 self.restoration.restore_partial(command)
             case commands.ConfirmLedger():

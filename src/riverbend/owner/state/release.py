@@ -22,7 +22,7 @@ from riverbend.owner.state.debits import ANY_SENDER, Debit, Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy import accountant
+from riverbend.privacy import accountant, charges
 from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode
@@ -36,14 +36,14 @@ NOT_READY = "not_ready"
 
 
 def choose_mode(
-    budget: BudgetStatus, cost: int, proposed_cost: int = 0
+    budget: BudgetStatus, charge: int, proposed_charge: int = 0
 ) -> Literal["escrow", "wait", "strict"]:
-    """Tell whether cost fits in the escrow allowance now, once earlier holds settle, or never."""
-    policy = budget.policy
-    room = accountant.compute_share(policy, policy.get_escrow_allowance()) - budget.escrow_voided
-    if cost > room:
+    """Tell whether charge fits in the escrow allowance now, once earlier holds settle, or never."""
+    allowance = charges.convert_limit(budget, budget.policy.get_escrow_allowance())
+    room = allowance - budget.escrow_voided
+    if charge > room:
         return "strict"
-    return "escrow" if budget.escrow_held + proposed_cost + cost <= room else "wait"
+    return "escrow" if budget.escrow_held + proposed_charge + charge <= room else "wait"
 
 
 def build_query(debit: Debit, may_have_left: bool) -> Answer:
@@ -81,6 +81,10 @@ class ReleaseRule:
         squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_itemized else 1
         return accountant.compute_cost(policy, run.epsilon, squared_shares)
 
+    def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
+        """Return what a debit of the run would take from budget now."""
+        return charges.compute_charge(budget, self.compute_cost(budget.policy, run))
+
     def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
         payload = self._governance.read_integrated_request(request_id, dataset)
         return accountant.sum_squared_shares(decode(payload, RequestDocument).release)
@@ -98,6 +102,8 @@ class ReleaseRule:
             return "invalid_run"
         if request.debit_count >= request.max_runs:
             return "max_runs"
+        if run.dataset in self._governance.outdated_datasets:
+            return hub_calls.RESTORED_REASON
         if self._budgets.year == 0:
             return NOT_READY
         limit = self._find_exceeded_limit(run)
@@ -107,8 +113,8 @@ class ReleaseRule:
     def _find_exceeded_limit(self, run: RunTerms) -> str | None:
         budget = self._budgets.get_budget(run.dataset)
         policy = budget.policy
-        cost = self.compute_cost(policy, run)
-        if budget.spent + cost > accountant.compute_cap(policy):
+        charge = self.compute_charge(budget, run)
+        if not charges.is_within_budget(charges.add_charge(budget, charge, spent=1)):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
@@ -116,7 +122,7 @@ class ReleaseRule:
         ):
             if cap is not None:
                 spent = self._budgets.spending[run.dataset, budget.year, scope, key]
-                if spent + cost > accountant.compute_share(policy, cap):
+                if spent + charge.epsilon > charges.convert_limit(budget, cap):
                     return f"{scope}_cap"
         return None
 
@@ -131,7 +137,8 @@ class ReleaseRule:
             return hub_calls.RESTORED_REASON
         budget = self._budgets.get_budget(run.dataset)
         cost = self.compute_cost(budget.policy, run)
-        mode = choose_mode(budget, cost)
+        charge = charges.compute_charge(budget, cost).epsilon
+        mode = choose_mode(budget, charge)
         if mode == "wait" and not hold.allows_strict:
             return ESCROW_FULL
         entry = ledger.HoldEntry(
@@ -150,6 +157,10 @@ class ReleaseRule:
         if budget.policy.accountant == "zcdp" and run.is_itemized:
             move = budget.policy.zcdp_move or None
             entry = ledger.ZcdpHoldEntry(**msgspec.structs.asdict(entry), zcdp_move=move)
+        if budget.policy.accountant == "zcdp" and budget.privacy_loss:
+            fields = msgspec.structs.asdict(entry)
+            fields["zcdp_move"] = budget.policy.zcdp_move or None
+            entry = ledger.ChargedZcdpHoldEntry(**fields, charge=charge)
         debit = self._debits.add_debit(entry, hold.candidate.plaintext)
         debit.partial = hold.candidate.partial
         debit.sender, debit.inputs_id = hold.sender, hold.inputs_id
@@ -158,6 +169,7 @@ class ReleaseRule:
     def settle_debits(self, settle: Settle) -> None:
         """Apply the hub's verdicts. Only a refusal voids: a run unknown to the hub is charged."""
         debits, settled_ids, voided_ids = self._debits, [], []
+        has_strict_debit = False
         for position, outcome, is_last_message in settle.outcomes:
             debit = debits.outbox.get(position)
             if debit is None or outcome == Outcome.UNDECIDED:
@@ -176,25 +188,22 @@ class ReleaseRule:
             elif not debit.is_settled:
                 debits.settle_debit(debit)
                 settled_ids.append(debit.entry.run_id)
+                has_strict_debit |= not debit.entry.is_escrow
             if is_last_message or outcome != Outcome.ACCEPTED:
                 del debits.outbox[position]
         if settled_ids or voided_ids:
-            self._ledger.append_entry(ledger.SettlementEntry(settled_ids, voided_ids))
+            entry = ledger.SettlementEntry(settled_ids, voided_ids)
+            needs_receipt = self._ledger.is_upgraded and (has_strict_debit or bool(voided_ids))
+            self._ledger.append_entry(entry, needs_receipt)
         self._refund_unsent_envelopes(settle)
 
     def _refund_unsent_envelopes(self, settle: Settle) -> None:
         debits, run_ids = self._debits, []
         for position, sender in settle.unsent_envelopes:
             if debits.refused_senders.get(position) == sender:
-                del debits.refused_senders[position]
-                debit = debits.read_debit(position)
-                if debit.is_settled:
-                    debits.void_debit(debit)
-                else:
-                    debits.adjust_budget(debit.entry, voided=-1)
-                run_ids.append(debit.entry.run_id)
+                run_ids.append(debits.refund_unsent_envelope(position))
         if run_ids:
-            self._ledger.append_entry(ledger.UnsentEntry(run_ids))
+            self._ledger.append_entry(ledger.UnsentEntry(run_ids), self._ledger.is_upgraded)
 
     def record_outcomes(self, command: RecordOutcomes) -> None:
         """Append outcomes and declines, which this ledger keeps for a hub that may lose them."""

@@ -2,28 +2,34 @@
 
 Recovered records are replayed in the order of their receipts. Changes that users made between the
 restore and the recovery are newer than all of them, so they are then repeated on top. None of
-those has been acknowledged, so one that only the restore made possible is undone instead.
+those, other than an import, has been acknowledged, so one that only the restore made possible is
+undone instead.
 """
 
-import contextlib
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.node.store import Store
-from riverbend.owner.state import commands
+from riverbend.owner.state import commands, recovered_verdicts
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, get_subject
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy.accountant import compute_cap, compute_cost
+from riverbend.owner.state.receipted_records import (
+    CHANGE_TYPES,
+    ReceiptedRecords,
+    compute_origin_id,
+)
+from riverbend.owner.state.repeated_changes import ChangeRepeater
+from riverbend.privacy.accountant import compute_cost
+from riverbend.privacy.charges import is_within_budget
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, get_nonce_position
+from riverbend.protocol.owner_calls import get_nonce_position
 
 TABLES = """
 CREATE TABLE recovered_receipts (id BLOB PRIMARY KEY, resume_position INTEGER);
@@ -33,7 +39,7 @@ CREATE TABLE recovered_records (record_hash BLOB PRIMARY KEY) WITHOUT ROWID;
 
 @dataclass
 class Restoration:
-    """recovered_records holds the hash of every record that a recovery has seen in a receipt."""
+    """Compares the ledger with the hub's receipts, and applies the records that it lacks."""
 
     _store: Store
     _ledger: Ledger
@@ -48,6 +54,7 @@ class Restoration:
         self.confirmed_epoch = self._store.get_setting("confirmed_epoch")
         # By the id of each recovered receipt, oldest first.
         self._resume_positions = self._store.open_table("recovered_receipts", int)
+        self._receipted = ReceiptedRecords(self._store, self._ledger)
 
     def are_budgets_current(self, epoch: int) -> bool:
         """Tell whether the totals have every receipted debit, and none that was voided before."""
@@ -56,7 +63,7 @@ class Restoration:
         # A total above its cap includes a held debit that the lost history has voided.
         held = [debit.entry for debit in self._debits.list_held_debits() if self._resume_positions]
         budgets = (self._budgets.get_budget(entry.dataset, entry.year) for entry in held)
-        return all(budget.spent <= compute_cap(budget.policy) for budget in budgets)
+        return all(map(is_within_budget, budgets))
 
     def confirm_ledger(self, command: commands.ConfirmLedger) -> None:
         """Apply ConfirmLedger."""
@@ -97,38 +104,73 @@ class Restoration:
 
     def recover_records(self, command: commands.RecoverRecords) -> None:
         """Apply RecoverRecords."""
-        self._cancel_refunds()
+        self._cancel_refunds(keeps_recoverable=self._ledger.is_upgraded)
         records = [decode(record, entries.LedgerRecord) for record in command.records]
+        self._receipted.add_own_changes(command.resume_position)
+        position = self._ledger.position
         for encoded, record in zip(command.records, records, strict=True):
             record_hash = entries.compute_record_hash(encoded)
-            is_new = self._mark_seen(record_hash)
+            is_new = self._receipted.add_hash(record_hash) & self._receipted.add_origin(record)
             if is_new and not self._ledger.has_record(record.position, record_hash):
                 if isinstance(record.entry, entries.HoldEntry):
                     self._debits.supersede_debit(record.entry)
-                with self._append_as_recovered(record):
-                    self._recover_entry(record.entry, command.keeps_approvals)
+                with self._ledger.append_as_recovered(record.recorded_at):
+                    self._recover_entry(record.entry, command)
+        if self._ledger.position > position:
+            self._store.set_setting("has_unfinished_recovery", 1)
+
+    def upgrade_recoveries(self) -> None:
+        """Add what releases 0.1 and 0.2 did not store of their recoveries."""
+        self._receipted.upgrade_copies()
+        for record in self._ledger.iterate_backward():
+            is_later = isinstance(record.entry, entries.RecoveryEntry | entries.HoldEntry)
+            if record.is_recovered or is_later:
+                self._store.set_setting("has_unfinished_recovery", record.is_recovered)
+                return
 
     def finish_recovery(self, command: commands.FinishRecovery) -> None:
         """Apply FinishRecovery."""
         receipt = decode(command.receipt.payload, entries.ReceiptDocument)
         if self.find_resume_position(receipt) is not None:
             return
-        records = []
-        for _, encoded in self._ledger.list_reported_records(command.resume_position, 2**62):
-            record = decode(encoded, entries.LedgerRecord)
-            if not record.is_recovered and self._mark_seen(entries.compute_record_hash(encoded)):
-                records.append(record)
+        self._resume_positions[receipt.compute_id()] = command.resume_position
+        # A restored hub's latest receipt can be one whose records were all recovered before.
+        if not self._ledger.is_upgraded or self._store.get_setting("has_unfinished_recovery"):
+            self._reconcile_ledger(command)
+
+    def _reconcile_ledger(self, command: commands.FinishRecovery) -> None:
+        self._store.set_setting("has_unfinished_recovery", 0)
+        records = self._list_unreceipted_records(command.resume_position)
         self._cancel_refunds()
         self._forfeit_escrow(records)
         self._reconcile_records(records)
-        self._resume_positions[receipt.compute_id()] = command.resume_position
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
 
-    def _cancel_refunds(self) -> None:
+    def _list_unreceipted_records(self, resume_position: int) -> list[entries.LedgerRecord]:
+        records = []
+        # The last record of each receipted change, by its origin id.
+        changes: dict[bytes, entries.LedgerRecord] = {}
+        for _, encoded in self._ledger.list_reported_records(resume_position, 2**62):
+            record = decode(encoded, entries.LedgerRecord)
+            is_own = not record.is_recovered or self._is_repetition(record)
+            is_change = isinstance(record.entry, CHANGE_TYPES)
+            if (is_own or is_change) and self._receipted.has_origin(record):
+                origin_id = compute_origin_id(record)
+                # Another history has repeated the change, and that repetition is recovered.
+                if is_change and origin_id in changes:
+                    records.append(changes[origin_id])
+                changes[origin_id] = record
+            elif is_own and self._receipted.add_hash(entries.compute_record_hash(encoded)):
+                records.append(record)
+        return records
+
+    def _cancel_refunds(self, keeps_recoverable: bool = False) -> None:
         """The lost history may have refunded these envelopes already, and used the room again."""
         for position in list(self._debits.refused_senders):
             if self._debits.read_debit(position).entry.is_escrow:
-                del self._debits.refused_senders[position]
+                self._debits.refused_senders[position] = recovered_verdicts.RECOVERY_SENDER
+                if not keeps_recoverable:
+                    del self._debits.refused_senders[position]
 
     def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
         """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
@@ -159,12 +201,17 @@ class Restoration:
                 (stale_changes if is_stale else valid_changes).append((record, nonce))
                 # Its policy has the backup's values in the fields that it did not set.
                 self._ledger.exclude_from_receipts(position)
-        for record, nonce in reversed(stale_changes):
-            self._undo_change(record)
-            self._changes.save_outcome(nonce, 0, STALE_CHANGE_MESSAGE)
-        for record, nonce in valid_changes:
-            position = self._repeat_change(record)
-            self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
+            elif (
+                isinstance(entry, entries.PolicyEntry)
+                and self._ledger.is_upgraded
+                and self._is_recovered_after(get_subject(entry), position)
+            ):
+                # An import has set the first policy of a dataset that the backup lacked.
+                self._ledger.exclude_from_receipts(position)
+        parts = (self._ledger, self._governance, self._budgets, self._changes)
+        ChangeRepeater(*parts, self._is_recovered_after).repeat_changes(
+            valid_changes, stale_changes
+        )
 
     def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
         """Tell whether a recovered record changed the listing of its author, or followed its start.
@@ -173,60 +220,43 @@ class Restoration:
         recovered changes, and any other may have timed out before one of them.
         """
         entry, position = change.entry, change.position
-        assert isinstance(entry, entries.DataOwnerEntry | entries.PolicyEntry)
+        assert isinstance(entry, CHANGE_TYPES)
+        if self._receipted.has_origin(change):
+            return True
         if isinstance(entry, entries.PolicyEntry) and self._is_recovered_after(
             f"data_owner/{entry.author}", position
         ):
             return True
         return not started_after_receipts and self._is_recovered_after(get_subject(entry), position)
 
-    def _undo_change(self, record: entries.LedgerRecord) -> None:
-        """Restore the fields that a change set, unless a recovered policy has replaced them."""
-        entry = record.entry
-        if isinstance(entry, entries.PolicyEntry) and not self._is_recovered_after(
-            get_subject(entry), record.position
-        ):
-            earlier = self._ledger.find_earlier_policy(entry.dataset, record.position)
-            assert earlier is not None
-            entry = replace(entry, author="recovery", policy=earlier.policy)
-            self._ledger.exclude_from_receipts(self._repeat_change(replace(record, entry=entry)))
+    def _is_repetition(self, record: entries.LedgerRecord) -> bool:
+        """Tell whether an earlier recovery appended record to repeat a change."""
+        is_change = self._ledger.is_upgraded and isinstance(record.entry, CHANGE_TYPES)
+        return is_change and bool(self._changes.find_nonce(record.position))
 
-    def _repeat_change(self, record: entries.LedgerRecord) -> int:
-        """Return the position of the repetition, or 0 if nothing of the change can apply."""
-        with self._append_as_recovered(record):
-            if isinstance(record.entry, entries.PolicyEntry):
-                return self._budgets.repeat_change(record.entry)
-            assert isinstance(record.entry, entries.DataOwnerEntry)
-            return self._governance.set_data_owner(record.entry)
-
-    def _mark_seen(self, record_hash: bytes) -> bool:
-        """Remember a record, and tell whether it is new."""
-        query = "INSERT OR IGNORE INTO recovered_records VALUES (?)"
-        return self._store.execute(query, (record_hash,)).rowcount == 1
-
-    @contextlib.contextmanager
-    def _append_as_recovered(self, original: entries.LedgerRecord) -> Iterator[None]:
-        ledger, recorded_at = self._ledger, self._ledger.recorded_at
-        ledger.is_recovering, ledger.recorded_at = True, original.recorded_at
-        try:
-            yield
-        finally:
-            ledger.is_recovering, ledger.recorded_at = False, recorded_at
-
-    def _recover_entry(self, entry: entries.LedgerEntry, keeps_approvals: bool) -> None:
+    def _recover_entry(self, entry: entries.LedgerEntry, command: commands.RecoverRecords) -> None:
         match entry:
             case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
-                self._restore_accountant(entry)
+                self._restore_accountant(entry, command.resume_position)
                 self._debits.add_debit(entry, None)
+            case entries.SettlementEntry():
+                recovered_verdicts.recover_settlement(self._ledger, self._debits, entry)
+            case entries.UnsentEntry():
+                recovered_verdicts.recover_refunds(self._ledger, self._debits, entry)
             case entries.DecisionEntry():
-                self._governance.record_decision(entry, keeps_approvals)
+                self._governance.record_decision(entry, command.keeps_approvals)
             case entries.EarlierRunsEntry():
                 self._earlier_runs.bind_runs(entry)
             case entries.OutcomeEntry() | entries.DeclineEntry():
                 self._ledger.append_entry(entry)
+            case entries.ChangeStartEntry() if self._ledger.is_upgraded:
+                self._ledger.append_entry(entry)
             case entries.YearEntry():
                 self._budgets.open_year(entry.year)
-            case entries.PolicyEntry():
+            case entries.PublicationEntry():
+                self._governance.recover_publication(entry)
+                self._mark_recovered(get_subject(entry))
+            case entries.PolicyEntry() if not self._is_repeated_first_policy(entry, command):
                 # An earlier recovery may have forfeited the allowance that this entry replaces.
                 if budget := self._budgets.find_budget(entry.dataset, self._budgets.year):
                     self._budgets.forfeit_escrow(entry.dataset, budget.policy)
@@ -236,22 +266,39 @@ class Restoration:
                     # The backup held an uncommitted OpenYear, which the lost history applied later.
                     fields = (*entry.policy.list_fields(), *entry.changed_fields)
                     self._budgets.repeat_change(replace(entry, changed_fields=fields))
+                    self._ledger.exclude_from_receipts(self._ledger.position)
                     self._mark_recovered(get_subject(entry))
             case entries.DataOwnerEntry():
                 self._governance.set_data_owner(entry)
                 self._mark_recovered(get_subject(entry))
 
+    def _is_repeated_first_policy(
+        self, entry: entries.PolicyEntry, command: commands.RecoverRecords
+    ) -> bool:
+        """Releases 0.1 and 0.2 put the default policy of an import after the recovered policies."""
+        if entry.changed_fields or entry.author == "recovery" or not self._ledger.is_upgraded:
+            return False
+        is_receipted = self._ledger.find_earlier_policy(entry.dataset, command.resume_position + 1)
+        return bool(is_receipted) or self._is_recovered_after(get_subject(entry), 0)
+
     def _mark_recovered(self, subject: str) -> None:
-        # A receipt that ended with an early copy would undo the later changes in the next recovery.
-        self._ledger.exclude_from_receipts(self._ledger.position)
+        if not self._ledger.is_upgraded:
+            self._ledger.exclude_from_receipts(self._ledger.position)
         self._changes.mark_changed(subject)
         self._store.set_setting(f"recovered_at/{subject}", self._ledger.position)
 
     def _is_recovered_after(self, subject: str, position: int) -> bool:
         return self._store.get_setting(f"recovered_at/{subject}") > position
 
-    def _restore_accountant(self, hold: entries.HoldEntry) -> None:
+    def _restore_accountant(self, hold: entries.HoldEntry, resume_position: int) -> None:
         """Undo a change of accountant that was possible only because the restore hid this debit."""
+        subject = f"policy/{hold.dataset}"
+        changed_at = self._changes.get_change_position(subject)
+        is_receipted = changed_at <= resume_position or self._is_recovered_after(
+            subject, changed_at - 1
+        )
+        if is_receipted and self._ledger.is_upgraded:
+            return
         policy = current = self._budgets.get_budget(hold.dataset, hold.year).policy
         if isinstance(hold, entries.ZcdpHoldEntry):
             policy = replace(current, accountant="zcdp", zcdp_move=hold.zcdp_move or UNSET)

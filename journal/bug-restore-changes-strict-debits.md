@@ -1,0 +1,15 @@
+# A restore charged a refunded strict debit again, and refunded a settled one
+
+Network seed 73018 found the first, and an independent model tester of histories the second.
+
+**Symptom.** `spent` was 10.05 of 10 after a restore. In the mirror case it fell from 0.502 to 0.002.
+
+**Cause.** Receipts carried debits but no verdicts, so a recovery asked the hub again. After a removal the hub refuses both an
+envelope that left, whose debit stays, and one that never did.
+
+**Fix.** Receipts carry every refund and every settlement of a strict debit, in ledger order. So a refund is receipted before
+the debit that uses its room. A strict settlement travels with its envelope, and a void can cost one more report.
+Plain escrow settlements stay out, since they would add a report to every lone run.
+
+**Test.** `test_a_refunded_strict_debit_is_not_charged_again`, which is the seed's history, and
+`test_a_strict_debit_whose_envelope_left_is_not_refunded`, in `tests/owner/test_repeated_restores.py`.

@@ -1,0 +1,97 @@
+"""The end of a recovery: the changes that no receipt carries are made again, or undone."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.changes import Changes, get_subject
+from riverbend.owner.state.governance import Governance
+from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol import ledger as entries
+from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE
+from riverbend.system.errors import RiverbendError
+
+# The record and the nonce of each change, in ledger order.
+ChangeList = list[tuple[entries.LedgerRecord, bytes]]
+
+
+@dataclass
+class ChangeRepeater:
+    """A change is made again as a whole and with all of its checks, or else it is refused."""
+
+    _ledger: Ledger
+    _governance: Governance
+    _budgets: Budgets
+    _changes: Changes
+    # Whether a recovered record of a subject follows a position.
+    _is_recovered_after: Callable[[str, int], bool]
+
+    def repeat_changes(self, valid_changes: ChangeList, stale_changes: ChangeList) -> None:
+        """Put valid_changes on top of the recovered records, and refuse stale_changes."""
+        if self._ledger.is_upgraded:
+            records = [record for record, _ in valid_changes + stale_changes]
+            first_positions: dict[str, int] = {}
+            for record in sorted(records, key=lambda record: record.position):
+                if isinstance(record.entry, entries.PolicyEntry):
+                    first_positions.setdefault(record.entry.dataset, record.position)
+            for dataset, position in first_positions.items():
+                self._reinstate_policies(dataset, position)
+        for record, nonce in reversed(stale_changes):
+            if not self._ledger.is_upgraded:
+                self._undo_fields(record)
+            self._changes.save_outcome(nonce, 0, STALE_CHANGE_MESSAGE)
+        for record, nonce in valid_changes:
+            position = self._repeat_change(record)
+            self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
+
+    def _reinstate_policies(self, dataset: str, position: int) -> None:
+        """Give each year the policy that it would have without the changes from position on."""
+        earlier = self._ledger.find_earlier_policy(dataset, position)
+        assert earlier is not None
+        policies = {earlier.year: earlier.policy}
+        for record in self._ledger.list_records((entries.PolicyEntry,), position):
+            entry = record.entry
+            assert isinstance(entry, entries.PolicyEntry)
+            if entry.dataset == dataset and self._ledger.is_reported(record.position):
+                policies[entry.year] = entry.policy
+        policy = earlier.policy
+        for name, year in sorted(self._budgets.statuses):
+            if name == dataset and year >= min(policies):
+                policy = policies.get(year) or policy.clear_move()
+                if policy != self._budgets.statuses[name, year].policy:
+                    entry = entries.PolicyEntry("recovery", name, year, policy)
+                    with self._ledger.append_as_recovered(self._ledger.recorded_at):
+                        self._ledger.exclude_from_receipts(self._budgets.record_policy(entry))
+
+    def _undo_fields(self, record: entries.LedgerRecord) -> None:
+        """Undo a change as releases 0.1 and 0.2 did, unless a recovered policy has replaced it."""
+        entry = record.entry
+        if isinstance(entry, entries.PolicyEntry) and not self._is_recovered_after(
+            get_subject(entry), record.position
+        ):
+            earlier = self._ledger.find_earlier_policy(entry.dataset, record.position)
+            assert earlier is not None
+            entry = replace(entry, author="recovery", policy=earlier.policy)
+            self._ledger.exclude_from_receipts(self._repeat_change(replace(record, entry=entry)))
+
+    def _repeat_change(self, record: entries.LedgerRecord) -> int:
+        """Return the position of the repetition, or 0 if the change cannot apply."""
+        with self._ledger.append_as_recovered(record.recorded_at):
+            match entry := record.entry:
+                case entries.DataOwnerEntry():
+                    self._governance.set_data_owner(entry)
+                case entries.PublicationEntry():
+                    published = self._ledger.read_entry(record.position - 1)
+                    assert isinstance(published, entries.DatasetEntry)
+                    self._governance.publish_dataset(published, budget=0)
+                case entries.PolicyEntry() if not self._ledger.is_upgraded:
+                    return self._budgets.repeat_change(entry)
+                case entries.PolicyEntry():
+                    changes = {name: entry.policy.get_field(name) for name in entry.changed_fields}
+                    try:
+                        self._budgets.change_policy(entry.author, entry.dataset, changes, True)
+                    except RiverbendError:
+                        return 0
+        return self._ledger.position

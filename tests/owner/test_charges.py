@@ -1,0 +1,180 @@
+"""No policy change or refund rescales past spending, or admits more than a budget or a cap."""
+
+import math
+import random
+from decimal import Decimal
+
+import pytest
+
+from riverbend.audit.rules import LedgerRules
+from riverbend.client.models import build_budget, build_spending
+from riverbend.owner.state import commands
+from riverbend.protocol import ledger
+from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.owner_calls import SpendingRows
+from riverbend.transport.identity import Identity
+from tests.owner.restore_harness import RestoreHarness
+from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT
+from tests.owner.test_zcdp_move import PATIENT_COUNT, count_admitted_runs
+
+RENYI_ORDERS = [1 + 0.004 * 1.1**index for index in range(220)]
+
+
+def create_harness(is_upgraded=True):
+    harness = RestoreHarness(is_upgraded)
+    harness.owner.integrate(max_runs=10_000, sql=PATIENT_COUNT, collaborators=("a", "b"))
+    return harness
+
+
+def read_spending(owner):
+    budget = owner.get_budget()
+    totals = [
+        owner.state.budgets.list_spending(budget, s) for s in ("day", "researcher", "request")
+    ]
+    return build_spending(SpendingRows(budget, *totals))
+
+
+def compute_loss(debits):
+    """Return the epsilon at delta 1e-9 of (accountant, epsilon) pairs, in floating point."""
+    rho = sum(epsilon**2 / 2 for accountant, epsilon in debits if accountant == "zcdp")
+    losses = (a * rho + math.log(1e9 / a) / (a - 1) + math.log(1 - 1 / a) for a in RENYI_ORDERS)
+    return sum(epsilon for name, epsilon in debits if name == "basic") + (rho and min(losses))
+
+
+class UnsignedVerifier:
+    def verify(self, _kind, _signed):
+        return Identity(DATA_OWNER[0], "data_owner", "hospital-01", DATA_OWNER[1], "1", math.inf)
+
+
+@pytest.fixture
+def check_audit(monkeypatch):
+    """A function that requires the audit's replay of a ledger to pass and give the same budget."""
+    monkeypatch.setattr(
+        "riverbend.audit.rules.verify_integration",
+        lambda _, entry: decode(entry.request.payload, RequestDocument),
+    )
+
+    def check_audit(owner):
+        rules = LedgerRules(UnsignedVerifier(), "hospital-01")
+        monkeypatch.setattr(
+            "riverbend.audit.rules.read_values",
+            lambda *_: [0] * rules._request_states[owner.request_id, DATASET].limits.value_count,
+        )
+        for record, plaintext in owner.state.debits.read_ledger(1, 10_000):
+            rules.check_record(decode(record, ledger.LedgerRecord), plaintext)
+        assert rules.budgets[DATASET, 2027] == owner.get_budget()
+
+    return check_audit
+
+
+@pytest.mark.parametrize("accountant", ["basic", "zcdp"])
+def test_a_higher_zcdp_budget_reopens_no_cap_and_no_allowance(accountant):
+    owner = create_harness().owner
+    owner.set_policy(accountant=accountant, researcher_cap=4 * UNIT, escrow_allowance=UNIT)
+    owner.hold("voided")
+    owner.answer_claims(Outcome.REFUSED)
+    count_admitted_runs(owner)
+    before = read_spending(owner)
+    assert owner.set_policy(accountant="zcdp") is owner.set_policy(budget=20 * UNIT) is None
+    after = read_spending(owner)
+    assert after.by_researcher == before.by_researcher
+    assert (after.budget.spent, after.budget.escrow_used) == (
+        before.budget.spent,
+        before.budget.escrow_used,
+    )
+    assert owner.hold("further") == "researcher_cap"
+
+
+def test_the_refund_of_a_settled_debit_buys_no_rho_under_a_lowered_budget():
+    harness = create_harness()
+    owner = harness.owner
+    owner.hold("strict", 2 * UNIT)
+    harness.answer_claim("strict", Outcome.ACCEPTED)
+    owner.set_policy(accountant="zcdp")
+    harness.answer_claim("strict", Outcome.REFUSED, is_unsent=True)
+    assert owner.set_policy(budget=2 * UNIT) is None
+    assert compute_loss([("zcdp", 0.1)] * count_admitted_runs(owner)) <= 2
+
+
+@pytest.mark.parametrize("is_upgraded", [True, False], ids=["current", "stored by 0.2"])
+def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens(is_upgraded):
+    owner = create_harness(is_upgraded).owner
+    key = (owner.request_id, DATASET)
+    requests = owner.state.governance.requests
+    requests[key] = requests[key]._replace(epsilon=1900 * UNIT)
+    owner.set_policy(budget=10**7 * UNIT, accountant="zcdp", escrow_allowance=10**9 * UNIT)
+    for index in range(8):
+        assert owner.hold(f"run-{index}", 1900 * UNIT) == "held"
+        owner.answer_claims(Outcome.REFUSED)
+    owner = owner.copy()
+    owner.apply(commands.UpgradeRules)
+    assert 10**7 < build_budget(owner.copy().get_budget()).escrow_used < 10**8
+
+
+@pytest.mark.parametrize("accountant", ["basic", "zcdp"])
+def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant, check_audit):
+    owner = create_harness(is_upgraded=False).owner
+    owner.set_policy(accountant=accountant)
+    owner.hold("first", researcher="a")
+    owner.set_policy(accountant="zcdp")
+    owner.hold("second")
+    owner.answer_claims()
+    settled = read_spending(owner)
+    owner.hold("held")
+    before = read_spending(owner).budget
+    owner.apply(commands.UpgradeRules)
+    assert read_spending(owner).budget.spent == pytest.approx(before.spent, abs=Decimal("1e-9"))
+    request_id, owner = owner.request_id, owner.copy()
+    owner.request_id = request_id
+    owner.set_policy(budget=20 * UNIT)
+    owner.answer_claims(Outcome.REFUSED)
+    after = read_spending(owner)
+    assert after.by_researcher == pytest.approx(settled.by_researcher, abs=Decimal("1e-9"))
+    assert (after.budget.held, after.budget.spent) == (0, sum(after.by_researcher.values()))
+    check_audit(owner)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed, check_audit):
+    rng, harness = random.Random(seed), create_harness()
+    owner = harness.owner
+    # (accountant, epsilon, researcher, the increase of spent that the debit caused), by run id.
+    debits = {}
+    for step in range(120):
+        budget, outbox = read_spending(owner).budget, list(owner.state.debits.outbox.values())
+        if rng.random() < 0.25:
+            amount = rng.choice([1, 2, 3, 5, 10, 20, 100]) * UNIT
+            changes = {"budget": amount, "researcher_cap": amount // 2, "escrow_allowance": amount}
+            changes["accountant"] = rng.choice(["basic", "zcdp"])
+            owner.set_policy(**dict(rng.sample(sorted(changes.items()), rng.choice([1, 2]))))
+        elif outbox and rng.random() < 0.5:
+            run_id = rng.choice(outbox).entry.run_id
+            outcome = rng.choice([Outcome.ACCEPTED, Outcome.REFUSED])
+            harness.answer_claim(run_id, outcome, is_unsent=rng.random() < 0.7)
+            if owner.state.debits.find_state(run_id) == "voided":
+                del debits[run_id]
+        else:
+            epsilon, name = rng.choice([0.1, 0.25, 0.5, 1, 2]), rng.choice("ab")
+            result = owner.hold(str(step), int(epsilon * UNIT), researcher=name)
+            assert (result == "budget_exhausted") == (budget.count_runs(epsilon) == 0)
+            if result == "held":
+                after = read_spending(owner)
+                charge = after.budget.spent - budget.spent
+                assert charge == budget.compute_charge(epsilon) > 0
+                assert after.by_researcher[name] <= (budget.researcher_cap or math.inf)
+                debits[str(step)] = (budget.accountant, epsilon, name, charge)
+        spending = read_spending(owner)
+        assert compute_loss(
+            [item[:2] for item in debits.values()]
+        ) <= spending.budget.limit + Decimal("1e-9")
+        assert (
+            sum(item[3] for item in debits.values())
+            == spending.budget.spent
+            <= spending.budget.limit
+        )
+        for name in "ab":
+            expected = sum(item[3] for item in debits.values() if item[2] == name)
+            assert spending.by_researcher.get(name, 0) == expected
+    check_audit(owner)

@@ -1,0 +1,213 @@
+"""Every acknowledged fact survives restores of the hospital and the hub, in any sequence."""
+
+import random
+
+import pytest
+
+from riverbend import ConflictError
+from riverbend.client.models import build_budget
+from riverbend.owner.state import commands
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import Outcome
+from tests.owner.restore_harness import RestoreHarness
+from tests.owner.state_harness import DATASET, UNIT
+
+LABS = "hospital-01/labs"
+
+
+@pytest.fixture
+def harness():
+    return RestoreHarness()
+
+
+def check_restore(harness, backup):
+    """Require that a restore of the hospital changes nothing that its users can see."""
+    harness.run_session()
+    expected = harness.read_facts()
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.read_facts() == expected
+
+
+@pytest.mark.parametrize("is_upgraded", [True, False], ids=["current", "receipts of 0.2"])
+def test_an_import_before_a_recovery_resets_no_policy_in_the_next(is_upgraded):
+    harness = RestoreHarness(is_upgraded)
+    backup = harness.owner.copy()
+    harness.import_snapshot("labs", LABS)
+    harness.set_policy(LABS, budget=2 * UNIT)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.import_snapshot("labs", LABS)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.apply(commands.UpgradeRules)
+    harness.run_session()
+    assert harness.owner.state.budgets.get_budget(LABS).policy.budget == 2 * UNIT
+
+
+def test_a_restored_hub_gets_the_recovered_changes_again(harness):
+    harness.owner.set_data_owner("deputy", b"key")
+    harness.run_session()
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.owner.set_policy(budget=UNIT)
+    harness.owner.set_data_owner("deputy", b"")
+    check_restore(harness, backup)
+    harness.receipts = hub_backup
+    check_restore(harness, backup)
+
+
+def test_a_restore_of_the_hub_alone_costs_no_escrow_allowance(harness):
+    backup = harness.owner.copy()
+    for budget in (5 * UNIT, 6 * UNIT):
+        harness.owner.set_policy(budget=budget)
+    check_restore(harness, backup)
+    hub_backup = harness.receipts[:-1]
+    harness.owner.apply(commands.OpenYear, 2028)
+    harness.receipts = hub_backup
+    harness.run_session()
+    assert harness.owner.get_budget().escrow_voided == 0
+
+
+def test_a_refunded_strict_debit_is_not_charged_again(harness):
+    harness.owner.set_policy(escrow_allowance=0)
+    harness.owner.hold("unsent", UNIT)
+    harness.answer_claim("unsent", Outcome.ACCEPTED)
+    backup = harness.owner.copy()
+    harness.answer_claim("unsent", Outcome.REFUSED, is_unsent=True)
+    for run_id in ("first", "second"):
+        assert harness.owner.hold(run_id, 5 * UNIT) == "held"
+        harness.answer_claim(run_id, Outcome.ACCEPTED)
+    check_restore(harness, backup)
+    assert harness.owner.get_budget().spent == 10 * UNIT
+
+
+def test_a_strict_debit_whose_envelope_left_is_not_refunded(harness):
+    harness.owner.set_policy(escrow_allowance=0)
+    backup = harness.owner.copy()
+    harness.owner.hold("sent", UNIT)
+    for outcome in (Outcome.ACCEPTED, Outcome.REFUSED):
+        harness.answer_claim("sent", outcome)
+    check_restore(harness, backup)
+    assert harness.owner.get_budget().spent == UNIT
+
+
+def test_an_import_survives_a_restore_and_the_hub_cannot_read_its_snapshot_id(harness):
+    backup = harness.owner.copy()
+    harness.import_snapshot("hash-of-the-new-rows")
+    check_restore(harness, backup)
+    assert b"hash-of-the-new-rows" not in encode(harness.receipts)
+
+
+def test_replaced_rows_are_not_used_if_the_new_snapshot_id_is_unknown():
+    harness = RestoreHarness(noise_secret=b"")
+    backup = harness.owner.copy()
+    harness.import_snapshot("new")
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.owner.hold("first") == "restored"
+    harness.import_snapshot("new")
+    assert harness.owner.hold("second") == "held"
+
+
+@pytest.mark.parametrize("budget", [1, 10])
+@pytest.mark.parametrize("backup_run_id", [None, "released", "other"])
+@pytest.mark.parametrize("accountants", [("basic", "zcdp"), ("zcdp", "basic")])
+def test_no_amount_is_left_in_the_units_of_the_backup(harness, accountants, backup_run_id, budget):
+    harness.owner.set_policy(accountant=accountants[0], budget=budget * UNIT)
+    backup = harness.owner.copy()
+    if backup_run_id:
+        backup.request_id = harness.owner.request_id
+        assert backup.hold(backup_run_id, UNIT // 100) == "held"
+        harness.verdicts[backup_run_id] = Outcome.REFUSED
+    harness.owner.set_policy(accountant=accountants[1])
+    harness.owner.hold("released", UNIT // 100)
+    harness.answer_claim("released", Outcome.ACCEPTED)
+    harness.run_session()
+    expected = harness.owner.get_budget()
+    for item in (backup, harness.owner.copy()):
+        harness.restore_hospital(item)
+        harness.run_session()
+        actual = harness.owner.get_budget()
+        assert (actual.policy, actual.spent) == (expected.policy, expected.spent)
+        assert actual.debit_count == 1 + (backup_run_id == "other")
+        assert build_budget(actual).escrow_used * 100 <= budget * 10 + 1
+
+
+def test_lost_zcdp_envelopes_fix_the_accountant(harness):
+    backup = harness.owner.copy()
+    harness.owner.set_policy(accountant="zcdp")
+    check_restore(harness, backup)
+    assert isinstance(harness.owner.set_policy(accountant="basic"), ConflictError)
+
+
+@pytest.mark.parametrize(
+    ("accountant", "changes"), [("basic", {"budget": UNIT // 2}), ("zcdp", {"accountant": "basic"})]
+)
+def test_a_change_that_the_recovered_debits_contradict_is_refused(harness, accountant, changes):
+    harness.owner.set_policy(accountant=accountant)
+    backup, expected = harness.owner.copy(), harness.owner.get_budget().policy
+    harness.owner.hold("run", UNIT)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    nonce = harness.owner.start_change()
+    assert harness.owner.set_policy(nonce, researcher_cap=1, **changes) is None
+    harness.run_session()
+    assert harness.owner.get_budget().policy == expected
+    with pytest.raises(ConflictError):
+        harness.owner.state.changes.find_position(nonce)
+
+
+def make_random_change(harness, rng):
+    dataset = rng.choice([DATASET, DATASET, LABS])
+    match rng.randrange(5):
+        case 0:
+            harness.import_snapshot(str(rng.random()), dataset)
+        case 1:
+            harness.owner.set_data_owner("deputy", rng.choice([b"", b"key"]))
+        case 2:
+            harness.owner.decide(rng.choice("abc"), rng.choice(["approve", "revoke"]))
+        case _:
+            changes = {
+                "budget": rng.choice([2, 10, 20]) * UNIT,
+                "accountant": rng.choice(["basic", "zcdp"]),
+                "escrow_allowance": rng.choice([0, 20 * UNIT]),
+                "named_caps.other": rng.choice([None, UNIT]),
+            }
+            harness.set_policy(dataset, **dict(rng.sample(sorted(changes.items()), 2)))
+
+
+def make_random_debit(harness, rng, backups):
+    run_id = str(rng.random())
+    if harness.owner.hold(run_id, rng.choice([1, 10]) * UNIT // 10) == "held":
+        while harness.owner.state.debits.outbox:
+            backups.append(harness.owner.copy())
+            outcome = rng.choice([Outcome.ACCEPTED, Outcome.ACCEPTED, Outcome.REFUSED])
+            harness.answer_claim(run_id, outcome, is_unsent=rng.random() < 0.5)
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_random_restores_of_either_group_lose_no_fact(harness, seed):
+    rng, backups, hub_backups = random.Random(seed), [], []
+    for _ in range(40):
+        backups.append(harness.owner.copy())
+        harness.run_session()
+        hub_backups.append(list(harness.receipts))
+        match rng.choices(range(6), [8, 6, 3, 2, 2, 0.5])[0]:
+            case 0:
+                make_random_change(harness, rng)
+            case 1:
+                make_random_debit(harness, rng, backups)
+            case 2:
+                check_restore(harness, rng.choice(backups))
+            case 3:
+                expected = harness.read_facts()
+                harness.receipts = list(rng.choice(hub_backups))
+                harness.run_session()
+                assert harness.read_facts() == expected
+            case 4:
+                harness.restore_hospital(rng.choice(backups))
+                make_random_change(harness, rng)
+            case 5:
+                harness.owner.apply(commands.OpenYear, harness.owner.state.budgets.year + 1)
+    check_restore(harness, backups[0])
