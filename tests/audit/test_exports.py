@@ -13,7 +13,8 @@ from riverbend.audit.verify import verify_export
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import compute_record_hash
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.owner_calls import ReadLedger
+from riverbend.system.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import Verifier
 from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
 
@@ -203,6 +204,35 @@ def test_result_export_is_recombined(history, find_failure):
             failure = find_failure(change_leaf(lines, index, path))
             assert failure.line_number == index + 1, (path, failure)
     assert "added" in str(find_failure([*lines, lines[-1]]))
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_an_earlier_result_verifies_with_a_note_on_its_intervals(
+    history, find_failure, tmp_path, version
+):
+    lines, path = read_lines(history.result_path), tmp_path / "earlier.jsonl"
+    lines[0]["version"], lines[-1]["intervals"]["median_days"] = version, [-1.5, 1.5]
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    report = verify_export(path, history.ca_path)
+    assert report.intervals == history.results[-1].intervals
+    assert "the intervals of 1 row are not" in report.notes[-1]
+    failure = find_failure(change_leaf(lines, len(lines) - 1, ("values", "visits")))
+    assert failure.line_number == len(lines)
+
+
+def test_an_export_starts_again_if_a_refund_erases_its_values(cluster, history, tmp_path):
+    with cluster.connect("hospital-01-owner-1") as owner:
+        call_hospital, errors = owner.asynchronous.call_hospital, [ConflictError("a refund")]
+
+        async def refuse_first_page(call):
+            if errors and isinstance(call, ReadLedger):
+                raise errors.pop()
+            return await call_hospital(call)
+
+        owner.asynchronous.call_hospital = refuse_first_page
+        export_ledger(owner, tmp_path / "ledger.jsonl")
+    assert not errors
+    assert verify_export(tmp_path / "ledger.jsonl", history.ca_path).release_count == 2
 
 
 def test_partial_of_another_run_is_refused(history, find_failure, tmp_path):

@@ -49,7 +49,12 @@ class CallGenerator:
             *((role, "hub", call) for role, call in self._list_hub_calls(rng, run)),
             *((role, HOSPITAL, call) for role, call in self._list_owner_calls(rng, run)),
         ]
-        for call in (calls.GetNodeStatus(), calls.RemoveMember("extra"), calls.Vouch()):
+        for call in (
+            calls.GetNodeStatus(),
+            calls.CheckProgress(),
+            calls.RemoveMember("extra"),
+            calls.Vouch(),
+        ):
             candidates += [("admin", "hub", call), ("operator", HOSPITAL, call)]
         member = Member(rng.choice(["extra", *TEXTS]), *[rng.choice(MALFORMED_ADDRESSES)] * 2)
         candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
@@ -109,6 +114,7 @@ class CallGenerator:
             *(("owner", call) for call in node_calls),
             *(("hub", call) for call in store_calls),
             ("admin", hub_calls.PublishRevocations(revocation_list)),
+            ("admin", hub_calls.StartMembershipChange("hospital-03")),
             ("admin", hub_calls.SetOwnerRemoved("hospital-03", False)),
         ]
 

@@ -77,11 +77,17 @@ def generate_command(rng, state):
     debit_position = rng.choice([*state.debits.outbox, position])
     changes = generate_policy_changes(rng)
     dataset_entry = SALTED_DATASET_ENTRY if is_set else DATASET_ENTRY
+    serial_number = rng.choice("12") if state.ledger.is_upgraded else ""
     weights_by_command = [
         (commands.StartChange(NOW, ledger.ChangeStartEntry("operator", rng.randbytes(16))), 3),
-        (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY), 1),
-        (commands.PublishDataset(NOW, nonce, dataset_entry, rng.choice(AMOUNTS)), 1),
-        (commands.SetPolicy(NOW, nonce, *DATA_OWNER, DATASET, changes, is_set), 5),
+        (commands.SetDataOwner(NOW, nonce, DATA_OWNER_ENTRY, serial_number), 1),
+        (commands.PublishDataset(NOW, nonce, dataset_entry, rng.choice(AMOUNTS), serial_number), 1),
+        (
+            commands.SetPolicy(
+                NOW, nonce, *DATA_OWNER, DATASET, changes, is_set, None, serial_number
+            ),
+            5,
+        ),
         (commands.OpenYear(NOW, state.budgets.year + 1), 1),
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (build_integration(request), 2),
@@ -89,6 +95,7 @@ def generate_command(rng, state):
         (settle, 4),
         (commands.DebitBatch(settle, [hold, hold]), 3),
         (commands.UpgradeRules(NOW), 2),
+        (commands.UndoRevokedChanges(NOW, rng.randint(0, position)), 1),
         (commands.PrepareSession(rng.randbytes(32)), 1),
         (commands.RecordOutcomes(NOW, fence, rng.sample(entries, 2)), 2),
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
@@ -131,10 +138,10 @@ def restore_and_recover(pair, rng, backup):
     receipt = ledger.ReceiptDocument(position=position, record_hash=record_hash, records=[])
     is_upgraded = pair.state.ledger.is_upgraded
     pair.restore_backup(backup)
+    resume_position = pair.state.ledger.position
     # A session starts with this command, so no older release recovers a newer one's records.
     if is_upgraded:
         pair.apply_command(commands.UpgradeRules(NOW))
-    resume_position = pair.state.ledger.position
     for _ in range(rng.randrange(4)):
         command = sign_documents(generate_command(rng, pair.state))
         if not isinstance(command, commands.Hold):

@@ -6,18 +6,14 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend.audit.rules import LedgerRules
 from riverbend.client.models import build_budget, build_spending
 from riverbend.owner.state import commands
-from riverbend.protocol import ledger
-from riverbend.protocol.documents import RequestDocument
-from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import SpendingRows
-from riverbend.transport.identity import Identity
 from tests.owner.restore_harness import RestoreHarness
-from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT
+from tests.owner.state_harness import DATASET, UNIT
 from tests.owner.test_zcdp_move import PATIENT_COUNT, count_admitted_runs
+from tests.owner.unsigned_audit import check_audit
 
 RENYI_ORDERS = [1 + 0.004 * 1.1**index for index in range(220)]
 
@@ -41,32 +37,6 @@ def compute_loss(debits):
     rho = sum(epsilon**2 / 2 for accountant, epsilon in debits if accountant == "zcdp")
     losses = (a * rho + math.log(1e9 / a) / (a - 1) + math.log(1 - 1 / a) for a in RENYI_ORDERS)
     return sum(epsilon for name, epsilon in debits if name == "basic") + (rho and min(losses))
-
-
-class UnsignedVerifier:
-    def verify(self, _kind, _signed):
-        return Identity(DATA_OWNER[0], "data_owner", "hospital-01", DATA_OWNER[1], "1", math.inf)
-
-
-@pytest.fixture
-def check_audit(monkeypatch):
-    """A function that requires the audit's replay of a ledger to pass and give the same budget."""
-    monkeypatch.setattr(
-        "riverbend.audit.rules.verify_integration",
-        lambda _, entry: decode(entry.request.payload, RequestDocument),
-    )
-
-    def check_audit(owner):
-        rules = LedgerRules(UnsignedVerifier(), "hospital-01")
-        monkeypatch.setattr(
-            "riverbend.audit.rules.read_values",
-            lambda *_: [0] * rules._request_states[owner.request_id, DATASET].limits.value_count,
-        )
-        for record, plaintext in owner.state.debits.read_ledger(1, 10_000):
-            rules.check_record(decode(record, ledger.LedgerRecord), plaintext)
-        assert rules.budgets[DATASET, 2027] == owner.get_budget()
-
-    return check_audit
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
@@ -114,7 +84,7 @@ def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens(is_upgra
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
-def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant, check_audit):
+def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant):
     owner = create_harness(is_upgraded=False).owner
     owner.set_policy(accountant=accountant)
     owner.hold("first", researcher="a")
@@ -137,7 +107,7 @@ def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant, chec
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed, check_audit):
+def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
     rng, harness = random.Random(seed), create_harness()
     owner = harness.owner
     # (accountant, epsilon, researcher, the increase of spent that the debit caused), by run id.

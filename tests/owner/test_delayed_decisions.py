@@ -10,6 +10,7 @@ from riverbend.owner.state import commands
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import DatasetEntry
+from riverbend.protocol.owner_calls import Decide
 from riverbend.protocol.schema import load_default_schema
 from riverbend.transport.identity import RevocationList
 from tests.deploy.waiting import wait_until
@@ -88,6 +89,17 @@ def test_pending_requests_are_blocked_while_the_hub_is_down(create_cluster):
         cluster.stop(*cluster.get_node_names("hub"))
         with connect(cluster.get_profile_path(DATA_OWNER[0]), timeout_seconds=4) as client:
             for request_id, kind in zip(request_ids, ("revoke", "reject"), strict=True):
-                assert client.decide_request(request_id, kind).error_type is UnavailableError
+                outcome = client.decide_request(request_id, kind)
+                assert outcome.error_type is UnavailableError
+                # Only its approval tells the hospital which dataset a request reads.
+                assert ("reads another dataset" in outcome.remark) == (kind == "reject")
         cluster.start_cluster()
         wait_until(lambda: {rika.get_request(key).state for key in request_ids} == {"rejected"})
+
+
+def test_a_revocation_of_a_request_that_the_hub_lost_is_not_refused(create_cluster):
+    with create_cluster(hospital_count=1).connect(DATA_OWNER[0]) as client:
+        approval = DecisionDocument(request_id="a" * 64, dataset=DATASET, kind="approve")
+        call = Decide(client.asynchronous.credentials.sign("decision", encode(approval)))
+        client.run_coroutine(client.asynchronous.call_hospital(call))
+        assert "has revoked it for good" in client.decide_request("a" * 64, "revoke").remark

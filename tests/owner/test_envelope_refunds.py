@@ -2,7 +2,7 @@
 
 import pytest
 
-from riverbend import UnavailableError
+from riverbend import ConflictError, UnavailableError
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
@@ -57,6 +57,17 @@ def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
     owner.apply(commands.Settle, [], 0, [(position, SENDER)])
     budget = owner.get_budget()
     assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
+
+
+def test_no_page_of_an_export_lacks_the_values_that_a_later_refund_erased(owner):
+    owner.set_policy(escrow_allowance=0)
+    position = hold_debit(owner)
+    owner.answer_claims()
+    head_position = owner.state.ledger.position
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
+    with pytest.raises(ConflictError, match="repeat the export"):
+        owner.state.debits.read_ledger(1, head_position)
+    assert len(owner.state.debits.read_ledger(1, head_position + 1)) == head_position + 1
 
 
 def test_an_earlier_run_stays_bound_to_its_inputs_after_a_further_restore(owner):

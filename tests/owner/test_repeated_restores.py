@@ -1,6 +1,7 @@
 """Every acknowledged fact survives restores of the hospital and the hub, in any sequence."""
 
 import random
+import sqlite3
 
 import pytest
 
@@ -9,8 +10,10 @@ from riverbend.client.models import build_budget
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.ledger import PolicyEntry
 from tests.owner.restore_harness import RestoreHarness
-from tests.owner.state_harness import DATASET, UNIT
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+from tests.owner.unsigned_audit import check_audit
 
 LABS = "hospital-01/labs"
 
@@ -27,6 +30,7 @@ def check_restore(harness, backup):
     harness.restore_hospital(backup)
     harness.run_session()
     assert harness.read_facts() == expected
+    check_audit(harness.owner)
 
 
 @pytest.mark.parametrize("is_upgraded", [True, False], ids=["current", "receipts of 0.2"])
@@ -54,6 +58,19 @@ def test_a_restored_hub_gets_the_recovered_changes_again(harness):
     check_restore(harness, backup)
     harness.receipts = hub_backup
     check_restore(harness, backup)
+
+
+def test_a_debit_whose_policy_release_0_2_lost_is_recovered_under_a_budget_of_0():
+    harness = RestoreHarness(is_upgraded=False)
+    first_policy = harness.owner.state.ledger.list_records((PolicyEntry,), 0)[0]
+    harness.owner.state.ledger.exclude_from_receipts(first_policy.position)
+    harness.owner.hold("run", UNIT)
+    harness.run_session()
+    harness.restore_hospital(OwnerHarness(sqlite3.connect(":memory:")))
+    harness.owner.apply(commands.UpgradeRules)
+    harness.run_session()
+    budget = harness.owner.get_budget()
+    assert (budget.policy.budget, budget.spent) == (0, UNIT)
 
 
 def test_a_restore_of_the_hub_alone_costs_no_escrow_allowance(harness):
@@ -132,6 +149,7 @@ def test_no_amount_is_left_in_the_units_of_the_backup(harness, accountants, back
         assert (actual.policy, actual.spent) == (expected.policy, expected.spent)
         assert actual.debit_count == 1 + (backup_run_id == "other")
         assert build_budget(actual).escrow_used * 100 <= budget * 10 + 1
+        check_audit(harness.owner)
 
 
 def test_lost_zcdp_envelopes_fix_the_accountant(harness):
@@ -211,3 +229,28 @@ def test_random_restores_of_either_group_lose_no_fact(harness, seed):
             case 5:
                 harness.owner.apply(commands.OpenYear, harness.owner.state.budgets.year + 1)
     check_restore(harness, backups[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the debit is left")
+def test_a_debit_survives_restores_of_both_groups_at_once(harness):
+    harness.run_session()
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.owner.hold("released", UNIT)
+    harness.answer_claim("released", Outcome.ACCEPTED)
+    harness.run_session()
+    harness.receipts = hub_backup
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.owner.get_budget().spent == UNIT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery undoes no block")
+def test_a_removed_data_owner_revokes_nothing_before_the_recovery(harness):
+    harness.owner.set_data_owner("deputy", b"key")
+    backup = harness.owner.copy()
+    harness.owner.set_data_owner("deputy", b"")
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.decide(harness.owner.request_id, "revoke", ("deputy", b"key"))
+    harness.run_session()
+    assert harness.owner.hold("run") == "held"

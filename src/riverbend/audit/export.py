@@ -17,7 +17,7 @@ from riverbend.client.synchronous import Client
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.ledger import LedgerRecord, compute_record_hash
-from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 
 # Receives the number of entries written, and their total.
 ProgressCallback = Callable[[int, int], None]
@@ -63,8 +63,11 @@ def export_ledger(
         async for text in stream_ledger(client.asynchronous, on_progress):
             file.write(text)
 
-    with _open_export(Path(path)) as file:
-        client.run_coroutine(write_pages(file))
+    while True:
+        # A refund has erased values that the signed head still covers. Each can do so only once.
+        with contextlib.suppress(ConflictError), _open_export(Path(path)) as file:
+            client.run_coroutine(write_pages(file))
+            return
 
 
 def export_result(result: Result, path: str | os.PathLike[str]) -> None:

@@ -10,6 +10,7 @@ from riverbend.aggregator.combine import CombinedTable, combine_partials
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.verification import verify_partial
 from riverbend.audit.lines import (
+    FORMAT_VERSION,
     MALFORMED_ERRORS,
     Codec,
     Line,
@@ -36,6 +37,7 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_values
 from riverbend.system.errors import RiverbendError
+from riverbend.system.text import format_count
 
 RESULT_FORMAT = "riverbend-result"
 # Floating-point results may differ in their last digits between processors.
@@ -68,7 +70,8 @@ def _write_exclusion(owner: str, reason: str) -> Line:
 
 
 def _write_cutoff(count: CutoffCount) -> Line:
-    return {"type": "cutoff", **msgspec.structs.asdict(count)}
+    names = ("cause", "description", "columns", "patient_count", "low", "high")
+    return {"type": "cutoff"} | {name: getattr(count, name) for name in names}
 
 
 def _write_row(row: dict[str, Any], intervals: dict[str, Any]) -> Line:
@@ -94,7 +97,8 @@ def _is_close(value: Any, expected: Any) -> bool:
 class ResultVerification:
     """One pass over the lines after the header."""
 
-    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]]) -> None:
+    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]], version: int) -> None:
+        self._version = version
         self._codec = codec
         self._lines = lines
         self._line_number = 1
@@ -143,8 +147,9 @@ class ResultVerification:
         counts = combine_cutoff_counts(request.release, values, run.epsilon)
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
-        self._verify_rows(table)
+        interval_notes = self._verify_rows(table)
         notices = list_cutoff_notices(counts, request.draft.statistic.is_version_1)
+        notices = [*notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),
@@ -179,12 +184,24 @@ class ResultVerification:
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 
-    def _verify_rows(self, table: CombinedTable) -> None:
+    def _verify_rows(self, table: CombinedTable) -> list[str]:
+        """Return a note if the export has intervals that an earlier release computed otherwise."""
+        outdated_count = 0
         for number, expected in enumerate(map(_write_row, table.rows, table.intervals), 1):
+            line = self._read_line(f"row {number}", "row")
+            if self._version < FORMAT_VERSION:
+                outdated_count += not _is_close(line["intervals"], expected["intervals"])
+                line["intervals"] = expected["intervals"]
             require_condition(
-                _is_close(self._read_line(f"row {number}", "row"), expected),
+                _is_close(line, expected),
                 f"row {number} is not what the signed partials combine to",
             )
         if extra_line := next(self._lines, None):
             self._line_number = extra_line[0]
             raise ViolationError("the line was added after the result's last row")
+        note = (
+            f"The values are verified, but the intervals of {format_count(outdated_count, 'row')} "
+            f"are not: exports of version {self._version} had another method. Use the intervals "
+            "of this report."
+        )
+        return [note] if outdated_count else []

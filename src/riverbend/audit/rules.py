@@ -172,7 +172,7 @@ class LedgerRules:
         if positions := self._recovered_positions:
             notes.append(
                 f"Positions {positions[0]} to {positions[-1]} were recovered after a restore, and "
-                "the recovery had not finished."
+                "the recovery had not finished, or they undo the changes of a revoked certificate."
             )
         if count := sum(len(state.unchecked_debits) for state in self._request_states.values()):
             notes.append(

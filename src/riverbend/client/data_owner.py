@@ -64,8 +64,8 @@ class DataOwnerClient(BaseClient):
         confirmations = await asyncio.gather(*map(self._send_decision, documents))
         outcome = None
         if all(confirmations):
-            # A committed approval is never reported as refused.
-            with contextlib.suppress(RiverbendError if kind == "approve" else UnavailableError):
+            # A committed decision is not reported as refused, even if the hub has lost the request.
+            with contextlib.suppress(RiverbendError):
                 outcome = await self.get_request(request_id)
         if outcome is None:
             return await self._assess_unconfirmed(documents)
@@ -128,7 +128,16 @@ class DataOwnerClient(BaseClient):
         records = await asyncio.gather(*map(self._find_decisions, documents))
         pairs = zip(documents, records, strict=True)
         decision, recorded = min(pairs, key=lambda pair: bool(pair[1] and pair[1].block))
-        return decisions.assess_unconfirmed(decision, self.name, recorded)
+        is_known = decision.request_id in self._requests or (recorded and recorded.approval)
+        if is_known or not (recorded and recorded.block):
+            return decisions.assess_unconfirmed(decision, self.name, recorded)
+        remark = (
+            f"{self.group} has {decisions.STATES_BY_KIND[decision.kind]} it for good on "
+            f"{', '.join(document.dataset for document in documents)}. That stops nothing if the "
+            "id is mistyped or the request reads another dataset. The hub has not confirmed which "
+            "it reads; repeat the decision later to be sure."
+        )
+        return decisions.DecisionOutcome(None, remark, UnavailableError)
 
     async def _find_decisions(
         self, decision: DecisionDocument

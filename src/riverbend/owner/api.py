@@ -65,6 +65,10 @@ class OwnerApi:
     async def _begin_read(self, caller: Identity, dataset: str | None = None) -> list[str]:
         """Bring the state up to date, check a data owner's listing, and return her datasets."""
         await self._replica.read_barrier()
+        return self._list_own_datasets(caller, dataset)
+
+    def _list_own_datasets(self, caller: Identity, dataset: str | None = None) -> list[str]:
+        self._state.check_serial_number(caller.serial_number)
         governance = self._state.governance
         names: tuple[str, ...] = ()
         if caller.role == "data_owner":
@@ -98,7 +102,7 @@ class OwnerApi:
         await self._wait_until(
             lambda: self._state.restoration.are_budgets_current(self._replica.epoch),
             "most replicas were rebooted or restored, so the debits may be out of date until "
-            "they are compared with the hub's receipts; `audit export` shows them as they are",
+            "they are compared with the hub's receipts",
         )
 
     async def _wait_for_receipt(self, nonce: bytes) -> None:
@@ -165,6 +169,8 @@ class OwnerApi:
             raise NotFoundError(f"{caller.group} has no dataset {call.dataset!r}")
         await self._wait_for_current_budgets()
         await self._wait_for_verdicts()
+        # A recovery may have removed the caller meanwhile.
+        self._list_own_datasets(caller, call.dataset)
         if isinstance(call, owner_calls.ListDebits):
             return self._state.debits.list_debits(call)
         budgets, scopes = self._state.budgets, ("day", "researcher", "request")
@@ -174,16 +180,16 @@ class OwnerApi:
         return owner_calls.SpendingRows(budget, *(budgets.list_spending(budget, s) for s in scopes))
 
     async def _list_budgets(self, caller: Identity, _call: object) -> list[BudgetStatus]:
-        datasets = await self._begin_read(caller)
+        await self._begin_read(caller)
         await self._wait_for_current_budgets()
-        return [self._get_budget(dataset) for dataset in datasets]
+        return list(map(self._get_budget, self._list_own_datasets(caller)))
 
     async def _list_request_datasets(
         self, caller: Identity, call: owner_calls.ListRequestDatasets
     ) -> tuple[list[str], list[str]]:
-        datasets, requests = await self._begin_read(caller), self._state.governance.requests
-        approved = [name for name in datasets if requests[call.request_id, name].approval_position]
-        return approved, datasets
+        own_datasets, governance = await self._begin_read(caller), self._state.governance
+        records = {name: governance.requests[call.request_id, name] for name in governance.datasets}
+        return [name for name in records if records[name].approval_position], own_datasets
 
     async def _get_decisions(self, caller: Identity, call: owner_calls.GetDecisions) -> object:
         if call.dataset not in await self._begin_read(caller):
@@ -201,9 +207,14 @@ class OwnerApi:
     async def _read_ledger(self, caller: Identity, call: object) -> object:
         """The chain covers all of the hospital's datasets, so its reader must too."""
         await self._begin_read(caller)
+        await self._wait_until(
+            lambda: self._state.restoration.confirmed_epoch >= self._replica.epoch,
+            "most replicas were rebooted or restored, so the list of data owners may be out of "
+            "date until it is compared with the hub's receipts",
+        )
         await self._wait_for_verdicts()
         for dataset in self._state.governance.datasets:
-            self._state.governance.check_data_owner(caller.name, caller.public_key, dataset)
+            self._list_own_datasets(caller, dataset)
         if isinstance(call, owner_calls.ReadLedger):
             return self._state.debits.read_ledger(call.first_position, call.last_position)
         head = owner_calls.LedgerHeadDocument(

@@ -35,7 +35,7 @@ class Decide(Call[None], frozen=True):
 
 
 class ListRequestDatasets(Call[tuple[list[Name], list[Name]]], frozen=True):
-    """List the caller's datasets with an approval of a request, and then all of her datasets."""
+    """List the hospital's datasets with an approval of a request, and then the caller's own."""
 
     request_id: Name
 

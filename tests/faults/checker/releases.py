@@ -45,7 +45,7 @@ def check_debits(index):
 
 
 def check_supersessions(index):
-    """After a restore, a held debit may be replaced by a recovered one with another commitment."""
+    """After a restore, a recovered debit with another value or charge may replace a held one."""
     for log in index.ledgers.values():
         entries = [
             item for item in log.ledger.entries if not isinstance(item, history.PolicyChange)
@@ -65,7 +65,8 @@ def check_supersessions(index):
                     and isinstance(successor, history.Hold)
                     and successor.is_recovered
                     and successor.run_id == hold.run_id
-                    and successor.commitment != hold.commitment
+                    and (successor.commitment, successor.cost, successor.year)
+                    != (hold.commitment, hold.cost, hold.year)
                 ):
                     yield Violation("superseded_debits_are_replaced", log.dataset, (hold, entry))
 

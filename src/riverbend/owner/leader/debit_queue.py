@@ -53,6 +53,8 @@ class DebitQueue:
         self.can_report: Callable[[], bool] = lambda: False
         # Set by the session while a run has no result.
         self.expects_holds = False
+        # Set by the session; see Hold.
+        self.clock_year = 0
         # Set when there may be something to report.
         self.needs_report = asyncio.Event()
         # Those that are queued or being committed, by position.
@@ -71,7 +73,7 @@ class DebitQueue:
         self, hold: Hold, submitted_at: float, deadline: float
     ) -> "asyncio.Future[str]":
         """Return the future of hold_debit's result. Cancelling it withdraws an unproposed hold."""
-        now = self._get_time()
+        now, hold = self._get_time(), replace(hold, clock_year=self.clock_year)
         strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
         self._holds.append(_QueuedHold(hold, submitted_at, deadline, strict_time, asyncio.Future()))
         self._is_due.set()

@@ -17,6 +17,7 @@ from riverbend.transport.identity import DocumentKind
 
 _MAX_RECORDS = 1024
 _MAX_RECORD_BYTES = 2 * 2**20
+_MAX_DATASET_BYTES = 2**19
 # No user's call waits for the receipt of these.
 _BACKGROUND_ENTRY_TYPES = (
     ledger.OutcomeEntry,
@@ -124,12 +125,18 @@ class ReceiptBuilder:
                 report.verdicts[run_id] = state == "settled"
 
     def _add_dataset_changes(self, report: Report) -> None:
+        byte_count = 0
         for name, entry in self._state.governance.datasets.items():
+            # A report is one command in the hub's log. The next reports have the other datasets.
+            if byte_count > _MAX_DATASET_BYTES:
+                return
             if self._schemas.get(name) is not entry.schema:
                 report.schemas[name] = self._schemas[name] = entry.schema
+                byte_count += len(encode(entry.schema))
             budget = self._state.budgets.get_budget(name)
             # A settlement changes only what is held, which is not worth a commit at the hub.
             summary = (budget.year, budget.policy, budget.spent, budget.escrow_voided)
             if self._budget_summaries.get(name) != summary:
                 report.budgets.append(budget)
+                byte_count += len(encode(budget))
                 self._budget_summaries[name] = summary

@@ -6,7 +6,12 @@ from dataclasses import dataclass
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import record_command
 from riverbend.owner.leader.hub_link import HubLink
-from riverbend.owner.state.commands import ConfirmLedger, FinishRecovery, RecoverRecords
+from riverbend.owner.state.commands import (
+    ConfirmLedger,
+    FinishRecovery,
+    RecoverRecords,
+    UndoRevokedChanges,
+)
 from riverbend.owner.state.restoration import Restoration
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import ListReceipts, Session
@@ -40,10 +45,19 @@ class Recovery:
             inputs_ids = receipt.inputs_ids or []
         if position is None:
             position = await self._recover_records(session)
+        if self._restoration.list_revoked_positions(position):
+            await record_command(self._replica, UndoRevokedChanges, position)
         if epoch > self._restoration.confirmed_epoch:
             open_runs = EarlierRunsEntry(session.open_run_ids, inputs_ids)
             await record_command(self._replica, ConfirmLedger, epoch, open_runs, position)
         return position, inputs_ids
+
+    async def confirm_without_session(self, epoch: int) -> None:
+        """Do the same for a removed hospital, which has no open runs but can read its receipts."""
+        page = await self._link.call_hub(ListReceipts(2**62))
+        sequence, receipt = page[0] if page else (0, None)
+        await self._replica.read_barrier()
+        await self.confirm_ledger(Session(0, receipt, sequence), epoch)
 
     def _read_receipt(self, signed: Signed) -> ReceiptDocument:
         signer = self._credentials.verifier.verify("receipt", signed)

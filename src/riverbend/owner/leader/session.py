@@ -19,7 +19,7 @@ from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
-from riverbend.owner.leader.years import choose_next_year
+from riverbend.owner.leader.years import choose_next_year, get_clock_year
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.release import HELD, build_query
@@ -31,6 +31,9 @@ from riverbend.system.errors import PermissionDeniedError, RiverbendError, Unava
 from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
+# Runs wait this long at most for a year that is due, and for the clocks of a new leader's peers.
+_YEAR_TIMEOUT_SECONDS = 5.0
+_YEAR_POLL_SECONDS = 0.02
 
 
 @dataclass
@@ -64,17 +67,20 @@ class HubSession:
         epoch = self._replica.epoch
         if not state.ledger.is_upgraded:
             await record_command(self._replica, commands.UpgradeRules)
+        recovery = Recovery(state.restoration, self._replica, link, self._credentials)
         try:
             session = await link.call_hub(hub_calls.OpenSession(os.urandom(16)))
         except PermissionDeniedError:
+            if epoch > state.restoration.confirmed_epoch:
+                await recovery.confirm_without_session(epoch)
             await self._settle_without_session()
             raise
         # Whatever an earlier session reported was committed before this barrier.
         await self._replica.read_barrier()
         if session.needs_sync or not state.noise_secret:
             await commit_command(self._replica, commands.PrepareSession(os.urandom(32)))
-        self._fence = state.outcome_fence
-        recovery = Recovery(state.restoration, self._replica, link, self._credentials)
+        self._fence, self._opened_at = state.outcome_fence, link.get_time()
+        await self._store_revocations(session.revocation_list)
         position, inputs_ids = await recovery.confirm_ledger(session, epoch)
         receipts = ReceiptBuilder(state, self._credentials.sign, position, inputs_ids)
         run_ids = session.undelivered_run_ids
@@ -124,20 +130,44 @@ class HubSession:
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self.answered_at = max(self.answered_at, answered_at)
         self._link.client.prefer_address(work.preferred_address)
-        if work.revocation_list:
-            revocations = self._credentials.verifier.load_revocation_list(work.revocation_list)
-            await commit_command(self._replica, StoreRevocations(revocations))
-        clocks, replica_count = self._list_clocks(), len(self._replica.members)
-        year = choose_next_year(self._state.budgets.year, work.clock, clocks, replica_count)
-        if year and not self._is_opening_year:
-            self._is_opening_year = True
-            self._link.tasks.create_task(self._open_year(year))
-        for open_run in work.runs:
-            self._runs.add_run(open_run, answered_at)
+        await self._store_revocations(work.revocation_list)
+        self._queue.clock_year = get_clock_year(work.clock, self._list_clocks()[0])
+        if self._start_year_if_due(work.clock) and work.runs:
+            self._link.tasks.create_task(self._add_runs_in_new_year(work, answered_at))
+        else:
+            self._add_runs(work, answered_at)
         if work.outcomes:
             self._link.tasks.create_task(self._integrator.prefetch_integrations(work.outcomes))
             self._link.tasks.create_task(self._record_outcomes(work.outcomes))
         self._queue.resume_work()
+
+    async def _store_revocations(self, encoded: bytes | None) -> None:
+        if encoded and encoded != self._state.store.revocations.encoded:
+            revocations = self._credentials.verifier.load_revocation_list(encoded)
+            await commit_command(self._replica, StoreRevocations(revocations))
+
+    def _add_runs(self, work: hub_calls.Work, answered_at: float) -> None:
+        for open_run in work.runs:
+            self._runs.add_run(open_run, answered_at)
+
+    async def _add_runs_in_new_year(self, work: hub_calls.Work, answered_at: float) -> None:
+        """The budget of a year that has ended must neither pay for the runs nor decline them."""
+        expiry_time = self._link.get_time() + _YEAR_TIMEOUT_SECONDS
+        while self._start_year_if_due(work.clock) and self._link.get_time() < expiry_time:
+            await asyncio.sleep(_YEAR_POLL_SECONDS)
+        self._add_runs(work, answered_at)
+
+    def _start_year_if_due(self, hub_clock: float) -> bool:
+        """Return whether a year is opening, or may open once more peers have sent their clocks."""
+        open_year, replica_count = self._state.budgets.year, len(self._replica.members)
+        clocks = self._list_clocks()
+        year = choose_next_year(open_year, hub_clock, clocks, replica_count)
+        if year and not self._is_opening_year:
+            self._is_opening_year = True
+            self._link.tasks.create_task(self._open_year(year))
+        if self._link.get_time() < self._opened_at + _YEAR_TIMEOUT_SECONDS:
+            clocks = clocks + [hub_clock] * (replica_count - len(clocks))
+        return bool(choose_next_year(open_year, hub_clock, clocks, replica_count))
 
     async def _open_year(self, year: int) -> None:
         with contextlib.suppress(UnavailableError):

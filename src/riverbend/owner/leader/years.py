@@ -17,6 +17,11 @@ def choose_next_year(
     return year if vote_count > replica_count // 2 else None
 
 
+def get_clock_year(hub_clock: float, own_clock: float) -> int:
+    """Return the later of the years that the two Unix times are in."""
+    return max(_get_utc_year(hub_clock), _get_utc_year(own_clock))
+
+
 def _get_utc_year(unix_time: float) -> int:
     """Return 0 for a time outside the calendar."""
     try:

@@ -42,6 +42,23 @@ class Changes:
     _governance: Governance
     _budgets: Budgets
 
+    def __post_init__(self) -> None:
+        self._store.execute(
+            "CREATE TABLE IF NOT EXISTS callers (nonce BLOB PRIMARY KEY, serial_number TEXT)"
+            " WITHOUT ROWID"
+        )
+        self._store.execute("CREATE INDEX IF NOT EXISTS nonces_by_position ON nonces (position)")
+
+    def save_caller(self, nonce: bytes, serial_number: str) -> None:
+        """Note the certificate that made a change or a decision."""
+        self._store.execute("REPLACE INTO callers VALUES (?, ?)", (nonce, serial_number))
+
+    def list_revoked_positions(self, after_position: int) -> set[int]:
+        """Return the positions of the later changes and decisions of revoked certificates."""
+        query = "SELECT position, serial_number FROM nonces JOIN callers USING (nonce)"
+        rows = self._store.execute(f"{query} WHERE position > ?", (after_position,))
+        return {row[0] for row in rows if row[1] in self._store.revocations.serial_numbers}
+
     def start_change(self, command: commands.StartChange) -> bytes:
         """Apply StartChange, and return the nonce."""
         return build_nonce(self._ledger.append_entry(command.entry), self._ledger.record_hash)
@@ -59,6 +76,7 @@ class Changes:
             self.save_outcome(command.nonce, 0, str(error))
             raise
         self.mark_changed(subject)
+        self.save_caller(command.nonce, command.serial_number)
         self.save_outcome(command.nonce, self._ledger.position)
 
     def find_position(self, nonce: bytes) -> int:

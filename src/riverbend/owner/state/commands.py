@@ -133,6 +133,8 @@ class Hold(RecordedCommand, frozen=True):
     sender: bytes = b""
     # See earlier_runs.py.
     inputs_id: str = ""
+    # The year on the hub's or the leader's clock, whichever is later. 0 if it is unknown.
+    clock_year: Count = 0
 
 
 # (ledger position of the debit, outcome, False for a strict claim, whose partial follows)
@@ -198,6 +200,12 @@ class RestorePartial(Command, frozen=True):
     partial: Annotated[bytes, msgspec.Meta(min_length=1)]
 
 
+class UndoRevokedChanges(RecordedCommand, frozen=True):
+    """Undo the changes and approvals of revoked certificates that no receipt has carried."""
+
+    resume_position: Count
+
+
 class ConfirmLedger(RecordedCommand, frozen=True):
     """Note that in a consensus epoch the ledger covers the receipts, up to resume_position."""
 
@@ -211,4 +219,6 @@ Change = SetDataOwner | PublishDataset | SetPolicy
 _GovernanceCommand = StartChange | Change | OpenYear | Decide | Integrate | StoreRevocations
 _RunCommand = Hold | Settle | DebitBatch | RecordOutcomes | RaiseSlot
 _SessionCommand = PrepareSession | RecoverRecords | FinishRecovery | RestorePartial | ConfirmLedger
-OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | UpgradeRules
+OwnerCommand = (
+    _GovernanceCommand | _RunCommand | _SessionCommand | UpgradeRules | UndoRevokedChanges
+)

@@ -18,8 +18,9 @@ from riverbend.privacy import charges
 from riverbend.privacy.charges import Charge
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
-from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry
+from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry, UnsentEntry
 from riverbend.protocol.owner_calls import DebitRow, ListDebits
+from riverbend.system.errors import ConflictError
 
 # A debit's position is that of its HoldEntry.
 TABLES = """
@@ -239,7 +240,17 @@ class Debits:
             "LEFT JOIN debits USING (position) WHERE ledger.position BETWEEN ? AND ?"
             f" ORDER BY ledger.position LIMIT {MAX_PAGE_SIZE}"
         )
-        return [row[:2] for row in self._read_page(clauses, first_position, last_position)]
+        page = [row[:2] for row in self._read_page(clauses, first_position, last_position)]
+        for record in self._ledger.list_records((UnsentEntry,), last_position):
+            assert isinstance(record.entry, UnsentEntry)
+            for position in map(self.find_position, record.entry.run_ids):
+                is_in_page = first_position <= position < first_position + len(page)
+                if is_in_page and not self.read_debit(position).entry.is_escrow:
+                    raise ConflictError(
+                        f"a refund after position {last_position} has erased the values at "
+                        f"position {position}; repeat the export"
+                    )
+        return page
 
     def _read_page(self, clauses: str, *parameters: object) -> Iterator[tuple[Any, ...]]:
         """Yield (record, settled plaintext, state). Nothing else reads a value for a user."""

@@ -31,10 +31,13 @@ class DecisionAttempts:
             raise getattr(errors, error_type)(message)
         # An approval that a recovery has annulled was not acknowledged, and is judged again.
         if not self._ledger.is_reported(position):
+            last_position = self._ledger.position
             try:
                 position = self._governance.decide_request(command)
             except errors.RiverbendError as error:
                 self._changes.save_outcome(nonce, 0, f"{type(error).__name__}: {error}")
                 raise
             self._changes.save_outcome(nonce, position)
+            if position > last_position:
+                self._changes.save_caller(nonce, command.serial_number)
         return position

@@ -58,6 +58,11 @@ class OwnerState:
         """No outcome or verdict of a hub's lost history follows the next session's start."""
         return self.store.get_setting("outcome_fence")
 
+    def check_serial_number(self, serial_number: str) -> None:
+        """Raise PermissionDeniedError if the stored list revokes that certificate."""
+        if serial_number in self.store.revocations.serial_numbers:
+            raise PermissionDeniedError(f"certificate {serial_number} was revoked")
+
     def flush(self) -> None:
         """Write the state that is only in memory."""
         self.store.flush_tables()
@@ -74,10 +79,8 @@ class OwnerState:
         """Return the result of a decoded command, or raise its refusal."""
         if isinstance(command, commands.RecordedCommand):
             self.ledger.recorded_at = command.recorded_at
-        if isinstance(command, commands.Decide | commands.Change) and (
-            command.serial_number in self.store.revocations.serial_numbers
-        ):
-            raise PermissionDeniedError(f"certificate {command.serial_number} was revoked")
+        if isinstance(command, commands.Decide | commands.Change):
+            self.check_serial_number(command.serial_number)
         match command:
             case commands.Hold():
                 return self.release.hold_debit(command, self.store.revocations.serial_numbers)
@@ -111,6 +114,8 @@ class OwnerState:
                 self.restoration.recover_records(command)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
+            case commands.UndoRevokedChanges():
+                self.restoration.undo_revoked_changes(command.resume_position)
             case commands.UpgradeRules():
                 if not self.ledger.is_upgraded:
                     self.ledger.record_upgrade()

@@ -9,7 +9,7 @@ after the settlement is committed. Everything here reads or changes committed st
 """
 
 import functools
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 from typing import Literal
@@ -110,27 +110,49 @@ class ReleaseRule:
         # The verdicts on recovered debits may still refund some of them.
         return NOT_READY if limit and self._debits.has_valueless_debit() else limit
 
-    def _find_exceeded_limit(self, run: RunTerms) -> str | None:
+    def _find_exceeded_limit(
+        self, run: RunTerms, earlier: Sequence[BudgetStatus] = ()
+    ) -> str | None:
+        """earlier are further years whose spending counts against the open year's limits."""
         budget = self._budgets.get_budget(run.dataset)
-        policy = budget.policy
-        charge = self.compute_charge(budget, run)
-        if not charges.is_within_budget(charges.add_charge(budget, charge, spent=1)):
+        policy, charge = budget.policy, self.compute_charge(budget, run)
+        total = charges.add_charge(budget, charge, spent=1)
+        total = msgspec.structs.replace(
+            total, spent=total.spent + sum(item.spent for item in earlier)
+        )
+        if not charges.is_within_budget(total):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
             ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
         ):
             if cap is not None:
-                spent = self._budgets.spending[run.dataset, budget.year, scope, key]
+                spending = self._budgets.spending
+                spent = sum(
+                    spending[run.dataset, item.year, scope, key] for item in (budget, *earlier)
+                )
                 if spent + charge.epsilon > charges.convert_limit(budget, cap):
                     return f"{scope}_cap"
         return None
+
+    def _find_limit_of_calendar_year(self, run: RunTerms, clock_year: int) -> str | None:
+        """A year that a clock jump has opened early renews nothing until the clocks reach it."""
+        if not 0 < clock_year < self._budgets.year:
+            return None
+        earlier = [
+            budget
+            for (dataset, year), budget in self._budgets.statuses.items()
+            if dataset == run.dataset and clock_year <= year < self._budgets.year
+        ]
+        return self._find_exceeded_limit(run, earlier)
 
     def hold_debit(self, hold: Hold, revoked_serial_numbers: Container[str]) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
         run = hold.terms
         if obstacle := self.find_obstacle(run):
             return obstacle
+        if limit := self._find_limit_of_calendar_year(run, hold.clock_year):
+            return limit
         if hold.candidate.signer_serial_number in revoked_serial_numbers:
             return "invalid_run"
         if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):

@@ -46,6 +46,26 @@ class ChangeRepeater:
             position = self._repeat_change(record)
             self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
 
+    def reinstate_entries(self, records: list[entries.LedgerRecord]) -> list[str]:
+        """Undo the listings and imports among records, and return their subjects."""
+        entry_types = (entries.DataOwnerEntry, entries.PublicationEntry)
+        undone, last_records = {}, {}
+        for record in records:
+            if isinstance(record.entry, entry_types):
+                self._ledger.exclude_from_receipts(record.position)
+                undone[get_subject(record.entry)] = record.entry
+        for record in self._ledger.list_records(entry_types, 0) if undone else ():
+            if isinstance(record.entry, entry_types) and self._ledger.is_reported(record.position):
+                last_records[get_subject(record.entry)] = record
+        for subject, entry in undone.items():
+            if subject in last_records:
+                self._repeat_change(last_records[subject])
+            elif isinstance(entry, entries.DataOwnerEntry):
+                self._governance.set_data_owner(replace(entry, operator="recovery", public_key=b""))
+            else:
+                self._governance.outdated_datasets[entry.dataset] = entry.publication_id
+        return list(undone)
+
     def _reinstate_policies(self, dataset: str, position: int) -> None:
         """Give each year the policy that it would have without the changes from position on."""
         earlier = self._ledger.find_earlier_policy(dataset, position)
@@ -84,8 +104,10 @@ class ChangeRepeater:
                     self._governance.set_data_owner(entry)
                 case entries.PublicationEntry():
                     published = self._ledger.read_entry(record.position - 1)
-                    assert isinstance(published, entries.DatasetEntry)
-                    self._governance.publish_dataset(published, budget=0)
+                    if isinstance(published, entries.SaltedDatasetEntry):
+                        self._governance.publish_dataset(published, budget=0)
+                    else:
+                        self._governance.recover_publication(entry)
                 case entries.PolicyEntry() if not self._ledger.is_upgraded:
                     return self._budgets.repeat_change(entry)
                 case entries.PolicyEntry():

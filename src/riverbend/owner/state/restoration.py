@@ -6,6 +6,7 @@ those, other than an import, has been acknowledged, so one that only the restore
 undone instead.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass
 
 from msgspec import UNSET
@@ -135,10 +136,8 @@ class Restoration:
             return
         self._resume_positions[receipt.compute_id()] = command.resume_position
         # A restored hub's latest receipt can be one whose records were all recovered before.
-        if not self._ledger.is_upgraded or self._store.get_setting("has_unfinished_recovery"):
-            self._reconcile_ledger(command)
-
-    def _reconcile_ledger(self, command: commands.FinishRecovery) -> None:
+        if self._ledger.is_upgraded and not self._store.get_setting("has_unfinished_recovery"):
+            return
         self._store.set_setting("has_unfinished_recovery", 0)
         records = self._list_unreceipted_records(command.resume_position)
         self._cancel_refunds()
@@ -164,6 +163,34 @@ class Restoration:
                 records.append(record)
         return records
 
+    def list_revoked_positions(self, resume_position: int) -> set[int]:
+        """Return the records of revoked certificates that no receipt has ever carried."""
+        position = self._get_acknowledged_position(resume_position)
+        return set(filter(self._ledger.is_reported, self._changes.list_revoked_positions(position)))
+
+    def _get_acknowledged_position(self, resume_position: int) -> int:
+        """A restored hub's receipts end before records that it has acknowledged."""
+        return max(resume_position, self._store.get_setting("reported_position"))
+
+    def undo_revoked_changes(self, resume_position: int) -> None:
+        """Apply UndoRevokedChanges. A restored ledger accepted them under its old list."""
+        positions = self.list_revoked_positions(resume_position)
+        after_position = self._get_acknowledged_position(resume_position)
+        entry_types = (*CHANGE_TYPES, entries.DecisionEntry, entries.ChangeStartEntry)
+        records = [
+            record
+            for record in self._ledger.list_records(entry_types, after_position)
+            if self._ledger.is_reported(record.position) and not self._receipted.has_origin(record)
+        ]
+        revoked_records = [record for record in records if record.position in positions]
+        for subject in self._create_repeater().reinstate_entries(revoked_records):
+            self._mark_recovered(subject)
+        self._reconcile_records(records, positions)
+
+    def _create_repeater(self) -> ChangeRepeater:
+        parts = (self._ledger, self._governance, self._budgets, self._changes)
+        return ChangeRepeater(*parts, self._is_recovered_after)
+
     def _cancel_refunds(self, keeps_recoverable: bool = False) -> None:
         """The lost history may have refunded these envelopes already, and used the room again."""
         for position in list(self._debits.refused_senders):
@@ -183,7 +210,9 @@ class Restoration:
             ):
                 self._budgets.forfeit_escrow(entry.dataset, earlier.policy)
 
-    def _reconcile_records(self, records: list[entries.LedgerRecord]) -> None:
+    def _reconcile_records(
+        self, records: list[entries.LedgerRecord], revoked_positions: Container[int] = ()
+    ) -> None:
         """Repeat or undo each of the ledger's records that no receipt carries."""
         positions = {record.position for record in records}
         valid_changes: list[tuple[entries.LedgerRecord, bytes]] = []
@@ -194,10 +223,12 @@ class Restoration:
                 # It may be an uncommitted Hold from the backup, whose budget others have spent.
                 debit.partial = b""
             elif isinstance(entry, entries.DecisionEntry):
-                if self._is_recovered_after(f"data_owner/{entry.data_owner}", position):
+                is_unlisted = self._is_recovered_after(f"data_owner/{entry.data_owner}", position)
+                if is_unlisted or position in revoked_positions:
                     self._governance.annul_approval(entry, position)
             elif nonce := self._changes.find_nonce(position):
                 is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
+                is_stale |= position in revoked_positions
                 (stale_changes if is_stale else valid_changes).append((record, nonce))
                 # Its policy has the backup's values in the fields that it did not set.
                 self._ledger.exclude_from_receipts(position)
@@ -208,10 +239,7 @@ class Restoration:
             ):
                 # An import has set the first policy of a dataset that the backup lacked.
                 self._ledger.exclude_from_receipts(position)
-        parts = (self._ledger, self._governance, self._budgets, self._changes)
-        ChangeRepeater(*parts, self._is_recovered_after).repeat_changes(
-            valid_changes, stale_changes
-        )
+        self._create_repeater().repeat_changes(valid_changes, stale_changes)
 
     def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
         """Tell whether a recovered record changed the listing of its author, or followed its start.
@@ -237,6 +265,7 @@ class Restoration:
     def _recover_entry(self, entry: entries.LedgerEntry, command: commands.RecoverRecords) -> None:
         match entry:
             case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
+                self._add_missing_budget(entry)
                 self._restore_accountant(entry, command.resume_position)
                 self._debits.add_debit(entry, None)
             case entries.SettlementEntry():
@@ -289,6 +318,14 @@ class Restoration:
 
     def _is_recovered_after(self, subject: str, position: int) -> bool:
         return self._store.get_setting(f"recovered_at/{subject}") > position
+
+    def _add_missing_budget(self, hold: entries.HoldEntry) -> None:
+        """Releases 0.1 and 0.2 sent a restored hub recovered debits without their policy."""
+        if self._ledger.is_upgraded and not self._budgets.find_budget(hold.dataset, hold.year):
+            entry = entries.PolicyEntry(
+                "recovery", hold.dataset, hold.year, entries.Policy(budget=0)
+            )
+            self._budgets.record_policy(entry)
 
     def _restore_accountant(self, hold: entries.HoldEntry, resume_position: int) -> None:
         """Undo a change of accountant that was possible only because the restore hid this debit."""

@@ -1,0 +1,17 @@
+# A clock that jumped a year for seconds gave a second budget
+
+Found by independent model testers of histories and of storage.
+
+**Symptom.** The next year opened, stayed open after the clocks were corrected, and epsilon 20 was released on one day.
+
+**Fix.** Each hold carries the year of the hub's or the leader's clock, whichever is later. While that precedes the open year,
+the spending of all years since counts against one budget and one set of caps.
+
+**Cost.** Those runs are charged to the year that opened early, so that year has less left, and `get_budget` shows more than runs can take.
+
+**Not fixed.** Runs during the jump use the next budget. All nodes restart with clocks that are a year ahead, or restart a year
+later: no node can tell the two apart, and the second must renew the budget. A check of monotonic time does not help
+across a restart, and would keep a year closed after a slow clock is corrected.
+
+**Tests.** `test_a_corrected_clock_jump_renews_no_limit`, and the expected failure `test_no_run_passes_the_budget_during_a_clock_jump`,
+in `tests/simulation/test_hospital_scenarios.py`.

@@ -1,0 +1,206 @@
+"""Scripted clock jumps, reboots, removals and restores of one hospital."""
+
+import pytest
+
+from riverbend import PermissionDeniedError, UnavailableError
+from riverbend.protocol import owner_calls
+from tests.simulation.change_checker import DEPUTY_NAME
+from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
+from tests.simulation.network_campaign import wait_until
+from tests.simulation.test_envelope_scenarios import (
+    DATASET,
+    OWNER,
+    has_envelope,
+    is_report,
+    open_scenario,
+    opens_session,
+)
+
+YEAR_SECONDS = 366 * 86_400
+DATA_OWNER = FakeCredentials(f"{OWNER}-data-owner", "data_owner", OWNER)
+DEPUTY = FakeCredentials(DEPUTY_NAME, "data_owner", OWNER)
+
+
+class KnownIssueError(Exception):
+    """The outcome that a known issue prevents. No failure of a test's other steps raises it."""
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
+
+
+def require_outcome(actual, expected):
+    if actual != expected:
+        raise KnownIssueError(f"expected {expected!r}, got {actual!r}")
+
+
+@pytest.fixture
+def scenario():
+    with open_scenario(seed=1) as scenario:
+        set_policy(scenario, accountant="basic")
+        yield scenario
+
+
+def set_policy(scenario, **changes):
+    scenario.run_task(scenario.workload.set_policy(OWNER, changes))
+
+
+def call_hospital(scenario, credentials, call):
+    """Return the reply to call, or the type of its refusal."""
+
+    async def send_call():
+        try:
+            return await scenario.workload._call(credentials, OWNER, call)
+        except (PermissionDeniedError, UnavailableError) as error:
+            return type(error)
+
+    return scenario.run_task(send_call())
+
+
+def start_run(scenario):
+    return scenario.workload.start_run((DATASET,), 50_000)
+
+
+def wait_for_answer(scenario, run_id):
+    def get_answer():
+        return scenario.deployment.checker.answers.get(run_id, {}).get(OWNER, "pending")
+
+    wait_until(
+        scenario.simulation, lambda: get_answer() not in ("pending", "accepted"), "an answer"
+    )
+    return get_answer()
+
+
+def exhaust_limit(scenario, name="budget"):
+    set_policy(scenario, **{name: scenario.workload._epsilon})
+    assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+
+
+def set_clock_offsets(scenario, offset_seconds):
+    scenario.deployment.checker.observe_clocks()
+    for group in scenario.deployment.groups.values():
+        scenario.deployment.clock_offsets.update(dict.fromkeys(group.replicas, offset_seconds))
+    scenario.simulation.run_for(10)
+
+
+def list_replicas(scenario, group=OWNER):
+    return list(scenario.deployment.groups[group].replicas.values())
+
+
+def test_runs_that_were_queued_over_the_new_year_use_its_budget(scenario):
+    exhaust_limit(scenario)
+    for replica in list_replicas(scenario):
+        replica.lose_power()
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    run_id = start_run(scenario)
+    scenario.simulation.run_for(1)
+    for replica in list_replicas(scenario):
+        replica.start()
+    assert wait_for_answer(scenario, run_id) == "delivered"
+
+
+@pytest.mark.parametrize(
+    ("limit", "expected"), [("budget", "budget_exhausted"), ("request_cap", "request_cap")]
+)
+def test_a_corrected_clock_jump_renews_no_limit(scenario, limit, expected):
+    exhaust_limit(scenario, limit)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    set_clock_offsets(scenario, 0)
+    assert wait_for_answer(scenario, start_run(scenario)) == expected
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_removed_hospital_shows_its_budget_after_a_reboot(scenario, is_restored):
+    backup = scenario.deployment.create_backup(OWNER)
+    exhaust_limit(scenario)
+    scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    backup = backup if is_restored else scenario.deployment.create_backup(OWNER)
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(5)
+    budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
+    assert budget is not UnavailableError
+    assert budget.spent == budget.policy.budget == scenario.workload._epsilon
+
+
+def test_a_removed_data_owner_reads_nothing_after_a_restore(scenario):
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.run_task(scenario.workload._list_deputy(OWNER, is_listed=False))
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(5)
+    assert call_hospital(scenario, DEPUTY, owner_calls.ReadLedger(1, 100)) is UnavailableError
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(15)
+    assert call_hospital(scenario, DEPUTY, owner_calls.ReadLedger(1, 100)) is PermissionDeniedError
+
+
+@mark_known_issue("while most clocks are a year ahead, runs use the next year's budget")
+def test_no_run_passes_the_budget_during_a_clock_jump(scenario):
+    exhaust_limit(scenario)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    require_outcome(wait_for_answer(scenario, start_run(scenario)), "budget_exhausted")
+
+
+@mark_known_issue("a restore undoes an import of which the hub has no receipt")
+def test_an_import_without_the_hub_survives_a_restore(scenario):
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = is_report
+    scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.is_lost = lambda _: False
+    assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+    datasets = scenario.deployment.get_leader_state(OWNER).governance.datasets
+    require_outcome(datasets[DATASET].snapshot_id, SNAPSHOT_IDS[1])
+
+
+@mark_known_issue("no debit records an envelope that is in flight at a restore")
+def test_an_envelope_in_flight_at_a_restore_uses_the_allowance(scenario):
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = is_report
+    scenario.start_run()
+    assert any(has_envelope(body) for *_, body in scenario.lost_calls)
+    scenario.outlast_deadline()
+    scenario.deployment.restore_backup(OWNER, backup)
+    require_outcome(scenario.finish(), ("deadline", True))
+
+
+@mark_known_issue("a strict debit whose envelope may have left stays charged")
+@pytest.mark.parametrize("answer", ["lost", "removed"])
+def test_a_hospital_that_is_excluded_after_its_acceptance_is_not_charged(scenario, answer):
+    set_policy(scenario, escrow_allowance=0)
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    if answer == "lost":
+        scenario.is_lost = opens_session
+        scenario.deployment.restore_backup(OWNER, backup)
+        scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    else:
+        scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+        scenario.simulation.run_for(10)
+    assert scenario.finish()[0] == answer
+    debit = next(iter(scenario.deployment.checker.ledgers[OWNER].debits.values()))
+    require_outcome(debit.state, "voided")
+
+
+@mark_known_issue("a run waits past its deadline for the envelope of an accepted strict claim")
+def test_a_strict_run_ends_at_its_deadline(scenario):
+    set_policy(scenario, escrow_allowance=0)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.outlast_deadline()
+    require_outcome(scenario.deployment.checker.has_only_final_runs(), True)
+
+
+@mark_known_issue("one delayed report can use most of the escrow allowance")
+def test_one_delayed_report_uses_at_most_half_of_the_allowance(scenario):
+    set_policy(scenario, escrow_allowance=scenario.workload._epsilon)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.outlast_deadline()
+    budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
+    assert budget.spent == 0
+    require_outcome(2 * budget.escrow_voided <= budget.policy.escrow_allowance, True)
