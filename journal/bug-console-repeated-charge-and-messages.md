@@ -9,7 +9,8 @@ paid for. The author link also listed other authors. Reasons showed `\xa0`. "Rea
 **Cause.** The browser restored the tick beside a new nonce. The search for an earlier run came before the form's key.
 The link was a text search. Prose was escaped like code. The texts were unconditional.
 
-**Fix.** No box is restored, and a form that is shown again keeps its nonce. A used key comes before the search. The
+**Fix.** No box is restored, and a refused form keeps the tick for one display. (Keeping its nonce instead
+returned a failed run for ever.) A used key comes before the search. The
 link filters by author. `escape_prose` keeps special spaces, joiners and emoji selectors, while code and quoted values
 stay strict. The state reads "Approved by all", which is all that the hub knows: caps are private to each hospital.
 

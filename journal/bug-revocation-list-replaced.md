@@ -10,8 +10,10 @@ accepted. The next list readmitted the researcher who was revoked first.
 **Fix.** A member keeps the union of all verified lists, as their concatenated PEM blocks without the redundant ones.
 The number that peers compare is the count of revoked certificates. Refusing a list that is no superset was the other
 option; it leaves the second member valid until somebody repairs the authority. A stored command with a list of format 1
-still replaces, so old logs replay as before. A restored authority still cannot revoke a certificate of which it has no
-record.
+still replaces, so old logs replay as before.
+
+The first fix called it inherent that a restored authority misses a renewal of which it has no record. A second model tester
+showed otherwise: an entry now also has the key, which a renewal keeps. Only a key signed after the backup stays unknown.
 
 **Test.** `tests/deploy/test_revocation_finality.py`: `test_lists_of_a_restored_authority_add_to_the_published_ones` and
 `test_a_member_keeps_the_union_of_diverged_lists`.

@@ -78,6 +78,12 @@ def test_one_confirmation_pays_for_one_repeated_run(cluster, open_console, check
     rika.wait_for_url("**/runs/*")
     with cluster.connect("rika") as client:
         assert client.get_request(request.id).run_count == 2
+        rika.go_back()
+        rika.get_by_label("Deadline").fill("30")
+        rika.get_by_label("Run again").check()
+        click_button(rika, "Start run")
+        rika.wait_for_url("**/runs/*")
+        assert client.get_request(request.id).run_count == 3
 
 
 def test_double_click_does_not_call_the_paid_run_free(cluster, open_console):
@@ -138,7 +144,7 @@ def test_several_requests_are_revoked_without_the_hub(
     if interface == "console":
         owner.get_by_label("Select all on this page").check()
         click_button(owner, "Revoke selected…")
-        check_page(owner, "review-without-hub", "Revoke 3 requests?", requests[0].title)
+        check_page(owner, "review-without-hub", "3 selected", requests[0].title)
         owner.get_by_label("I accept").check()
         click_button(owner, "Revoke selected")
         check_page(owner, "outcome-of-several", "What took effect")
@@ -159,3 +165,16 @@ def test_several_requests_are_revoked_without_the_hub(
         assert run_study(cluster, request).excluded == {"hospital-01": "revoked"}
     with cluster.connect("rika") as rika:
         assert rika.wait_for_request(requests[2].id, 60).state == "rejected"
+
+
+def test_cleared_request_stays_cleared_without_the_hub(create_cluster, open_console, check_page):
+    cluster = create_cluster(hospital_count=1)
+    requests = [approve_study(cluster, submit_study(cluster, title=f"Study {n}.")) for n in "abc"]
+    owner = open_console(cluster.get_profile_path(OWNER))
+    owner.goto("review?action=revoke" + "".join(f"&id={item.id}" for item in requests))
+    owner.get_by_label("Study a.").uncheck()
+    check_page(owner, "review-cleared", "Revoke 2 requests?")
+    cluster.stop(*cluster.get_node_names("hub"))
+    owner.get_by_label("Study b.").uncheck()
+    expect(owner.locator("main")).to_contain_text("The hub did not answer", timeout=90_000)
+    assert list_selected_ids(owner) == [requests[2].id]

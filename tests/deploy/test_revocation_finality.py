@@ -6,10 +6,11 @@ import sys
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.system.errors import ConflictError, PermissionDeniedError, RiverbendError
-from riverbend.transport.identity import Credentials, RevocationList
+from riverbend.transport.identity import Credentials, RevocationList, read_identity
 from tests.deploy.test_authority import create_request, load_revocations
 from tests.deploy.waiting import wait_until
 
@@ -106,9 +107,32 @@ def test_lists_of_a_restored_authority_add_to_the_published_ones(create_cluster,
     assert [is_refused(name, "list_datasets") for name in [*names, "rika"]] == [True] * 3 + [False]
 
 
-@pytest.mark.parametrize("torn_length", [10, 200])
+@pytest.mark.parametrize("torn_length", [10, 200, -3])
 def test_a_record_that_release_0_2_tore_hides_no_certificate(authority, tmp_path, torn_length):
-    authority.sign_request(create_request(tmp_path))
+    torn = authority.sign_request(create_request(tmp_path))
+    current = authority.renew_certificate(torn)
+    record = torn.public_bytes(Encoding.PEM)[:torn_length] + current.public_bytes(Encoding.PEM)
+    (authority.directory / "issued/rika.pem").write_bytes(record)
+    authority.revoke_certificates("rika")
+    assert load_revocations(authority)[1] == {current.serial_number}
+
+
+def test_a_revocation_covers_renewals_that_its_authority_does_not_know(authority, tmp_path):
+    user = Credentials(authority.issue_identity("admin", "admin", "", tmp_path))
+    certificate = authority.sign_request(create_request(tmp_path))
+    renewed = copy_authority(authority, tmp_path / "lost").renew_certificate(certificate)
+    authority.revoke_certificates("rika")
+    pem = authority.revocation_list_path.read_bytes()
+    user.adopt_revocations(user.verifier.load_revocation_list(pem))
+    with pytest.raises(PermissionDeniedError, match="revoked"):
+        user.revocations.check_identity(read_identity(renewed))
+
+
+def test_an_ambiguous_record_of_release_0_2_has_no_newest_key(authority, tmp_path):
+    authority.sign_request(create_request(tmp_path / "first"))
     path = authority.directory / "issued/rika.pem"
-    path.write_bytes(path.read_bytes()[:torn_length] + path.read_bytes())
-    assert authority.revoke_certificates("rika") == 1
+    first_block = path.read_bytes()
+    authority.sign_request(create_request(tmp_path / "second"), allow_new_key=True)
+    path.write_bytes(path.read_bytes() + first_block)
+    with pytest.raises(ConflictError, match="newest key"):
+        authority.revoke_certificates("rika", keep_newest_key=True)

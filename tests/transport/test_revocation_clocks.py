@@ -100,3 +100,26 @@ def test_backdated_run_does_not_pass_a_revoked_signer(
             monkeypatch.setattr(client, name, wrap_method(getattr(client, name)))
         with pytest.raises(PermissionDeniedError, match="revoked before the run started"):
             rika.wait_for_result(run_id)
+
+
+CONCURRENT_READS = """
+import asyncio, resource, sys
+import riverbend
+
+async def read_results():
+    async with riverbend.connect_async(sys.argv[1]) as client:
+        await asyncio.gather(*(client.wait_for_result(sys.argv[2]) for _ in range(200)))
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+asyncio.run(read_results())
+"""
+
+
+def test_concurrent_confirmations_use_few_descriptors(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    run_id = run_study(cluster, approve_study(cluster, submit_study(cluster))).run.id
+    authority = CertificateAuthority(cluster.directory / "authority")
+    authority.revoke_certificates(*cluster.get_node_names("hospital-01"))
+    publish_list(cluster)
+    profile = cluster.get_profile_path("rika")
+    assert subprocess.call([sys.executable, "-c", CONCURRENT_READS, profile, run_id]) == 0

@@ -36,6 +36,8 @@ _WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
 _ID_LENGTHS = {"request": 64, "run": 32}
 _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
+# Each has a connection of its own.
+_MAX_CONCURRENT_NODE_CALLS = 48
 _StatusCall = hub_calls.GetRequestStatus | hub_calls.GetRunStatus
 
 
@@ -80,6 +82,7 @@ class BaseClient:
                 owner_addresses, self.credentials, self.group, "", self.profile.owner_addresses
             )
         self._requests: LruCache[str, tuple[Signed, RunLimits]] = LruCache(_MAX_CACHED_REQUESTS)
+        self._node_call_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_NODE_CALLS)
         self._integrated_request_ids: set[str] = set()
         self._fetches: dict[str, asyncio.Task[tuple[Signed, RunLimits]]] = {}
 
@@ -130,8 +133,9 @@ class BaseClient:
         self, call: Call[Reply], address: str, group: str, timeout_seconds: float
     ) -> Reply:
         proxy = self.profile.proxy if group == HUB_GROUP else ""
-        with contextlib.closing(Endpoint(address, self.credentials, group, proxy)) as endpoint:
-            return await endpoint.call(call, timeout_seconds)
+        async with self._node_call_semaphore:
+            with contextlib.closing(Endpoint(address, self.credentials, group, proxy)) as endpoint:
+                return await endpoint.call(call, timeout_seconds)
 
     async def get_node_status(
         self, address: str, group: str, timeout_seconds: float = 3.0

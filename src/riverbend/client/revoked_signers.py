@@ -39,7 +39,7 @@ async def check_partial_signers(
     signers = {}
     for encoded in filter(None, status.partials) if revocations.serial_numbers else ():
         signer = credentials.verifier.identify(decode(encoded, Signed).certificate)
-        if signer.serial_number in revocations.serial_numbers:
+        if revocations.is_revoked(signer):
             signers[encoded] = signer
     if not signers:
         return

@@ -63,6 +63,7 @@ async def show_request(http_request: web.Request) -> web.Response:
     runs = []
     if client.role == "researcher" and request.run_count:
         runs = await client.list_runs(request_id=request.id, limit=_RECENT_RUN_COUNT)
+    form = page.console.run_forms.get(http_request.query.get("form", ""), {})
     return page.render_template(
         "request",
         request=request,
@@ -78,7 +79,9 @@ async def show_request(http_request: web.Request) -> web.Response:
         runs=runs,
         describe_domain=describe_domain,
         nonce=secrets.token_hex(16),
-        form=page.console.run_forms.get(http_request.query.get("form", ""), {}),
+        form=form,
+        # A confirmation pays for one run, so a return to this address must not show it again.
+        is_repeat_confirmed=form.pop("repeat", None) is not None,
     )
 
 

@@ -4,7 +4,7 @@ An authority is a directory:
 
     ca.pem            the public root certificate
     ca.key            its private key
-    issued/NAME.pem   every certificate issued to the member NAME, oldest first
+    issued/NAME.pem   every certificate issued to the member NAME, oldest key first
     revocations.crl   the numbered list of revoked certificates
 """
 
@@ -28,7 +28,7 @@ from riverbend.deploy.files import write_private_file
 from riverbend.system.configuration import HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.files import read_file, replace_file, sync_path
-from riverbend.transport.identity import ROLES, load_certificate
+from riverbend.transport.identity import ROLES, load_certificate, read_identity
 
 CONSORTIUM_GROUP = "consortium"
 NODE_ROLES = ("hub", "owner")
@@ -36,7 +36,9 @@ DEFAULT_VALIDITY_DAYS = 730
 
 _FIXED_GROUPS = {"hub": HUB_GROUP, "researcher": CONSORTIUM_GROUP, "admin": CONSORTIUM_GROUP}
 _NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
-_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----")
+_CERTIFICATE_PATTERN = re.compile(
+    rb"(?m)-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\r?$"
+)
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
 # Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 _BACKDATING = datetime.timedelta(days=1)
@@ -229,7 +231,7 @@ class CertificateAuthority:
             raise ConflictError(
                 f"name {subject.name!r} is already issued as {issued[0].subject.rfc4514_string()}"
             )
-        is_other_key = issued and _get_newest_certificate(issued).public_key() != public_key
+        is_other_key = issued and issued[-1].public_key() != public_key
         if is_other_key and not allow_new_key:
             raise ConflictError(
                 f"name {subject.name!r} is already issued with another key; "
@@ -258,18 +260,17 @@ class CertificateAuthority:
         keep_newest_key spares the certificates of the newest key, to complete a key rotation.
         """
         revocation_list = self._load_revocation_list()
-        revocation_date = datetime.datetime.now(datetime.UTC)
         additions = []
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
-            newest_key = _get_newest_certificate(issued).public_key()
+            kept_key = _get_newest_key(name, issued) if keep_newest_key else None
             additions += [
-                x509.RevokedCertificateBuilder(certificate.serial_number, revocation_date).build()
+                _create_entry(certificate)
                 for certificate in issued
                 if not _is_revoked(certificate, revocation_list)
-                and not (keep_newest_key and certificate.public_key() == newest_key)
+                and read_identity(certificate).public_key != kept_key
             ]
         if additions:
             number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
@@ -277,7 +278,7 @@ class CertificateAuthority:
         return len(additions)
 
     def list_certificates(self, name: str) -> list[x509.Certificate]:
-        """Return every certificate issued to name, oldest first."""
+        """Return every certificate issued to name, oldest key first."""
         path = self._get_record_path(name)
         if not _NAME_PATTERN.fullmatch(name) or not path.exists():
             return []
@@ -289,7 +290,7 @@ class CertificateAuthority:
         """Return each member's newest certificate, in name order, and whether it is revoked."""
         revocation_list = self._load_revocation_list()
         names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
-        certificates = [_get_newest_certificate(self.list_certificates(name)) for name in names]
+        certificates = [self.list_certificates(name)[-1] for name in names]
         return [(item, _is_revoked(item, revocation_list)) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
@@ -323,7 +324,10 @@ class CertificateAuthority:
             .sign(self._private_key, None)
         )
         # Only a recorded certificate can be revoked, so the record must be durable first.
-        issued = [*self.list_certificates(subject.name), certificate]
+        issued = self.list_certificates(subject.name)
+        # A renewal does not make its key the newest.
+        ends = [index + 1 for index, item in enumerate(issued) if item.public_key() == public_key]
+        issued.insert(max(ends, default=len(issued)), certificate)
         record = b"".join(item.public_bytes(_PEM) for item in issued)
         replace_file(self._get_record_path(subject.name), record)
         return certificate
@@ -345,10 +349,23 @@ class CertificateAuthority:
         replace_file(self.revocation_list_path, revocation_list.public_bytes(_PEM))
 
 
-def _get_newest_certificate(issued: list[x509.Certificate]) -> x509.Certificate:
-    """Return the last certificate of the newest key. A renewal does not make its key newer."""
-    keys = [certificate.public_key() for certificate in issued]
-    return max(reversed(issued), key=lambda certificate: keys.index(certificate.public_key()))
+def _get_newest_key(name: str, issued: list[x509.Certificate]) -> bytes:
+    """Release 0.2 recorded a renewal of a replaced key just like a return to it."""
+    keys = [read_identity(certificate).public_key for certificate in issued]
+    if keys[-1] != list(dict.fromkeys(keys))[-1]:
+        raise ConflictError(
+            f"the newest key of {name!r} is ambiguous, because a replaced key was certified "
+            "again; sign a new key with --new-key first"
+        )
+    return keys[-1]
+
+
+def _create_entry(certificate: x509.Certificate) -> x509.RevokedCertificate:
+    """The key also revokes the renewals that a restored directory lacks, or makes later."""
+    now = datetime.datetime.now(datetime.UTC)
+    key = x509.SubjectKeyIdentifier(read_identity(certificate).public_key)
+    builder = x509.RevokedCertificateBuilder(certificate.serial_number, now)
+    return builder.add_extension(key, critical=False).build()
 
 
 def _is_revoked(

@@ -103,6 +103,13 @@ class RevocationList(msgspec.Struct, frozen=True):
     serial_numbers: frozenset[str] = frozenset()
     encoded: bytes = b""
     format_version: int = 1
+    # The keys of the revoked certificates. Release 0.2 recorded none.
+    public_keys: frozenset[bytes] = frozenset()
+
+    def is_revoked(self, identity: Identity) -> bool:
+        """Tell whether the identity's certificate, or another one of its key, is revoked."""
+        has_revoked_key = identity.public_key in self.public_keys
+        return has_revoked_key or identity.serial_number in self.serial_numbers
 
     def merge(self, other: "RevocationList") -> "RevocationList":
         """Return the revocations of both, without the blocks that other makes redundant."""
@@ -115,11 +122,12 @@ class RevocationList(msgspec.Struct, frozen=True):
                 if not other.serial_numbers.issuperset(_read_serial_numbers(block))
             ]
             encoded = b"\n".join([*blocks, other.encoded])
-        return RevocationList(len(serial_numbers), serial_numbers, encoded, format_version=2)
+        public_keys = self.public_keys | other.public_keys
+        return RevocationList(len(serial_numbers), serial_numbers, encoded, 2, public_keys)
 
     def check_identity(self, identity: Identity) -> None:
         """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
-        if identity.serial_number in self.serial_numbers:
+        if self.is_revoked(identity):
             raise PermissionDeniedError(f"the certificate of {identity.name} is revoked")
         if identity.expires_at < time.time():
             raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
@@ -185,9 +193,15 @@ class Verifier:
             raise InvalidRequestError(f"malformed revocation list: {error}") from None
         if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
             raise PermissionDeniedError("the consortium CA did not sign the revocation list")
-        return RevocationList(
-            serial_numbers=frozenset(_read_serial_numbers(pem)), encoded=pem + b"\n"
+        # An entry's key identifier is a DER octet string of the raw key.
+        public_keys = frozenset(
+            extension.value.public_bytes()[2:]
+            for entry in crl
+            for extension in entry.extensions
+            if extension.oid == x509.SubjectKeyIdentifier.oid
         )
+        serial_numbers = frozenset(_read_serial_numbers(pem))
+        return RevocationList(len(serial_numbers), serial_numbers, pem + b"\n", 2, public_keys)
 
 
 class Credentials:

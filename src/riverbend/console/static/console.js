@@ -42,6 +42,8 @@ async function updateTotals(form) {
   for (const part of parts) part.hidden = true;
   const page = query.has("id") && (await fetchPage(`${location.pathname}?${query}`));
   if (!page || query !== latestTotalsQuery) return;
+  // Without the hub, the review is another page.
+  if (!page.getElementById(parts[0].id)) return location.reload();
   for (const part of parts) part.replaceWith(page.getElementById(part.id));
 }
 
