@@ -3,7 +3,10 @@
 import pytest
 
 from riverbend import PermissionDeniedError, UnavailableError
+from riverbend.node.store import StoreRevocations
 from riverbend.protocol import owner_calls
+from riverbend.protocol.encoding import encode
+from riverbend.transport.identity import RevocationList
 from tests.simulation.change_checker import DEPUTY_NAME
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.network_campaign import wait_until
@@ -204,3 +207,17 @@ def test_one_delayed_report_uses_at_most_half_of_the_allowance(scenario):
     budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
     assert budget.spent == 0
     require_outcome(2 * budget.escrow_voided <= budget.policy.escrow_allowance, True)
+
+
+@mark_known_issue("a hospital whose certificates are revoked gets no verdict on its held debits")
+def test_a_hospital_with_revoked_certificates_voids_a_refused_debit(scenario):
+    scenario.is_lost = is_report
+    scenario.start_run()
+    serial_numbers = frozenset(str(replica.name) for replica in list_replicas(scenario))
+    command = StoreRevocations(RevocationList(1, serial_numbers, b""))
+    scenario.deployment.groups["hub"].find_leader().propose(encode(command), lambda *_: None)
+    scenario.outlast_deadline()
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(30)
+    assert scenario.deployment.checker.has_only_final_runs()
+    require_outcome(scenario.deployment.checker.has_no_held_debit(), True)
