@@ -13,9 +13,9 @@ from riverbend.importing.mapping import Mapping
 from riverbend.model.schema import load_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import create_value_schema, import_export, import_values
-from tests.data.samples import format_csv
+from tests.data.samples import format_csv, write_schema
 from tests.data.test_import import create_zip
-from tests.data.test_import_kinds import AGE
+from tests.data.test_import_kinds import AGE, DAY, TEXT
 
 FIRST_STREAM, SECOND_STREAM = lzma.compress(b"person,value\n1,50\n"), lzma.compress(b"2,60\n")
 
@@ -143,3 +143,37 @@ def test_unrounded_synthea_amounts_are_rounded(name):
         if c.type == "decimal"
     }
     assert amounts == {"731.46"}
+
+
+def test_unclosed_quote_in_the_header_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="a quote is not closed"):
+        import_values(tmp_path, AGE, 'person,value,"note\n1,50,a\n2,60,"b"\n3,70,c\n')
+    assert import_values(tmp_path, AGE, '\ufeff"free\rtext",person,value\ra,1,50\r') == ["50"]
+
+
+def test_backslash_escape_in_an_imported_value_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="line 3: a quote is escaped with a backslash"):
+        import_values(tmp_path, '"text"', 'person,value\n1,5"\n2,"2\\" cut"\n')
+    content = 'person,value\n1,5"\n2,"2\\"" cut"\n3,"a\\"\n'
+    assert import_values(tmp_path, '"text"', content) == ['2\\" cut', '5"', "a\\"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the file has the same bytes as a valid export of other rows",
+)
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pytest.param("1,2024-01-31,A1,50\n2,2024-01-31,A1,6", id="truncated within 60"),
+        pytest.param("1,2024-01-31,100,50\n", id="00100 without its zeros"),
+        pytest.param("1,2024-01-31,NA,NA\n", id="sodium beside a missing number"),
+        pytest.param("1,2024-01-31T23:41:07Z,A1,50\n", id="1 February in Berlin"),
+    ],
+)
+def test_export_that_lost_information_without_a_trace_is_refused(tmp_path, rows):
+    declarations = {"day": DAY, "code": TEXT, "age": AGE}
+    columns = "\n".join(f"{name} = {{ type = {text} }}" for name, text in declarations.items())
+    with pytest.raises(InvalidRequestError):
+        import_export(tmp_path, write_schema(tmp_path, columns), f"person,day,code,age\n{rows}")

@@ -17,6 +17,7 @@ MERGED_ROWS = (
     f"{UNCLOSED_QUOTE}. If the value does have several lines, set multiline_values = true in a "
     "mapping."
 )
+ESCAPED_QUOTE = 'a quote is escaped with a backslash; export the file with such quotes doubled ("")'
 NUMBERED_IDENTIFIER_PATTERN = r" *[^ ]*\d[^ ]* *"
 _LAST_LINE_SEARCH_BYTES = 1 << 14
 
@@ -36,18 +37,19 @@ class QuoteChecker:
         self._character = character = rf"[^{separator}\r\n]"
         multiline_value = r'"[^"]*+(?:""[^"]*+)*+"'
         single_line_value = r'"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
+        unescaped_value = rf'{multiline_value}(?:(?<!\\")|(?!{character}))'
         # A quote opens a value only at the start of a field.
-        any_record, single_line_record = (
+        any_record, single_line_record, unescaped_record = (
             rf'(?:[^"\r\n]++|(?<!{character}){value}|(?<={character})")*+'
-            for value in (multiline_value, single_line_value)
+            for value in (multiline_value, single_line_value, unescaped_value)
         )
         unquoted = rf'[^"{separator}\r\n]*+'
         padding = "" if delimiter == " " else " *+"
         field = rf'(?>(?:{multiline_value}|(?:=|{padding})"{unquoted}"){padding}|{unquoted})'
         strict_record = f"{field}(?:{separator}{field})*+"
-        self._records_pattern, self._valid_records_pattern = (
+        self._records_pattern, self._valid_records_pattern, self._unescaped_records_pattern = (
             re.compile(rf"(?:(?:{record})(?:\r?\n|\r(?!\Z)))*".encode())
-            for record in (any_record, f"{single_line_record}|{strict_record}")
+            for record in (any_record, f"{single_line_record}|{strict_record}", unescaped_record)
         )
         self._later_row_pattern = re.compile(
             rf"[\r\n](?:{character}*+{separator}){{{field_count - 1}}}"
@@ -68,6 +70,10 @@ class QuoteChecker:
     def find_valid_end(self, block: Array) -> int:
         """Return the offset of the first multiline record that violates RFC 4180, or len(block)."""
         return _find_match_end(self._valid_records_pattern, block)
+
+    def find_unescaped_end(self, block: Array) -> int:
+        """Return the offset of the first record with a backslash-escaped quote, or len(block)."""
+        return _find_match_end(self._unescaped_records_pattern, block)
 
     def has_later_row(self, record: str) -> bool:
         """Return whether a line of record after the first has enough fields for a row."""

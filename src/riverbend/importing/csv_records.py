@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from riverbend.importing.csv_quotes import MERGED_ROWS, UNCLOSED_QUOTE, QuoteChecker
+from riverbend.importing.csv_quotes import ESCAPED_QUOTE, MERGED_ROWS, UNCLOSED_QUOTE, QuoteChecker
 from riverbend.importing.distinct_values import match_texts
 from riverbend.importing.sources import MAX_PROBLEM_COUNT, RecordError, SourceBatch, normalize_name
 from riverbend.storage.arrow_columns import Array, get_text_buffers, join_chunks
@@ -67,9 +67,11 @@ class RecordParser:
                 line_counts[is_row] += break_counts.to_numpy()
                 has_merged_rows[is_row] |= self._quotes.match_merged_rows(batch, index)
         lines = line_counts.cumsum() - line_counts
-        if line_counts.max() > 1 and (end := self._quotes.find_valid_end(block)) < len(block):
-            line = len(re.findall(LINE_BREAK_PATTERN.encode(), block[:end].data))
-            raise RecordError(line, UNCLOSED_QUOTE)
+        if line_counts.max() > 1:
+            _check_block_end(block, self._quotes.find_valid_end(block), UNCLOSED_QUOTE)
+        contents = (get_text_buffers(batch[index])[1] for index in self._column_indexes.values())
+        if any(ord("\\") in content for content in contents):
+            _check_block_end(block, self._quotes.find_unescaped_end(block), ESCAPED_QUOTE)
         for record in malformed_records:
             if self._quotes.has_later_row(record.text):
                 raise RecordError(int(lines[record.record_index]), UNCLOSED_QUOTE)
@@ -171,6 +173,12 @@ class RecordParser:
         has_data = np.ones(batch.num_rows, bool)
         has_data[rows] = False
         return has_data
+
+
+def _check_block_end(block: Array, valid_end: int, cause: str) -> None:
+    if valid_end < len(block):
+        line_breaks = re.findall(LINE_BREAK_PATTERN.encode(), block[:valid_end].data)
+        raise RecordError(len(line_breaks), cause)
 
 
 def _remove_punctuation(names: pa.Array) -> pa.Array:

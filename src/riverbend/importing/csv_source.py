@@ -81,7 +81,10 @@ class CsvSource:
 
     def _check_preamble(self, content: bytes, patient_index: int) -> list[str]:
         """Refuse a data row above the header, which ends content. Return a note on other rows."""
-        text = io.StringIO(content.decode("utf-8-sig", errors="replace"), newline="")
+        content = content.removeprefix(codecs.BOM_UTF8) + b"\n"
+        if self._quotes.find_valid_end(np.frombuffer(content, np.uint8)) < len(content):
+            raise InvalidRequestError(f"{self.path}: a quote is not closed in or above the header")
+        text = io.StringIO(content.decode(errors="replace"), newline="")
         reader = csv.reader(text, delimiter=self.delimiter)
         records = [(reader.line_num, fields) for fields in reader if "".join(fields).strip()][:-1]
         column_count = len(set(self.column_indexes.values()))
