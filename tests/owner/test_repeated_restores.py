@@ -1,11 +1,13 @@
 """Every acknowledged fact survives restores of the hospital and the hub, in any sequence."""
 
+import contextlib
 import random
 import sqlite3
+from unittest import mock
 
 import pytest
 
-from riverbend import ConflictError
+from riverbend import ConflictError, UnavailableError
 from riverbend.client.models import build_budget
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
@@ -204,8 +206,27 @@ def make_random_debit(harness, rng, backups):
             harness.answer_claim(run_id, outcome, is_unsent=rng.random() < 0.5)
 
 
+def run_interrupted_session(harness, rng):
+    """End a session after any command of its recovery, or after any of its receipts."""
+    receipt_count, propose = len(harness.receipts), harness.propose
+
+    async def propose_or_fail(command):
+        if rng.random() < 0.15:
+            raise UnavailableError("the leader crashed")
+        return await propose(command)
+
+    with (
+        mock.patch.object(harness, "propose", propose_or_fail),
+        contextlib.suppress(UnavailableError),
+    ):
+        harness.run_session()
+    del harness.receipts[rng.randint(receipt_count, len(harness.receipts)) :]
+
+
 @pytest.mark.parametrize("seed", range(100))
-def test_random_restores_of_either_group_lose_no_fact(harness, seed):
+def test_random_restores_of_either_group_lose_no_fact(harness, seed, monkeypatch):
+    monkeypatch.setattr("riverbend.owner.leader.recovery._BATCH_BYTES", 400)
+    monkeypatch.setattr("riverbend.owner.leader.receipts._MAX_RECORDS", 3)
     rng, backups, hub_backups = random.Random(seed), [], []
     for _ in range(40):
         backups.append(harness.owner.copy())
@@ -216,13 +237,19 @@ def test_random_restores_of_either_group_lose_no_fact(harness, seed):
                 make_random_change(harness, rng)
             case 1:
                 make_random_debit(harness, rng, backups)
-            case 2:
-                check_restore(harness, rng.choice(backups))
-            case 3:
-                expected = harness.read_facts()
-                harness.receipts = list(rng.choice(hub_backups))
+            case 2 | 3:
+                expected, is_hub_restored = harness.read_facts(), rng.random() < 0.4
+                for _ in range(rng.randint(1, 3)):
+                    if is_hub_restored:
+                        harness.receipts = list(rng.choice(hub_backups))
+                    else:
+                        harness.restore_hospital(rng.choice(backups))
+                    run_interrupted_session(harness, rng)
+                    backups.append(harness.owner.copy())
+                    hub_backups.append(list(harness.receipts))
                 harness.run_session()
                 assert harness.read_facts() == expected
+                check_audit(harness.owner)
             case 4:
                 harness.restore_hospital(rng.choice(backups))
                 make_random_change(harness, rng)
