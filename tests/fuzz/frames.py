@@ -49,6 +49,8 @@ class RecordingTransport(asyncio.Transport):
 
 async def receive_packets(packets):
     """Return all that a peer or a caller can observe of a connection that receives packets."""
+    # A slow transfer would cause RECEIVING frames.
+    asyncio.get_running_loop().time = lambda: 1.0
     connection, transport = Connection(), RecordingTransport()
     connection.max_message_bytes = MAX_MESSAGE_BYTES
     connection.on_message = lambda _, call_id, body: connection.reply(

@@ -155,3 +155,21 @@ def test_an_owner_that_slows_down_loses_its_earlier_credit(hub):
         verdict = hub.assess_run()
         assert count == 20 or verdict is None
     assert isinstance(verdict, OverloadedError)
+
+
+def test_an_owner_that_fell_silent_between_two_submissions_causes_no_refusal(hub):
+    hub.answer_runs(1, 1)
+    hub.control.record_answers()
+    hub.answer_runs(0, 15)
+    assert hub.assess_run() is None
+
+
+def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
+    hub = Hub()
+    for run_id in range(1, UNTIMED_RUN_COUNT):
+        run = SimpleNamespace(run_id=run_id, researcher="rika", owners=["a"])
+        assert hub.control.reserve_capacity(run) is hub.control.reserve_capacity(run) is None
+        hub.add_runs(1)
+        hub.control.release_run(run_id)
+        assert hub.control.reserve_capacity(run) is None
+    assert hub.assess_run() is None

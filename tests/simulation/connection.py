@@ -18,7 +18,7 @@ class SimulatedConnection:
     def __init__(self, client, server, identity):
         self.is_closed = False
         # Gateways send progress notices, and none is simulated.
-        self.progress_notice_time = -1.0
+        self.progress_notice_time = self.transfer_time = -1.0
         self._client, self._server, self._identity = client, server, identity
         self._simulation = client.simulation
         self._gateway_end = server.accept_connection(self, identity)

@@ -66,7 +66,9 @@ class HubLossChecker(PromiseChecker):
         self._witnesses = collections.defaultdict(set)
         self._lost_outcome_ids = set()
         # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
-        self._contributions, self._late_pairs = {}, set()
+        self._contributions, self._late_pairs = {}, {}
+        # The owners that the admin has removed before they were synced.
+        self._dismissed_witnesses = set()
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
         self._admission_counts = collections.Counter()
@@ -82,6 +84,10 @@ class HubLossChecker(PromiseChecker):
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
+        records = state.owners.records
+        self._dismissed_witnesses.update(
+            name for name in records if records[name].is_removed_unsynced
+        )
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
                 self._path_counts[f"verdict {outcome.name}"] += 1
@@ -171,7 +177,7 @@ class HubLossChecker(PromiseChecker):
                 assert answer == self._declines[key], f"a decline became {answer}"
             subject_id = {"deadline": run_id, "removed": f"{run_id}/{owner}"}.get(answer)
             if subject_id and self._witnesses[subject_id]:
-                self._late_pairs.add(key)
+                self._late_pairs[key] = subject_id
 
     def check_final_state(self):
         for (run_id, owner), commitment in self._contributions.items():
@@ -183,13 +189,14 @@ class HubLossChecker(PromiseChecker):
             debit = self.ledgers[owner].debits.get(run_id)
             is_charged = debit and debit.state != "voided" and not self.restore_counts[owner]
             assert not is_charged, "a decline became a charge"
-        for run_id, owner in self._late_pairs:
+        for (run_id, owner), subject_id in self._late_pairs.items():
             debit = self.ledgers[owner].debits.get(run_id)
             has_failed = self._shown_results[run_id] == "failed"
             is_repeated = has_failed and self._admission_counts[run_id] > 1
-            is_exempt = self.restore_counts.total() or is_repeated
+            is_exempt = self.restore_counts[owner] or is_repeated
             # Only the wall clock tells a restored hub that a run's deadline has passed.
             is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
+            is_exempt = is_exempt or self._witnesses[subject_id] <= self._dismissed_witnesses
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def are_members_synced(self):

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import numbers
 import os
+import sys
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from decimal import Decimal
@@ -48,7 +49,7 @@ if TYPE_CHECKING:
 
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
-_RUN_PAGE_SIZE = 500
+_RUN_PAGE_SIZE = 1000
 # Hospitals need longer than this to leave a silent hub replica, so an earlier ping gains little.
 _MIN_RESULT_PING_DELAY_SECONDS = 0.2
 
@@ -322,18 +323,25 @@ class ResearcherClient(BaseClient):
         self, question: RunDocument
     ) -> AsyncIterator[tuple[hub_calls.RunRow, RunDocument]]:
         """Yield one's runs that differ from question in their datasets at most, newest first."""
-        fingerprint, before = question.compute_fingerprint(), None
-        while True:
-            call = hub_calls.ListRuns(question.request_id, None, before, _RUN_PAGE_SIZE)
-            rows = await self.call_hub(call)
-            for row in rows:
-                earlier = decode(row.run, RunDocument)
-                comparable = msgspec.structs.replace(earlier, datasets=question.datasets)
-                if comparable.compute_fingerprint() == fingerprint:
-                    yield row, earlier
-            if len(rows) < _RUN_PAGE_SIZE:
+        fingerprint = question.compute_fingerprint()
+        async for row in self._iterate_runs(question.request_id, None, sys.maxsize):
+            earlier = decode(row.run, RunDocument)
+            comparable = msgspec.structs.replace(earlier, datasets=question.datasets)
+            if comparable.compute_fingerprint() == fingerprint:
+                yield row, earlier
+
+    async def _iterate_runs(
+        self, request_id: str | None, before: str | None, limit: int
+    ) -> AsyncIterator[hub_calls.RunRow]:
+        """Yield up to limit of one's runs, newest first. The hub limits the bytes of each page."""
+        while limit > 0:
+            call = hub_calls.ListRuns(request_id, None, before, min(limit, _RUN_PAGE_SIZE))
+            page = await self.call_hub(call)
+            for row in page.rows:
+                yield row
+            if not page.last_id:
                 return
-            before = rows[-1].id
+            before, limit = page.last_id, limit - len(page.rows)
 
     async def list_runs(
         self, *, request_id: str | None = None, before: str | None = None, limit: int = 1000
@@ -341,9 +349,9 @@ class ResearcherClient(BaseClient):
         """Return one's runs, newest first. before is the last id of the previous page."""
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         request_id = request_id and await self.resolve_id("request", request_id)
-        rows = await self.call_hub(hub_calls.ListRuns(request_id, None, before, limit))
+        rows = self._iterate_runs(request_id, before, limit)
         return models.ModelList(
-            models.build_run(row.id, decode(row.run, RunDocument), row) for row in rows
+            [models.build_run(row.id, decode(row.run, RunDocument), row) async for row in rows]
         )
 
     def _read_run(self, run_id: str, status: hub_calls.RunStatus) -> models.Run:

@@ -45,6 +45,8 @@ class _Measurement:
     # (time, answer count) at the start of the previous and of the current period.
     start: tuple[float, int]
     period_start: tuple[float, int]
+    # The same at the owner's last answer, or else at the first period's start.
+    last_answer: tuple[float, int]
     # The newest run in the owner's queue when it was last seen.
     last_sequence: int = 0
     duration_seconds: float = 0.0
@@ -87,7 +89,7 @@ class AdmissionControl:
         self._sample_time = 0.0
         self._backlog_time = self._epoch_time = -math.inf
         # Proposed but not yet applied admissions.
-        self._reserved_count = 0
+        self._reserved_runs: dict[str, Admission] = {}
         self._researcher_counts: collections.Counter[str] = collections.Counter()
         self._owner_counts: collections.Counter[str] = collections.Counter()
 
@@ -95,20 +97,31 @@ class AdmissionControl:
         self, run: Admission, *, is_forced: bool = False
     ) -> Overload | Undecided | None:
         """Count run as open until release_capacity and return None, or return the obstacle."""
+        is_forced = is_forced or run.run_id in self._reserved_runs
         if not is_forced and (obstacle := self._find_obstacle(run)):
             return obstacle
-        self._reserved_count += 1
-        self._researcher_counts[run.researcher] += 1
-        self._owner_counts.update(run.owners)
+        if run.run_id not in self._reserved_runs and run.run_id not in self._state.runs.running:
+            self._reserved_runs[run.run_id] = run
+            self._researcher_counts[run.researcher] += 1
+            self._owner_counts.update(run.owners)
         return None
 
     def release_capacity(self, runs: Iterable[Admission]) -> None:
         """Undo reserve_capacity, once the admissions are applied or have failed."""
         for run in runs:
-            self._reserved_count -= 1
+            self.release_run(run.run_id)
+
+    def release_run(self, run_id: str) -> None:
+        """Undo any reservation of a run. The state counts it from the moment that it opens."""
+        if run := self._reserved_runs.pop(run_id, None):
             decrement_count(self._researcher_counts, run.researcher)
-            for owner in run.owners:
-                self._owner_counts[owner] -= 1
+            self._owner_counts.subtract(run.owners)
+
+    def record_answers(self) -> None:
+        """Note which of the measured owners have answered since the last call."""
+        for owner, measurement in self._measurements.items():
+            if (answer_count := self._state.answer_counts[owner]) > measurement.last_answer[1]:
+                measurement.last_answer = (self._get_time(), answer_count)
 
     def record_commit(self, duration_seconds: float) -> None:
         """Note how long this replica has just waited for a proposal to apply."""
@@ -144,7 +157,7 @@ class AdmissionControl:
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")
         free_count = min(config.max_open_runs_per_owner, UNTIMED_RUN_COUNT)
-        if len(runs.running) + self._reserved_count < min(free_count, _TIMED_RUN_COUNT):
+        if len(runs.running) + len(self._reserved_runs) < min(free_count, _TIMED_RUN_COUNT):
             return None
         self._sample_owners()
         obstacles = [
@@ -164,9 +177,11 @@ class AdmissionControl:
             return Overload(cause, measurement, open_count + 1 - limit)
         if measurement is None:
             return Undecided()
+        if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS:
+            return None
         rate = measurement.answers_per_second
         if rate == 0:
-            return Undecided() if measurement.duration_seconds < _SILENCE_SECONDS else None
+            return Undecided()
         excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
         if excess_count <= 0:
             return None
@@ -190,6 +205,7 @@ class AdmissionControl:
         now = self._get_time()
         if now - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
             self._sample_time = now
+            self.record_answers()
             self._measurements = {
                 owner: self._measure_owner(owner, now)
                 for owner, inbox in self._state.runs.inboxes.items()
@@ -201,7 +217,7 @@ class AdmissionControl:
         measurement = self._measurements.get(owner)
         if measurement is None or next(iter(inbox.values())).sequence > measurement.last_sequence:
             # The queue may have been empty in between.
-            measurement = _Measurement(sample, sample)
+            measurement = _Measurement(sample, sample, sample)
         elif now - measurement.period_start[0] >= _PERIOD_SECONDS:
             is_silent = sample[1] == measurement.start[1]
             measurement.start = measurement.start if is_silent else measurement.period_start

@@ -1,10 +1,12 @@
 """Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
 
+import contextlib
 import sqlite3
 
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -28,7 +30,7 @@ def _build_visibility_filter(caller: Identity) -> str:
     if caller.role == "admin":
         return "1"
     if caller.role == "researcher":
-        return "EXISTS (SELECT 1 FROM request_runners WHERE name = :name AND request = sequence)"
+        return "EXISTS (SELECT 1 FROM runners WHERE name = :name AND request = sequence)"
     return "EXISTS (SELECT 1 FROM decisions WHERE owner = :group AND request = sequence)"
 
 
@@ -120,7 +122,14 @@ class Catalog:
             " ORDER BY runs.sequence DESC LIMIT :limit",
             msgspec.structs.asdict(call) | {"last": before, "name": researcher},
         )
-        return [(title, record or Extent(*location)) for title, record, *location in rows]
+        page: list[tuple[str, Item]] = []
+        byte_count = 0
+        with contextlib.closing(rows):
+            for title, record, *location in rows:
+                page.append((title, record or Extent(*location)))
+                if (byte_count := byte_count + count_row_bytes(page[-1])) >= RUN_PAGE_BYTES:
+                    break
+        return page
 
     def _find_own_run(self, researcher: str, run_id: str) -> int:
         entry = self._state.runs.find_entry(run_id)

@@ -2,7 +2,8 @@
 
 Each replica times a run on its own monotonic clock from the moment that it applies the admission,
 which is never before the admission itself, and any replica may propose the expiry. So neither
-clock skew nor a failover closes a run early or keeps it open.
+clock skew nor a failover closes a run early or keeps it open. A replica that applied the
+admission late corrects its timer through deadline_exchange.py.
 """
 
 import asyncio
@@ -19,6 +20,9 @@ _FOLLOWER_DELAY_SECONDS = 0.2
 # An expired run closes after this long, even if no witness has reported its exclusions.
 _WITNESS_TIMEOUT_SECONDS = 0.25
 _CHECK_INTERVAL_SECONDS = 0.05
+# An admitted_at this far from the wall clock suggests that the admission was applied late.
+_LAG_MILLISECONDS = 500
+_MIN_CORRECTION_SECONDS = 0.02
 
 
 def _get_duration_seconds(run: Run) -> float:
@@ -35,7 +39,12 @@ class Deadlines:
         get_unix_milliseconds: Callable[[], int],
     ) -> None:
         self.on_due: Callable[[], None] = lambda: None
+        # Called when a timer may have started late, and with each run whose timer is corrected.
+        self.on_late_timer: Callable[[], None] = lambda: None
+        self.on_correction: Callable[[Run], None] = lambda _: None
         self.expiry_times: dict[str, float] = {}
+        # The runs whose timer started with this process, and has not been corrected yet.
+        self.untimed_run_ids: set[str] = set()
         self._state = state
         self._is_leader = is_leader
         self._get_unix_milliseconds = get_unix_milliseconds
@@ -48,20 +57,27 @@ class Deadlines:
 
     def track_run(self, run: Run, is_replayed: bool) -> None:
         """Start timing a running run. is_replayed is True if it may have opened long ago."""
-        check_time = self._loop.time() + _get_duration_seconds(run)
-        self.expiry_times[run.id] = check_time
+        self._set_expiry_time(run.id, self._loop.time() + _get_duration_seconds(run))
         if is_replayed:
-            # Only the wall clock tells how old the run is. A replica acts on that only as leader,
-            # which is when every replica may have restarted.
-            age_seconds = (self._get_unix_milliseconds() - run.admitted_at) / 1000
-            check_time -= min(max(age_seconds, 0), _get_duration_seconds(run))
-        heapq.heappush(self._check_times, (check_time, run.id))
-        self._timer.schedule_at(check_time)
+            self.untimed_run_ids.add(run.id)
+        if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
+            self.on_late_timer()
+
+    def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:
+        self.expiry_times[run_id] = expiry_time
+        heapq.heappush(self._check_times, (expiry_time, run_id))
+        self._timer.schedule_at(expiry_time)
+
+    def forget_run(self, run_id: str) -> None:
+        """Stop timing a run that has closed."""
+        del self.expiry_times[run_id]
+        self.untimed_run_ids.discard(run_id)
 
     def track_runs(self) -> None:
         """Track exactly the running runs, after the state has been opened."""
         running = self._state.runs.running
-        self.expiry_times = {key: item for key, item in self.expiry_times.items() if key in running}
+        for run_id in self.expiry_times.keys() - running.keys():
+            self.forget_run(run_id)
         for run in running.values():
             if run.id not in self.expiry_times:
                 self.track_run(run, is_replayed=True)
@@ -70,12 +86,35 @@ class Deadlines:
         """Return the time since the submission of a tracked run."""
         return run.deadline_milliseconds / 1000 - (self.expiry_times[run.id] - self._loop.time())
 
-    def trust_wall_clock(self) -> None:
-        """Note that no replica has timed the running runs from their admission."""
-        now = self._loop.time()
-        for check_time, run_id in (*self._check_times, *((now, key) for key in self._overdue_runs)):
-            if run_id in self.expiry_times:
-                self.expiry_times[run_id] = min(self.expiry_times[run_id], check_time)
+    def list_remaining_times(self) -> list[tuple[int, int]]:
+        """Return the sequence of each timed run, and the milliseconds until its expiry."""
+        now, running = self._loop.time(), self._state.runs.running
+        return [
+            (running[run_id].sequence, max(math.ceil((expiry_time - now) * 1000), 0))
+            for run_id, expiry_time in self.expiry_times.items()
+            if run_id not in self.untimed_run_ids
+        ]
+
+    def shorten_times(self, remaining_times: list[tuple[int, int]]) -> None:
+        """Adopt the earlier expiry times among another replica's list_remaining_times."""
+        milliseconds = dict(remaining_times)
+        for run in self._state.runs.running.values():
+            if run.sequence in milliseconds and run.id in self.expiry_times:
+                self._shorten_time(run, milliseconds[run.sequence] / 1000)
+
+    def time_by_wall_clock(self, unix_milliseconds: int) -> None:
+        """Derive the expiry times of the untimed runs from their admitted_at."""
+        for run_id in sorted(self.untimed_run_ids):
+            run = self._state.runs.running[run_id]
+            age_seconds = (unix_milliseconds - run.admitted_at) / 1000
+            self._shorten_time(run, max(_get_duration_seconds(run) - age_seconds, 0))
+
+    def _shorten_time(self, run: Run, remaining_seconds: float) -> None:
+        self.untimed_run_ids.discard(run.id)
+        expiry_time = self._loop.time() + remaining_seconds + TIMER_RESOLUTION_SECONDS
+        if expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
+            self._set_expiry_time(run.id, expiry_time)
+            self.on_correction(run)
 
     def list_due_runs(self, delay_seconds: float = 0.0) -> tuple[list[str], list[str]]:
         """Return the ids of the runs that have been due for delay_seconds: to expire, to close."""
@@ -97,7 +136,7 @@ class Deadlines:
                 self._overdue_runs[run_id] = math.inf
                 if self._state.verdicts.can_announce_expiry(run):
                     expired_ids.append(run_id)
-            elif self._is_leader() or now - self.expiry_times[run_id] >= delay_seconds:
+            elif now - self.expiry_times[run_id] >= delay_seconds:
                 expired_ids.append(run_id)
         return expired_ids, closed_ids
 

@@ -103,6 +103,10 @@ class FeedPublisher:
         """Note that the session or the notices of owner have changed."""
         self._changed_owners.add(owner)
 
+    def record_new_expiry(self, run: Run) -> None:
+        """Make the gateways read a run's expiry time again."""
+        self._changed_owners.update(run.list_owners(PENDING))
+
     def record_reset(self) -> None:
         """Note that the state has changed in ways that no Feed describes."""
         self._watchers.clear()

@@ -7,6 +7,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.catalog import Catalog
+from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
@@ -34,6 +35,7 @@ class GatewayApi:
         feed: FeedPublisher,
         proposer: BatchProposer,
         admission: AdmissionControl,
+        exchange: DeadlineExchange,
         commit_command: Callable[[Command], Awaitable[Any]],
     ) -> None:
         self._subscription = subscription
@@ -42,6 +44,7 @@ class GatewayApi:
         self._feed = feed
         self._proposer = proposer
         self._admission = admission
+        self._exchange = exchange
         self._commit_command = commit_command
 
     def register_calls(self, service: Service) -> None:
@@ -124,6 +127,8 @@ class GatewayApi:
         ]
 
     async def _commit_session(self, _caller: Identity, call: messages.CommitSession) -> object:
+        # Otherwise a claim on a run from an earlier epoch could overtake its expiry.
+        await self._exchange.wait_until_timed()
         return await self._commit_command(commands.StartSession(call.owner, call.nonce))
 
     async def _find_receipts(
@@ -140,6 +145,7 @@ class GatewayApi:
     async def _read_inbox(self, _caller: Identity, call: messages.ReadInbox) -> messages.Inbox:
         self._subscription.owners.add(call.owner)
         await self._pass_barrier()
+        await self._exchange.wait_until_timed()
         # No later Feed may hold a run that is older than one in the reply.
         self._feed.publish_opened_runs()
         state, runs, has_more_runs = self._state, None, False

@@ -37,6 +37,7 @@ class ReplicaLink:
             messages.AnnounceProgress: [],
         }
         self._connection = connection
+        connection.max_message_bytes = messages.MAX_MESSAGE_BYTES
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._feed_time = -math.inf

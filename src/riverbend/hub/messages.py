@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.blobs.format import Extent, Item, get_item_length
 from riverbend.hub.state.commands import Admission, CommitArchive, StoreSession
 from riverbend.hub.state.run import Run
 from riverbend.protocol.calls import Call
@@ -18,6 +18,10 @@ from riverbend.transport.identity import Identity, RevocationList
 
 # A RiverbendError, as transport.rpc encodes it.
 EncodedError = bytes
+# The largest frame. The stream is between processes of one node, and closing it ends the child.
+MAX_MESSAGE_BYTES = 2**32 - 1
+# A page of a run list ends with the record that passes this size.
+RUN_PAGE_BYTES = 2**20
 # This also bounds what a hedged pull costs the next machine.
 MAX_PULL_BYTES = 2**18
 
@@ -139,8 +143,13 @@ class FindRuns(Call[list[FoundRun | EncodedError]], frozen=True):
     run_ids: list[str]
 
 
+def count_row_bytes(row: tuple[str, Item]) -> int:
+    """Return how much a row of FindOwnRuns counts toward RUN_PAGE_BYTES."""
+    return len(row[0]) + get_item_length(row[1])
+
+
 class FindOwnRuns(Call[list[tuple[str, Item]]], frozen=True):
-    """Return the request title and the encoded Run of each row that answers listing."""
+    """Return the request title and the encoded Run of each row in the first page of listing."""
 
     researcher: str
     listing: ListRuns

@@ -10,6 +10,7 @@ from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.gateway_api import GatewayApi
@@ -60,6 +61,12 @@ class HubNode(Node):
         self._proposer = BatchProposer(
             config.name, state, self._deadlines, commit, pacer.compute_period
         )
+        self._exchange = DeadlineExchange(
+            self._deadlines, self._proposer, commit, self._count_voters, get_unix_milliseconds
+        )
+        self._deadlines.on_late_timer = self._exchange.request_times
+        self._deadlines.on_correction = self._feed.record_new_expiry
+        state.on_deadlines = self._exchange.handle_command
         self._outage_timer = Timer(self._announce_outage)
         self._admission = AdmissionControl(
             config, state, self._loop.time, lambda: len(replica.members)
@@ -91,10 +98,12 @@ class HubNode(Node):
         for child_listeners in [*listeners, []]:
             self.start_task(self._supervise_child(child_listeners))
         self.start_task(self._follow_commits())
+        self.start_task(self._exchange.exchange_times())
 
     def handle_applied(self) -> None:
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
+        self._admission.record_answers()
         self._publish_settings()
         self._feed.publish_changes()
 
@@ -151,10 +160,13 @@ class HubNode(Node):
         with self.replica.subscribe_to_commits():
             await self._loop.create_future()
 
+    def _count_voters(self) -> int:
+        return sum(not member.is_learner for member in self.replica.members)
+
     def _publish_settings(self) -> None:
         members, incarnation = self.replica.members, self._proposer.get_incarnation()
         addresses = {member.name: str(member.address) for member in members}
-        voter_count = sum(not member.is_learner for member in members)
+        voter_count = self._count_voters()
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
         learner_names = frozenset(member.name for member in members if member.is_learner)
         store_map = messages.StoreMap(
@@ -177,6 +189,7 @@ class HubNode(Node):
         addresses = {member.name: str(member.address) for member in status.members}
         self._feed.leader_address = addresses.get(status.leader or "", "")
         if status.leader:
+            self._exchange.request_times()
             self._outage_timer.cancel()
             self._feed.publish_setting(messages.SetOutage(""))
         else:
@@ -196,17 +209,17 @@ class HubNode(Node):
 
     def _handle_epoch(self) -> None:
         self._deadlines.track_runs()
-        self._deadlines.trust_wall_clock()
         self._admission.record_epoch()
         self._proposer.end_session()
         self._feed.record_reset()
 
     def _handle_run_change(self, run: Run) -> None:
         if run.state == "running":
+            self._admission.release_run(run.id)
             self._deadlines.track_run(run, is_replayed=not self._proposer.get_incarnation())
         elif run.id in self._deadlines.expiry_times:
             self._run_durations.record_duration(self._deadlines.get_age_seconds(run))
-            del self._deadlines.expiry_times[run.id]
+            self._deadlines.forget_run(run.id)
         self._feed.record_run_change(run)
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
@@ -232,10 +245,12 @@ class HubNode(Node):
     def _register_child(self, child: Connection, service: Service, is_gateway: bool) -> None:
         """The child makes no call until it has received its first StoreMap."""
         service.register(messages.ReportDiskFailure, ["hub"], self._handle_disk_failure)
+        child.max_message_bytes = messages.MAX_MESSAGE_BYTES
         subscription = Subscription() if is_gateway else None
         if subscription:
             parts = (self.replica, self.state, self._feed, self._proposer, self._admission)
-            GatewayApi(subscription, *parts, self.commit_command).register_calls(service)
+            api = GatewayApi(subscription, *parts, self._exchange, self.commit_command)
+            api.register_calls(service)
         else:
             self._maintenance_api.register_calls(service)
             self._maintenance_child = child

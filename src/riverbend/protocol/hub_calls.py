@@ -217,7 +217,14 @@ class GetRunStatus(Call[RunStatus], frozen=True):
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_RUN_WAIT_SECONDS)] = MAX_WAIT_SECONDS
 
 
-class ListRuns(Call[list[RunRow]], frozen=True):
+class RunPage(msgspec.Struct, frozen=True, array_like=True):
+    """The reply to ListRuns. It may be shorter than the limit. More runs may precede last_id."""
+
+    rows: list[RunRow]
+    last_id: str | None
+
+
+class ListRuns(Call[RunPage], frozen=True):
     """List the caller's runs, newest first."""
 
     request_id: Name | None

@@ -26,6 +26,7 @@ DEFAULT_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
 PING_TIMEOUT_SECONDS = 0.1
 _DELAY_FACTOR = 2
 _MIN_BYTES_PER_SECOND = 2**21
+_TRANSFER_TIMEOUT_SECONDS = 1.0
 # A connection that leaves a call unanswered for this long is replaced.
 _MAX_SILENCE_SECONDS = 10.0
 # A dial and a call take about this many iterations of the event loop, each as long as its lag.
@@ -90,6 +91,11 @@ class Endpoint:
     def get_progress_notice_time(self) -> float:
         """Return the event loop's time at the replica's last progress notice."""
         return self._connection.progress_notice_time if self._connection else -math.inf
+
+    def get_transfer_expiry_time(self) -> float:
+        """Return when a slow transfer of a call or reply counts as stalled, unless it continues."""
+        connection = self._connection
+        return connection.transfer_time + _TRANSFER_TIMEOUT_SECONDS if connection else -math.inf
 
     def get_silence_seconds(self) -> float:
         """Return how long calls have been outstanding without any byte from the replica."""
@@ -294,6 +300,7 @@ class Endpoint:
             self._send_ping(connection, checks_health=True)
         timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self.round_trip_seconds
         deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
+        deadline = max(deadline, self.get_transfer_expiry_time())
         if now < deadline:
             self._schedule_silence_check(deadline - now)
         elif extension_seconds := compute_lag_extension(now - self._check_time):

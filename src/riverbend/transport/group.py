@@ -22,7 +22,12 @@ from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import encode
-from riverbend.system.errors import InvalidRequestError, OverloadedError, UnavailableError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from riverbend.system.futures import discard_outcome
 from riverbend.transport.endpoint import (
     DEFAULT_PING_DELAY_SECONDS,
@@ -51,6 +56,8 @@ _MAX_RETRY_DELAY_SECONDS = 0.25
 # For this long after a connected address has been silent, prefer_address ignores it.
 _AVOIDANCE_SECONDS = 10.0
 _BACKGROUND_DIAL_INTERVAL_SECONDS = 2.0
+# The time for the largest message at 128 KiB/s.
+_MAX_TRANSFER_SECONDS = 1024.0
 
 
 class GroupClient:
@@ -109,7 +116,10 @@ class GroupClient:
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
     ) -> Reply:
-        """Return the first reply, or raise UnavailableError after timeout_seconds."""
+        """Return the first reply, or raise UnavailableError after timeout_seconds.
+
+        A message that is then still being transferred is awaited.
+        """
         loop = asyncio.get_running_loop()
         expires_at = loop.time() + timeout_seconds
         body = encode(call)
@@ -124,6 +134,7 @@ class GroupClient:
         failure_count = refusal_count = 0
         is_refused = False
         definite_refusal: BaseException | None = None
+        expiry_sources: set[Endpoint] = set()
         cause = "no reply"
         try:
             while loop.time() < expires_at:
@@ -147,6 +158,13 @@ class GroupClient:
                     error = source.enforce_revocations() or attempt.exception()
                     is_definite = not isinstance(error, UnavailableError)
                     is_final = error is None or (is_definite and call.is_refusal_final(error))
+                    if is_definite and _is_expiry(error) and len(self.endpoints) > 1:
+                        # One replica's wall clock may be wrong, so a second one must agree.
+                        expiry_sources.add(source)
+                        if len(expiry_sources) == 1:
+                            cause = str(error)
+                            failure_count, refusal_count = failure_count + 1, refusal_count + 1
+                            continue
                     is_refused = is_definite or isinstance(error, OverloadedError)
                     is_refused &= refusal_count == failure_count
                     if is_final or (is_refused and not attempts):
@@ -342,6 +360,10 @@ class GroupClient:
             await asyncio.wait(checks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
 
 
+def _is_expiry(error: BaseException | None) -> bool:
+    return isinstance(error, PermissionDeniedError) and str(error).endswith(" has expired")
+
+
 def _has_checked_list(endpoints: list[Endpoint], call_time: float) -> bool:
     return any(item.list_check_time > call_time - REVOCATION_REFRESH_SECONDS for item in endpoints)
 
@@ -356,12 +378,16 @@ async def _wait_for_attempts(
     loop = asyncio.get_running_loop()
     futures: list[asyncio.Future[Any]] = [*attempts, silence] if silence else [*attempts]
     hedge_time, is_extended = loop.time() + hedge_seconds, False
+    max_expiry_time = expires_at + _MAX_TRANSFER_SECONDS
     while True:
         timeout_seconds = min(hedge_time, expires_at) - loop.time()
         done, _ = await asyncio.wait(
             futures, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
         )
         now = loop.time()
+        if not done:
+            expires_at = max(expires_at, *(e.get_transfer_expiry_time() for e in attempts.values()))
+            expires_at = min(expires_at, max_expiry_time)
         if done or now >= expires_at:
             return [attempt for attempt in attempts if attempt.done()]
         notice_time = max(endpoint.get_progress_notice_time() for endpoint in attempts.values())

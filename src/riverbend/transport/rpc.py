@@ -31,6 +31,8 @@ _MAX_UNRESERVED_BYTES = 2**16
 _MAX_UNFLUSHED_BYTES = 2**20
 # A peer that reads less than this per interval loses its reservation to one that waits.
 _MIN_READ_BYTES, READ_INTERVAL_SECONDS = 2**18, 2.0
+# A transfer that lasts this long is reported, and again after each such interval with new bytes.
+_TRANSFER_INTERVAL_SECONDS = 0.05
 _HEADER = struct.Struct("!IIB")
 _logger = logging.getLogger(__name__)
 
@@ -48,6 +50,8 @@ class FrameKind(enum.IntEnum):
     PING = 5
     # A ping whose reply the application may withhold while it cannot serve.
     HEALTH_CHECK = 6
+    # The sender is still receiving a call, over a slow link.
+    RECEIVING = 7
 
 
 class _Hello(msgspec.Struct):
@@ -108,6 +112,9 @@ class Connection(asyncio.Protocol):
         self.peer_version = ""
         # The event loop's time at the peer's last PROGRESS frame.
         self.progress_notice_time = -math.inf
+        # When a slow transfer in either direction last made progress.
+        self.transfer_time = -math.inf
+        self._partial_frame_time = math.inf
         self._on_open = on_open
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport
@@ -318,8 +325,22 @@ class Connection(asyncio.Protocol):
             del buffer[:offset]
         elif offset < size:
             self._input += data[offset:]
+        self._track_transfer()
         if self._limits and self._input:
             self._limits.enforce_limits(self)
+
+    def _track_transfer(self) -> None:
+        """A repetition of a call whose message is still arriving would compete for its link."""
+        now = self._last_progress_time
+        if not self._input:
+            self._partial_frame_time = math.inf
+        elif now - self._partial_frame_time < _TRANSFER_INTERVAL_SECONDS:
+            self._partial_frame_time = min(self._partial_frame_time, now)
+        elif len(self._input) >= _HEADER.size:
+            self._partial_frame_time = self.transfer_time = self.progress_notice_time = now
+            _, call_id, kind = _HEADER.unpack_from(self._input)
+            if kind == FrameKind.MESSAGE and call_id:
+                self._queue_frame(0, FrameKind.RECEIVING, b"")
 
     def _refuse_oversized_frame(self, call_id: int, kind: int, length: int) -> None:
         error = InvalidRequestError(
@@ -327,6 +348,9 @@ class Connection(asyncio.Protocol):
         )
         if kind == FrameKind.MESSAGE and call_id:
             self.reply_error(call_id, error)
+        elif kind == FrameKind.REPLY and (future := self._calls.pop(call_id, None)):
+            # The other outstanding calls may have applied, so they must not get this refusal.
+            complete_future(future, None, error)
         else:
             self._refuse(error)
 
@@ -342,6 +366,8 @@ class Connection(asyncio.Protocol):
                 self._handle_ping(call_id, kind, body)
             elif kind == FrameKind.PROGRESS:
                 self.progress_notice_time = self._loop.time()
+            elif kind == FrameKind.RECEIVING:
+                self.transfer_time = self.progress_notice_time = self._loop.time()
             elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
                 raise InvalidRequestError(f"unexpected frame of kind {kind}")
             elif future := self._calls.get(call_id):

@@ -13,6 +13,7 @@ from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs.format import get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
+from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.messages import FoundRun
 from riverbend.hub.state.commands import Admission
@@ -30,12 +31,23 @@ from riverbend.system.errors import (
 )
 from riverbend.transport.identity import Identity
 
+# A result is one message, with 8 bytes for each value of each partial.
+MAX_RESULT_VALUE_COUNT = 16_000_000
 _REASSESSMENT_SECONDS = 0.1
 # The time before admission counts toward a deadline, up to this share. Owners get the rest.
 _MAX_WAITED_SHARE = 0.1
 _MAX_FINAL_RUN_COUNT = 1024
 # Waits expire at multiples of this, so that the reads that follow them share a barrier.
 _WAIT_GRANULARITY_SECONDS = 0.25
+
+
+def _check_result_size(run: RunDocument, value_count: int) -> None:
+    if len(run.datasets) * value_count > MAX_RESULT_VALUE_COUNT:
+        raise InvalidRequestError(
+            f"{len(run.datasets)} datasets with {value_count:,} values each pass the limit of "
+            f"{MAX_RESULT_VALUE_COUNT:,} values in a result; run at most "
+            f"{MAX_RESULT_VALUE_COUNT // value_count} datasets at a time"
+        )
 
 
 class RunApi:
@@ -46,11 +58,13 @@ class RunApi:
         link: ReplicaLink,
         store: BlobStore,
         requests: RequestCache,
+        throttle: SubmissionThrottle,
         get_unix_milliseconds: Callable[[], int],
     ) -> None:
         self._link = link
         self._store = store
         self._requests = requests
+        self._throttle = throttle
         self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
         self._admissions: Batcher[Admission, FoundRun | None] = Batcher(self._admit_runs, 0)
@@ -93,9 +107,12 @@ class RunApi:
         if document.defaults:
             document = limits.fill_defaults(document)
             signed = replace(signed, payload=encode(document))
-        values = limits.check_run(document)
+        lists = [items for items in document.parameters.values() if not isinstance(items, str)]
+        async with self._throttle.take_turn(caller.name, sum(map(len, lists))):
+            names = set(limits.check_run(document))
+        _check_result_size(document, limits.request.release.value_count)
         domains = limits.request.draft.statistic.parameters
-        for name in values.keys() & call.non_text_parameters:
+        for name in names.intersection(call.non_text_parameters):
             if domains[name].type == "text":
                 raise InvalidRequestError(f"parameter {name} must be text")
         while True:
@@ -134,19 +151,26 @@ class RunApi:
             )
         return self._prepare_status(run)
 
-    async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> list[hub_calls.RunRow]:
+    async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:
         """Answer ListRuns."""
-        rows = await self._link.call(messages.FindOwnRuns(caller.name, call))
-        await self._link.check_caller(caller)
-        records = await self._store.read_contents([record for _, record in rows])
-        return [
-            hub_calls.RunRow(
-                run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
-            )
-            for (title, _), record in zip(rows, records, strict=True)
-            for run in [decode(record, Run)]
-            if run.state != LOST_STATE
-        ]
+
+        async def build_page() -> hub_calls.RunPage:
+            found = await self._link.call(messages.FindOwnRuns(caller.name, call))
+            await self._link.check_caller(caller)
+            records = await self._store.read_contents([record for _, record in found])
+            runs = [decode(record, Run) for record in records]
+            rows = [
+                hub_calls.RunRow(
+                    run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
+                )
+                for (title, _), run in zip(found, runs, strict=True)
+                if run.state != LOST_STATE
+            ]
+            is_full = sum(map(messages.count_row_bytes, found)) >= messages.RUN_PAGE_BYTES
+            has_more = is_full or len(runs) == call.limit
+            return hub_calls.RunPage(rows, runs[-1].id if has_more else None)
+
+        return LargeReply(messages.RUN_PAGE_BYTES, build_page)
 
     async def _read_run(self, caller: Identity, run_id: str) -> Run:
         run = self._final_runs.pop(run_id, None)

@@ -18,6 +18,7 @@ from riverbend.hub.gateway.pulls import PullStreams
 from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.runs import RunApi
+from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
@@ -67,7 +68,8 @@ class Gateway:
         self._outage_reason = ""
         self._health_checks = HealthChecks(link)
         requests = RequestCache(link)
-        runs = RunApi(link, store, requests, get_unix_milliseconds)
+        self._throttle = SubmissionThrottle()
+        runs = RunApi(link, store, requests, self._throttle, get_unix_milliseconds)
         reports = ReportApi(link, store)
         self._service = Service(credentials)
         register = self._service.register
@@ -75,6 +77,7 @@ class Gateway:
             register(call_type, ROLES, self._forward_call)
         register(hub_calls.GetRequestDocument, ROLES, requests.get_document)
         register(hub_calls.GetRequestState, ROLES, requests.get_state)
+        register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
         register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
         register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
         register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
@@ -110,6 +113,13 @@ class Gateway:
 
     async def _forward_call(self, caller: Identity, call: calls.Call[Any]) -> msgspec.Raw:
         return msgspec.Raw(await self._link.send_call(call, caller))
+
+    async def _submit_request(self, caller: Identity, call: hub_calls.SubmitRequest) -> msgspec.Raw:
+        document = decode(call.request.payload, RequestDocument)
+        # The turn includes the commit, since every replica's work also grows with the count.
+        async with self._throttle.take_turn(caller.name, len(document.draft.collaborators)):
+            _validate_request(document, call.request.payload)
+            return await self._forward_call(caller, call)
 
     def _set_outage(self, message: messages.SetOutage) -> None:
         """Fail the outstanding calls too. Their tasks go on, and callers ignore a second reply."""
@@ -154,7 +164,10 @@ def _check_run(connection: Connection, run: Signed) -> None:
 def _check_request(connection: Connection, request: Signed) -> None:
     document = decode(request.payload, RequestDocument)
     _check_signer(connection, "request", request, document.author)
+
+
+def _validate_request(document: RequestDocument, payload: bytes) -> None:
     validate_draft(document.draft)
     validate_release(document.release)
-    if encode(document) != request.payload:
+    if encode(document) != payload:
         raise InvalidRequestError("the request is not in canonical encoding")

@@ -112,6 +112,17 @@ class OpenStore(Command, frozen=True):
     rules_version: Count = LEGACY_RULES_VERSION
 
 
+class ShareDeadlines(Command, frozen=True):
+    """Tell the other replicas one's timers; see deadline_exchange.py. It changes no state."""
+
+    store: StoreSession
+    is_request: bool
+    # Unix milliseconds.
+    sent_at: Count
+    # (run sequence, milliseconds)
+    remaining_milliseconds: list[tuple[Count, Count]]
+
+
 class ArchivedRun(_Record, frozen=True):
     """The location of an encoded Run, and the owners whose claims it refuses."""
 
@@ -189,6 +200,7 @@ class FinishRemoval(Command, frozen=True):
 HubCommand = (
     ApplyBatch
     | OpenStore
+    | ShareDeadlines
     | CommitArchive
     | DropBlob
     | AddRequest

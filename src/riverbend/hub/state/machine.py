@@ -67,6 +67,7 @@ class HubState:
         # Called with an owner whose session has changed, or that has a new notice.
         self.on_owner_change: Callable[[str], None] = lambda _: None
         self.on_epoch: Callable[[], None] = lambda: None
+        self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
 
@@ -133,6 +134,9 @@ class HubState:
                 self.requests.withdraw_request(command.request_id)
             case commands.OpenStore():
                 self._open_store(command)
+            case commands.ShareDeadlines():
+                self.blobs.check_session(command.store)
+                self.on_deadlines(command)
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DropBlob():

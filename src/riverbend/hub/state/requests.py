@@ -65,6 +65,12 @@ CREATE TABLE deferred_reports (
 );
 CREATE INDEX deferred_reports_by_request ON deferred_reports (request_id);
 """
+# The key of request_runners starts with the name, so each request would write all of its pages.
+_RUNNERS_MIGRATION = (
+    "CREATE TABLE runners (request INTEGER, name TEXT, PRIMARY KEY (request, name)) WITHOUT ROWID",
+    "INSERT INTO runners SELECT request, name FROM request_runners ORDER BY request, name",
+    "DROP TABLE request_runners",
+)
 # The runs that the hub has lost and a hospital has debited. They count toward max_runs.
 _LOST_ADMISSIONS_TABLE = """
 CREATE TABLE IF NOT EXISTS lost_admissions (
@@ -120,6 +126,9 @@ class RequestTable:
         self._rules = rules
         self._on_change = on_change
         store.execute(_LOST_ADMISSIONS_TABLE)
+        if store.fetch_value("SELECT 1 FROM sqlite_schema WHERE name = 'request_runners'"):
+            for statement in _RUNNERS_MIGRATION:
+                store.execute(statement)
 
     def find_state(self, request_id: str) -> RequestState | None:
         """Return the state of a request without any tentative outcome, or None if it is unknown."""
@@ -210,8 +219,8 @@ class RequestTable:
             "INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(command.request))
         )
         self._store.execute_many(
-            "INSERT OR IGNORE INTO request_runners VALUES (?, ?)",
-            [(name, sequence) for name in (request.author, *draft.collaborators)],
+            "INSERT OR IGNORE INTO runners VALUES (?, ?)",
+            [(sequence, name) for name in sorted((request.author, *draft.collaborators))],
         )
         self._store.execute_many(
             "INSERT OR IGNORE INTO decisions VALUES (?, ?, ?, 'pending', '', '')",

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from riverbend.owner.leader.hub_link import FRESHNESS_SECONDS, HubLink
+from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.hub_calls import PullWork, Work
 from riverbend.system.retries import retry_while_unavailable
@@ -35,7 +35,7 @@ class PullStream:
     # It also gets the earliest time at which the hub can have written the reply.
     _handle_work: Callable[[Work, float], Awaitable[None]]
     _run_sequence = _outcome_sequence = _pull_count = 0
-    # True if a reply was lost or dropped, so that the hub must go back to the cursor.
+    # True if a reply was lost, so that the hub must go back to the cursor.
     _needs_rewind = True
     _round_trip_seconds = math.inf
     _last_run_time = -math.inf
@@ -57,7 +57,8 @@ class PullStream:
             self._round_trip_seconds = min(self._round_trip_seconds, now - answered_at)
             call_count = 1 + int(self._round_trip_seconds / _CALL_INTERVAL_SECONDS)
             link.window_size = min(call_count, _MAX_WINDOW_SIZE)
-            if now - answered_at > FRESHNESS_SECONDS or work.previous_sequence > self._run_sequence:
+            # A late reply is used too: its deadlines count from answered_at.
+            if work.previous_sequence > self._run_sequence:
                 self._needs_rewind = True
             else:
                 await self._handle_work(self._advance_cursors(work), answered_at)

@@ -1,0 +1,46 @@
+"""Every replica of the hub learns a run's deadline, whatever its clock and however it restarts."""
+
+import pytest
+
+from tests.simulation.network_campaign import wait_until
+from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
+
+DEADLINE_SECONDS = 60
+
+
+@pytest.mark.parametrize("skew_seconds", [0, 600, -600])
+@pytest.mark.parametrize("fault", ["rolling restart", "pause and restarts", "power loss"])
+def test_a_run_closes_at_its_deadline(fault, skew_seconds):
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        hub = deployment.groups["hub"]
+        replicas = sorted(hub.replicas.values(), key=lambda replica: replica.is_leader)
+        deployment.clock_offsets[replicas[0].name] = skew_seconds
+        for replica in deployment.groups[OWNER].replicas.values():
+            replica.pause()
+        if fault == "pause and restarts":
+            replicas[0].pause()
+        expiry_time = simulation.now + DEADLINE_SECONDS
+        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        simulation.run_for(10)
+        replicas[0].resume()
+        simulation.run_for(2)
+        for replica in replicas if fault == "power loss" else ():
+            replica.lose_power()
+        for replica in replicas[fault == "pause and restarts" :]:
+            replica.crash()
+            replica.start()
+            simulation.run_for(4)
+        # With all timers lost, only the slowest clock is sure not to close the run early.
+        max_delay_seconds = DEADLINE_SECONDS if (fault, skew_seconds) == ("power loss", -600) else 1
+        for node in deployment.list_nodes("hub"):
+            remaining_seconds = node._deadlines.expiry_times[run_id] - node._loop.time()
+            assert 0 <= simulation.now + remaining_seconds - expiry_time < max_delay_seconds
+
+        def has_expired():
+            return deployment.get_leader_state("hub").runs.find_entry(run_id).run.stage
+
+        simulation.run_for(expiry_time - simulation.now - 0.1)
+        assert not has_expired()
+        wait_until(simulation, has_expired, "the expiry")
+        assert simulation.now < expiry_time + max_delay_seconds

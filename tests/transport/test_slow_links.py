@@ -1,0 +1,97 @@
+"""A call whose message is still in transit is neither repeated nor timed out."""
+
+import asyncio
+
+import pytest
+
+from riverbend import InvalidRequestError, PermissionDeniedError
+from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.hub_calls import GetRequestDocument, PublishRevocations
+from riverbend.transport import endpoint
+from tests.transport.test_group_client import identities, start_group  # noqa: F401
+
+DOCUMENT = Signed(bytes(100_000), b"", b"")
+HEDGE_SECONDS, TIMEOUT_SECONDS = 2, 3
+
+
+def throttle_input(connection):
+    """Deliver 20 KB/s to connection, so that DOCUMENT takes longer than TIMEOUT_SECONDS."""
+    buffer, deliver = bytearray(), connection.data_received
+    connection.data_received = buffer.extend
+
+    async def deliver_chunks():
+        while not connection.is_closed:
+            if chunk := bytes(buffer[:200]):
+                del buffer[:200]
+                deliver(chunk)
+            await asyncio.sleep(0.01)
+
+    connection.delivery = asyncio.create_task(deliver_chunks())
+
+
+async def wait_for_call(replica):
+    async with asyncio.timeout(60):
+        while not replica.calls:
+            await asyncio.sleep(0.001)
+    return replica.calls.pop(0)
+
+
+def test_a_slow_reply_is_awaited(start_group, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(endpoint, "_TRANSFER_TIMEOUT_SECONDS", 10, raising=False)
+
+    async def check():
+        async with start_group() as (client, current, other):
+            current.is_answering = other.is_answering = False
+            call = client.call(GetRequestDocument("id"), TIMEOUT_SECONDS, HEDGE_SECONDS)
+            reply = asyncio.create_task(call)
+            connection, call_id = await wait_for_call(current)
+            throttle_input(client._current._connection)
+            connection.reply(call_id, encode(DOCUMENT))
+            assert (await reply, other.calls) == (DOCUMENT, [])
+
+    asyncio.run(check())
+
+
+def test_a_slow_call_is_sent_once(start_group, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(endpoint, "_TRANSFER_TIMEOUT_SECONDS", 10, raising=False)
+
+    async def check():
+        async with start_group() as (client, current, other):
+            await client.call(PublishRevocations(b""), 30, 30)
+            throttle_input((await wait_for_call(current))[0])
+            await client.call(PublishRevocations(DOCUMENT.payload), TIMEOUT_SECONDS, HEDGE_SECONDS)
+            assert (len(current.calls), other.calls) == (1, [])
+
+    asyncio.run(check())
+
+
+def test_an_oversized_reply_fails_only_its_own_call(start_group):  # noqa: F811
+    async def check():
+        async with start_group() as (client, current, _):
+            current.is_answering = False
+            client._current._connection.max_message_bytes = 1000
+            calls = [client.call(PublishRevocations(b""), 60, 60) for _ in range(2)]
+            replies = asyncio.gather(*calls, return_exceptions=True)
+            for body in (DOCUMENT, None):
+                connection, call_id = await wait_for_call(current)
+                connection.reply(call_id, encode(body))
+            assert list(map(type, await replies)) == [InvalidRequestError, type(None)]
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("refusal_count", [1, 2])
+def test_a_certificate_counts_as_expired_only_if_two_replicas_say_so(start_group, refusal_count):  # noqa: F811
+    async def check():
+        async with start_group() as (client, *replicas):
+            for replica in replicas[:refusal_count]:
+                replica.is_answering = False
+            call = asyncio.create_task(client.call(PublishRevocations(b""), 60, 60))
+            for replica in replicas[:refusal_count]:
+                connection, call_id = await wait_for_call(replica)
+                error = PermissionDeniedError("the certificate of rika has expired")
+                connection.reply_error(call_id, error)
+            await asyncio.wait([call])
+            assert isinstance(call.exception(), PermissionDeniedError) == (refusal_count == 2)
+
+    asyncio.run(check())
