@@ -6,6 +6,7 @@ import random
 import time
 
 from riverbend.system.configuration import HUB_GROUP
+from tests.faults.checker.hub_restores import BACKUP_ACTION
 from tests.faults.scenario import run_scenario
 from tests.faults.soak import DEADLINE_SECONDS, GroupFaults
 from tests.faults.workload import Workload, retry_call
@@ -75,6 +76,7 @@ async def _restore_until(scenario, seed, end_time):
     names, backup_paths = faults.list_nodes(HUB_GROUP), {}
     while time.monotonic() < end_time:
         if not backup_paths or generator.random() > _REUSED_BACKUP_SHARE:
+            faults.record_fault(BACKUP_ACTION, [])
             counts = len(workload.sources), len(workload.runs)
             backup_paths = {name: await faults.create_backup(name) for name in names}
         await asyncio.sleep(generator.uniform(*_BACKUP_AGE_SECONDS))

@@ -8,8 +8,10 @@ import signal
 
 import pytest
 
-from riverbend import ConflictError, UnavailableError, connect
+from riverbend import ConflictError, PermissionDeniedError, UnavailableError, connect
+from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
+from tests.deploy.waiting import wait_until
 
 HUB_NODES = ("hub-1", "hub-2", "hub-3")
 A, B = "hospital-01", "hospital-02"
@@ -260,3 +262,24 @@ def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_noth
         finally:
             admin.set_hospital_removed(A, is_removed=False)
     assert network.rika.get_request(request.id).state == "rejected"
+
+
+def test_a_removal_and_a_certificate_revocation_survive(network):
+    cluster, backup_paths = network.cluster, network.back_up_hub()
+    authority = CertificateAuthority(cluster.directory / "authority")
+    authority.revoke_certificates("researcher-0001")
+    with cluster.connect("admin") as admin:
+        admin.publish_revocation_list(authority.revocation_list_path)
+        # A commits the list before the removal.
+        admin.set_hospital_removed(B)
+        try:
+            network.restore_hub(backup_paths)
+            network.wait_until_synced(A)
+            assert [dataset.name for dataset in admin.list_datasets()] == [f"{A}/visits"]
+            with (
+                pytest.raises(PermissionDeniedError, match="revoked"),
+                cluster.connect("researcher-0001") as researcher,
+            ):
+                wait_until(lambda: not researcher.list_datasets())
+        finally:
+            admin.set_hospital_removed(B, is_removed=False)

@@ -130,3 +130,12 @@ def test_a_run_with_its_own_witness_does_not_wait_for_another_hospital():
     hub.reconnect("b", answers=build_query(run))
     hub.close_run(run)
     assert hub.get_run(run).answers == ["delivered", "accepted"]
+
+
+def test_a_hospital_of_release_0_1_blocks_no_pending_request_until_an_epoch():
+    hub = HubHarness()
+    record = hub.state.owners.records["b"]
+    record.is_upgraded = record.is_synced = False
+    hub.state.owners.end_session("b")
+    assert hub.get_request_state() == "pending"
+    assert hub.decide("a", "reject") == "rejected"

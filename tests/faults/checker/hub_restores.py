@@ -8,17 +8,13 @@ from tests.faults.checker.index import get_owner
 
 # A hospital's ledger holds every other reason, or the revocation that causes it.
 _EXCLUSIONS_BY_HUB = {"deadline", "removed"}
-# These need the hub's log.
-_SUSPENDED_RULES = {
-    "acknowledged_writes_are_found",
+# The action of a Fault that marks the start of the backup to which later restores return.
+BACKUP_ACTION = "back_up_hub"
+# These need the hub's record of the run that is their subject.
+_RUN_RULES = {
     "admitted_runs_end",
     "hub_verdicts_are_final",
-    "listings_are_current",
-    "max_runs_is_enforced",
-    "request_reads_are_monotonic",
-    "request_state_follows_from_decisions",
     "results_match_hub_verdicts",
-    "run_count_is_current",
     "run_reads_are_monotonic",
     "run_refusals_have_a_cause",
 }
@@ -55,6 +51,67 @@ def drop_unanswered_results(events):
     return [event for event in events if not is_repeatable(event)]
 
 
+def _list_lost_periods(index):
+    """Return (backup time, restore time) pairs. A backup that is not recorded may have any age."""
+    periods, backup_time = [], -math.inf
+    for fault in sorted(index.list_events(history.Fault), key=lambda item: item.injected_at):
+        if fault.action == BACKUP_ACTION:
+            backup_time = fault.injected_at
+        periods += [(backup_time, time) for time in _list_restore_times([fault])]
+    return periods
+
+
+def _overlaps_loss(index, start_time, end_time):
+    return any(start_time < end and start < end_time for start, end in _list_lost_periods(index))
+
+
+def _is_run_lost(index, run):
+    """Tell whether a restore returned to a backup that may lack the end of run."""
+    ended_at = run.results[0].completed_at if run.results else math.inf
+    return _overlaps_loss(index, run.submitted_at, ended_at)
+
+
+def _is_request_lost(index, request):
+    return _overlaps_loss(index, request.submitted_at, request.first_seen_at)
+
+
+def _is_decision_lost(index, request):
+    return _is_request_lost(index, request) or any(
+        _overlaps_loss(index, item.invoked_at, item.completed_at if item.view else math.inf)
+        for item in request.decisions
+    )
+
+
+def _count_lost_runs(index, request):
+    return sum(_is_run_lost(index, run) for run in request.runs)
+
+
+def _concerns_lost_subject(index, violation):
+    rule, subject, evidence = violation
+    if rule == "acknowledged_writes_are_found":
+        if isinstance(evidence, history.RunRead):
+            return _is_run_lost(index, index.runs[evidence.run_id])
+        return _is_request_lost(index, index.requests[evidence.request_id])
+    if rule in _RUN_RULES or (rule == "listings_are_current" and subject in index.runs):
+        return subject in index.runs and _is_run_lost(index, index.runs[subject])
+    request = index.requests.get(subject)
+    if rule in ("listings_are_current", "request_state_follows_from_decisions"):
+        return _is_decision_lost(index, request)
+    if rule == "max_runs_is_enforced":
+        admitted_count, max_runs = evidence
+        return admitted_count - _count_lost_runs(index, request) <= max_runs
+    if rule == "run_count_is_current":
+        minimum, maximum, read = evidence
+        lost_count = _count_lost_runs(index, request)
+        return minimum - lost_count <= read.view.run_count <= maximum + lost_count
+    if rule == "request_reads_are_monotonic":
+        first, second = (read.view for read in evidence)
+        if first.run_count > second.run_count:
+            return first.run_count - second.run_count <= _count_lost_runs(index, request)
+        return _is_decision_lost(index, request)
+    return False
+
+
 def is_excused(index, violation):
     """Tell whether a restore of the hub in index explains violation."""
     if HUB_GROUP not in index.restored_at:
@@ -64,8 +121,9 @@ def is_excused(index, violation):
         verdicts = index.verdicts.get((get_owner(violation.evidence[0]), violation.subject), [])
         return any(verdict.outcome == "unknown_run" for verdict in verdicts)
     if violation.rule == "refused_runs_spend_nothing":
-        # The lost history admitted the run, and its reply never reached the client.
-        return any(
+        # The lost history admitted the run, and its reply never reached the client. Only the
+        # ConflictError of a lost result says that the debits stay.
+        return all(item.error != "NotFoundError" for item in violation.evidence[1][:1]) and any(
             item.invoked_at < time
             and (time < item.completed_at or item.error in history.INDEFINITE_ERRORS)
             for time in _list_restore_times(index.events)
@@ -74,4 +132,4 @@ def is_excused(index, violation):
     if violation.rule == "reads_reflect_decisions":
         decision, read = violation.evidence
         return read.view.decisions.get(decision.dataset) == "unknown"
-    return violation.rule in _SUSPENDED_RULES
+    return _concerns_lost_subject(index, violation)

@@ -1,0 +1,27 @@
+# After a hub restore, a removal or a power loss refunded a partial that had been read
+
+An independent model tester of histories found both. Each let a researcher read 11 partials from a budget of 10.
+
+## Cause
+
+The hub was restored with the run open, and the hospital had not settled its debit. A removal then recorded `removed` for an unsynced hospital, which
+refuses its claim. In the other case the hospital had lost power after an import, discarded the stored partial and declined as `restored`. The hub
+refused that decline although it said that the envelope may have left.
+
+## Fix
+
+A removal excludes no hospital that may have contributed in a lost history. The run is suspended: it is `delivering`, with a provisional result. A
+removed hospital gets a session to sync, and then delivers the same envelope or is excluded. A discarded partial that may have left makes the run
+lost and stays charged, unless a witness has its exclusion. A claim on a run that was admitted again without its hospital is never refused, and no
+longer destroys that run's result, which a second model tester had shown.
+
+The first version declared the run lost at the removal. The network simulation showed that a plain power loss then destroyed other hospitals' paid
+partials, in 5 of 300 seeds, so the run now waits instead.
+
+Cost: after a reboot of the whole hub, the earlier runs of a hospital that never returns stay provisional. Two histories leave equal disks at the hub and
+every other hospital: the absent one delivered and the result was read, or it never answered. No final result is right for both. If a hospital is
+restored at the same time, a run can be lost and charged although nothing was read.
+
+## Tests
+
+`tests/hub/test_removals_across_restores.py` and `test_restored_answers.py`.
