@@ -28,7 +28,8 @@ class SimulatedConnection:
 
     @property
     def peer(self):
-        return SimpleNamespace(name=self._server.name, serial_number=self._server.name)
+        name = self._server.name
+        return SimpleNamespace(name=name, serial_number=name, public_key=name.encode())
 
     def get_call_count(self):
         return len(self._futures)

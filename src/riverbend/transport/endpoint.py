@@ -104,7 +104,7 @@ class Endpoint:
     def enforce_revocations(self) -> UnavailableError | None:
         """If the replica's certificate is revoked, close the connection and return the error."""
         connection, revocations = self._connection, self._credentials.revocations
-        if not connection or connection.peer.serial_number not in revocations.serial_numbers:
+        if not connection or not revocations.is_revoked(connection.peer):
             return None
         error = UnavailableError(f"the certificate of {connection.peer.name} is revoked")
         connection.close(error)
