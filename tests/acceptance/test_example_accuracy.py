@@ -177,6 +177,8 @@ def test_a_readmission_rate_with_three_stays_per_patient_has_a_notice(shipped_da
     assert comparison.find_biased_columns(NOISELESS_EPSILON) == {"index_stays", "readmission_rate"}
     partials = [comparison.values] * OWNER_COUNT
     count = combine_cutoff_counts(comparison.release, partials, comparison.draft.epsilon)[0]
+    assert count.describe_count().startswith("index_stays, readmission_rate: may be biased. About ")
+    count = combine_cutoff_counts(comparison.release, partials, 2 * comparison.draft.epsilon)[0]
     assert count.describe_count().startswith("index_stays, readmission_rate: biased. About ")
 
 

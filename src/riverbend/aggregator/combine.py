@@ -16,7 +16,8 @@ class CombinedTable(msgspec.Struct, frozen=True):
     """A result. intervals[i] has (low, high) for each noised column of rows[i].
 
     Values are int, float, bool, str, date or None; a decimal key is a Decimal. An interval is None
-    for a noised value that has none: text, a rank, or a value that is NULL under any noise.
+    for a noised value that has none: text, a rank, or a value that is NULL under any noise. An
+    unbounded end is infinite.
     """
 
     columns: list[str]
@@ -62,7 +63,8 @@ def build_table(release: ReleaseSpec, result_columns: Sequence[ResultColumn]) ->
         values = _decode_column(result.values, value_type, column.is_noised)
         for row, value in zip(rows, values, strict=True):
             row[name] = value
-        if column.is_noised:
+        # Version 1 does not mark an aggregate of cells that noised values select as noised.
+        if column.is_noised or result.lows != result.highs:
             lows, highs = (
                 _decode_column(ends or [None] * row_count, value_type, is_noised=True)
                 for ends in (result.lows, result.highs)
@@ -99,7 +101,7 @@ def _decode_column(
     if value_type.kind == "decimal" and is_noised:
         # A float, so that a noised sum can be used in arithmetic with means and ratios.
         divisor = 10**value_type.scale
-        return [None if value is None else int(value) / divisor for value in values]
+        return [None if value is None else float(value) / divisor for value in values]
     if value_type.kind in ("date", "decimal"):
         decoded = {value: decode_value(value, value_type) for value in set(values)}
         return [decoded[value] for value in values]

@@ -10,9 +10,12 @@ from riverbend.privacy.sensitivity import compute_noise_scales
 
 VERSION_1_NOTICE = (
     "This request was written for Riverbend 0.1, which does not count the patients whom "
-    "max_rows_per_patient, [bounds] or the join limit cut off, so any value may be biased. "
-    "To count them, submit it with a higher revision."
+    "max_rows_per_patient, [bounds] or the join limit cut off, so any value may be biased, far "
+    "beyond its interval. The intervals also leave out rounding and overflow. To correct this, "
+    "submit it with a higher revision."
 )
+# The probability that noise alone makes a result state that it is biased.
+_FALSE_DETECTION_RATE = 1e-4
 # The effect of each cause on a patient, and its remedy.
 _EXPLANATIONS: dict[CutoffCause, tuple[str, str]] = {
     "rows": ("their other rows were cut off", "Raise max_rows_per_patient"),
@@ -28,6 +31,8 @@ class CutoffCount(msgspec.Struct, frozen=True):
     """About `patient_count` patients have what `description` says, which biases `columns`.
 
     `low` and `high` are the ends of the count's 95% noise interval. None of the three is negative.
+    `is_detected` says that noise cannot explain the count. A positive `low` does not prove that:
+    noise alone gives one to 2.5% of counts.
     """
 
     cause: CutoffCause
@@ -36,14 +41,10 @@ class CutoffCount(msgspec.Struct, frozen=True):
     patient_count: int
     low: int
     high: int
-
-    @property
-    def is_detected(self) -> bool:
-        """Whether the count exceeds its noise. If not, up to `high` patients may be affected."""
-        return self.low > 0
+    is_detected: bool
 
     def describe_count(self) -> str:
-        """Return the count, its effect and, if it exceeds its noise, the remedy."""
+        """Return the count, its effect and, if its interval excludes 0, the remedy."""
         subject = ", ".join(self.columns) or "The choice and order of rows"
         effect, remedy = _EXPLANATIONS[self.cause]
         interval = f"95% noise interval {self.low:,} to {self.high:,}"
@@ -51,6 +52,12 @@ class CutoffCount(msgspec.Struct, frozen=True):
             return (
                 f"{subject}: biased. About {self.patient_count:,} patients ({interval}) have "
                 f"{self.description}, and {effect}. {remedy}."
+            )
+        if self.low > 0:
+            return (
+                f"{subject}: may be biased. About {self.patient_count:,} patients ({interval}) may "
+                f"have {self.description}; if so, {effect}. Noise alone sometimes gives such a "
+                f"count. If it recurs, {remedy[0].lower()}{remedy[1:]}."
             )
         return (
             f"{subject}: up to {self.high:,} patients ({interval}) may have {self.description}; "
@@ -66,6 +73,7 @@ def combine_cutoff_counts(
     if not components or not partials:
         return []
     scales, counts = compute_noise_scales(release, epsilon)[-1], []
+    detection_tail = _FALSE_DETECTION_RATE / len(components)
     for index, component in enumerate(components, -len(components)):
         assert component.cutoff_cause is not None
         total = sum(partial[index] for partial in partials)
@@ -73,7 +81,9 @@ def combine_cutoff_counts(
         # A total far below 0 must not read as a proof that no patient is affected.
         estimate = max(total, 0)
         fields = component.cutoff_cause, component.label, component.affected_columns
-        counts.append(CutoffCount(*fields, estimate, max(total - margin, 0), estimate + margin))
+        interval = max(total - margin, 0), estimate + margin
+        is_detected = total > compute_margin(scales[index], len(partials), detection_tail)
+        counts.append(CutoffCount(*fields, estimate, *interval, is_detected))
     return counts
 
 

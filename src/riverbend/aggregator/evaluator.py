@@ -1,26 +1,24 @@
-"""Expressions of the output plan, evaluated on the estimate and all its replicates at once.
+"""Expressions of the output plan: their estimates, and their bounds if they depend on noise.
 
-A column is a float array with one row per table row. Its width is 1 if it does not depend on
-noise, and otherwise that of measures.py. Values are in the representation of their type, except
-that text is an index into the evaluator's string table. NaN is NULL.
+A column of estimates is a float array of width 1. Values are in the representation of their type,
+except that text is an index into the evaluator's string table. NaN is NULL. Public integers and
+decimals are long doubles, which on Linux hold every 64-bit integer.
 """
 
 import functools
 import math
-import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from riverbend.aggregator.margins import TAIL_PROBABILITY
-from riverbend.aggregator.measures import Floats
+from riverbend.aggregator import bounds_arithmetic as arithmetic
+from riverbend.aggregator.bounds import Bounds, create_bounds, create_unbounded, select_bounds
+from riverbend.aggregator.ranges import Flags, Floats, Indexes, take_or_null
 from riverbend.engine.scalars.arrays import Array, evaluate_operation
 from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
 from riverbend.model.expressions import (
-    COMPARISON_OPERATORS,
     MAX_DATE,
     MIN_DATE,
     Call,
@@ -37,23 +35,39 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import SortKey
 from riverbend.model.statistic import ParameterValue
 
-Indexes = NDArray[np.intp]
-
 
 @dataclass(frozen=True)
 class Table:
-    """Rows in row order, by column name."""
+    """Rows in row order: the estimates of all columns, and the bounds of the noised ones.
+
+    bounds also has "SUM/COUNT" for a mean, which is narrower than the quotient of the two columns.
+    """
 
     row_count: int
     columns: dict[str, Floats]
+    bounds: dict[str, Bounds] = field(default_factory=dict)
+    # Whether the noise-free table may have other rows, so that no aggregate of it has bounds.
+    has_uncertain_rows: bool = False
+    # The share of the candidate rows that noised conditions kept.
+    selected_share: float = 1.0
 
     def take_rows(self, indexes: Indexes) -> "Table":
-        """Return the rows at indexes."""
-        return Table(len(indexes), {name: array[indexes] for name, array in self.columns.items()})
+        """Return the rows at indexes, where index -1 gives a row of NULL."""
+        return replace(
+            self,
+            row_count=len(indexes),
+            columns={name: take_or_null(array, indexes) for name, array in self.columns.items()},
+            bounds={name: bounds.take_rows(indexes) for name, bounds in self.bounds.items()},
+        )
 
-    def drop_replicates(self) -> "Table":
-        """Return the estimates alone, which decide filters, joins, groups and order."""
-        return Table(self.row_count, {name: array[:, :1] for name, array in self.columns.items()})
+    def select_columns(self, *expressions: Expression | None) -> "Table":
+        """Return only the columns that expressions read."""
+        names = get_column_names(*expressions)
+        return replace(
+            self,
+            columns={name: array for name, array in self.columns.items() if name in names},
+            bounds={name: bounds for name, bounds in self.bounds.items() if name in names},
+        )
 
 
 def _apply_logic(operation: Operation, arguments: Sequence[Floats]) -> Floats:
@@ -61,18 +75,34 @@ def _apply_logic(operation: Operation, arguments: Sequence[Floats]) -> Floats:
     return np.where(result.nulls, math.nan, result.values)
 
 
-# Estimates are doubles whatever their type, so integers have the engine's functions of doubles.
+# Noised estimates are doubles whatever their type, so they have the engine's functions of doubles.
 _ARITHMETIC: dict[str, Callable[..., Floats]] = {
     **{name: functools.partial(apply_double_function, name) for name in DOUBLE_FUNCTIONS},
     "integer_divide": lambda left, right: np.trunc(apply_double_function("divide", left, right)),
     "modulo": np.fmod,
     "remainder": np.fmod,
 }
+_EXACT_ARITHMETIC: dict[str, Callable[..., Floats]] = {
+    "add": np.add,
+    "subtract": np.subtract,
+    "multiply": np.multiply,
+    "abs": np.abs,
+    "modulo": np.fmod,
+    "integer_divide": lambda left, right: (left - np.fmod(left, right)) / right,
+}
+_EXACT_KINDS = ("integer", "decimal")
+_LOGARITHMS = {"ln": np.log, "log2": np.log2, "log10": np.log10}
 _TEXT_AND_DATE_OPERATORS = ("like", "year", "month", "day", "add_months")
 _ORDERING_OPERATORS = {"less", "less_equal", "greater", "greater_equal", "least", "greatest"}
 
 
 def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats:
+    if values.dtype == np.longdouble and {source.kind, target.kind} <= set(_EXACT_KINDS):
+        factor = np.longdouble(10 ** abs(target.scale - source.scale))
+        if target.scale >= source.scale:
+            return values * factor
+        return _EXACT_ARITHMETIC["integer_divide"](values + np.sign(values) * factor / 2, factor)
+    values = values.astype(np.float64, copy=False)
     if target.scale >= source.scale:
         values = values * 10.0 ** (target.scale - source.scale)
     else:
@@ -80,38 +110,69 @@ def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats
     if target.kind == "double" or (source.kind != "double" and target.scale >= source.scale):
         return values
     is_half_even = source.kind == "double" and target.kind == "integer"
-    return np.rint(values) if is_half_even else apply_double_function("round", values)
+    return np.rint(values) if is_half_even else _round_values(values)
 
 
-def _vary_outcomes(comparison: Operation, left: Floats, right: Floats) -> Floats:
-    """Return outcomes in which half of the replicates give all uncertain rows the same outcome.
+def _round_values(values: Floats) -> Floats:
+    return np.where(np.isinf(values), values, apply_double_function("round", values))
 
-    Noise biases a count of outcomes, and independent replicates would repeat that bias. These
-    span the counts from the certain rows alone to all possible rows. A quarter shift the threshold
-    by a share of the margin, which covers a minimum or mean of the rows in between.
 
-    The margin is a Laplace tail bound for all rows at once, plus a tenth for the estimated scale.
-    """
-    differences = left - right
-    row_count, width = differences.shape
-    errors = np.nan_to_num(differences[:, 1:] - differences[:, :1])
-    scales = np.sqrt(np.mean(errors**2, axis=1, keepdims=True) / 2)
-    margins = 1.1 * scales * math.log(max(row_count, 1) / TAIL_PROBABILITY)
-    generator = np.random.default_rng(zlib.crc32(msgspec.msgpack.encode(comparison)))
-    shifts = generator.uniform(-1, 1, width) * (np.arange(width) % 4 == 1)
-    outcomes = _apply_logic(comparison, [left + shifts * np.nan_to_num(margins), right])
-    is_varied = np.arange(width) % 4 > 1
-    is_uncertain = np.abs(differences[:, :1]) < margins
-    return np.where(is_uncertain & is_varied, generator.integers(2, size=width), outcomes)
+def _apply_arithmetic(name: str, arguments: Sequence[Floats], value_type: ValueType) -> Floats:
+    is_exact = value_type.kind in _EXACT_KINDS and name in _EXACT_ARITHMETIC
+    if is_exact and all(item.dtype == np.longdouble for item in arguments):
+        return _EXACT_ARITHMETIC[name](*arguments)
+    return _ARITHMETIC[name](*(item.astype(np.float64) for item in arguments))
+
+
+def _remove_double_cast(expression: Expression) -> Expression:
+    match expression:
+        case Operation(operator="cast", type=ValueType(kind="double")):
+            return expression.arguments[0]
+    return expression
+
+
+def _find_min_magnitude(expression: Expression) -> float:
+    """Return a lower bound on the magnitude of the noise-free values other than 0."""
+    if expression.type.kind in _EXACT_KINDS:
+        return 1
+    if isinstance(expression, Operation) and expression.operator == "cast":
+        (source,) = expression.arguments
+        return _find_min_magnitude(source) / 10.0**source.type.scale
+    return 0
+
+
+def _bound_numeric(name: str, node: Operation | Call, arguments: list[Bounds]) -> Bounds | None:
+    """Return the bounds of a function of numbers, or None if it has no interval arithmetic."""
+    first, source = arguments[0], node.arguments[0].type
+    min_magnitude = _find_min_magnitude(node.arguments[-1])
+    match name:
+        case "cast":
+            cast = functools.partial(_cast_values, source=source, target=node.type)
+            is_lossy = source.kind == "double" or node.type.scale < source.scale
+            if is_lossy and node.type.kind != "double":
+                return arithmetic.apply_rounding(cast, first)
+            return arithmetic.apply_monotonic(cast, first)
+        case "floor" | "ceil" | "round":
+            functions = {"floor": np.floor, "ceil": np.ceil}
+            return arithmetic.apply_rounding(functions.get(name, _round_values), first)
+        case "ln" | "log2" | "log10":
+            argument = arithmetic.restrict_domain(first, min_magnitude)
+            return arithmetic.apply_monotonic(_LOGARITHMS[name], argument)
+        case "divide" | "integer_divide":
+            quotient = arithmetic.divide_bounds(first, arguments[1], min_magnitude)
+            return quotient if name == "divide" else arithmetic.apply_rounding(np.trunc, quotient)
+        case "multiply" if node.arguments[0] == node.arguments[1]:
+            exponents = np.full((len(first.lows), 1), 2.0)
+            return arithmetic.compute_power(first, create_bounds(exponents, exponents))
+    function = arithmetic.ORDERED_OPERATORS.get(name)
+    return function(*arguments) if function else None
 
 
 class Evaluator:
     """Evaluates expressions for one run's parameters."""
 
-    def __init__(
-        self, parameters: Mapping[str, ParameterValue], varies_outcomes: bool = False
-    ) -> None:
-        self._varies_outcomes = varies_outcomes
+    def __init__(self, parameters: Mapping[str, ParameterValue], enclosure_factor: float) -> None:
+        self.enclosure_factor = enclosure_factor
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}
 
@@ -122,7 +183,9 @@ class Evaluator:
             indexes.setdefault(value, len(indexes)) if isinstance(value, str) else value
             for value in values
         ]
-        return np.array(numbers, np.float64).reshape(-1, 1)
+        is_double = any(isinstance(number, float) for number in numbers)
+        dtype: type[np.floating] = np.float64 if is_double else np.longdouble
+        return np.array(numbers, dtype).reshape(-1, 1)
 
     def decode_values(self, values: Floats, value_type: ValueType) -> list[Value]:
         """Return a one-dimensional array in the representation of value_type."""
@@ -130,14 +193,16 @@ class Evaluator:
         numbers = np.where(is_null, 0, values)
         decoded: list[Value]
         if value_type.kind == "double":
-            decoded = numbers.tolist()
+            decoded = numbers.astype(np.float64).tolist()
         elif value_type.kind == "boolean":
             decoded = (numbers != 0).tolist()
         elif value_type.kind == "text":
             strings = np.array([*self._string_indexes, None], object)
             decoded = strings[numbers.astype(np.intp)].tolist()
         else:
-            decoded = list(map(int, np.rint(numbers).tolist()))
+            # Only the end of an interval can be infinite.
+            items = np.rint(numbers).tolist()
+            decoded = [float(item) if math.isinf(item) else int(item) for item in items]
         for row in np.flatnonzero(is_null).tolist():
             decoded[row] = None
         return decoded
@@ -170,8 +235,63 @@ class Evaluator:
         return np.broadcast_to(values, (table.row_count, values.shape[1]))
 
     def evaluate_estimate(self, expression: Expression, table: Table) -> Floats:
-        """Return expression for each row, without replicates, as a one-dimensional array."""
-        return self.evaluate_column(expression, table.drop_replicates())[:, 0]
+        """Return expression for each row, as a one-dimensional array."""
+        return self.evaluate_column(expression, table)[:, 0]
+
+    def evaluate_mask(self, condition: Expression, table: Table) -> Flags:
+        """Return whether each row meets condition by its estimates.
+
+        If that depends on noise, two more columns say whether it certainly and possibly does.
+        """
+        mask = np.asarray(self.evaluate_column(condition, table) == 1)
+        bounds = self.find_bounds(condition, table)
+        return np.hstack([mask, bounds.is_true, bounds.may_be_true]) if bounds else mask
+
+    def evaluate_bounds(self, expression: Expression, table: Table) -> Bounds:
+        """Return the bounds of expression, which are its values if it does not depend on noise."""
+        return self.find_bounds(expression, table) or self._bound_public(expression, table)
+
+    def _bound_public(self, expression: Expression, table: Table) -> Bounds:
+        values = self.evaluate_column(expression, table)
+        return create_bounds(values, values)
+
+    def find_bounds(self, expression: Expression, table: Table) -> Bounds | None:
+        """Return the bounds of expression, or None if it does not depend on noise."""
+        if not isinstance(expression, Operation | Call):
+            return table.bounds.get(expression.name) if isinstance(expression, Column) else None
+        inputs = [(item, self.find_bounds(item, table)) for item in expression.arguments]
+        noised_inputs = [(item, bounds) for item, bounds in inputs if bounds]
+        if not noised_inputs:
+            return None
+        name = expression.operator if isinstance(expression, Operation) else expression.function
+        if name == "divide" and (mean := self._find_mean_bounds(expression, table)):
+            return mean
+        if name == "in":
+            options = [self._evaluate(item, table) for item in expression.arguments[1:]]
+            return arithmetic.match_options(noised_inputs[0][1], np.concatenate(options))
+        arguments = [bounds or self._bound_public(item, table) for item, bounds in inputs]
+        if name in arithmetic.UNORDERED_OPERATORS:
+            return arithmetic.UNORDERED_OPERATORS[name](*arguments)
+        has_text = any(item.type.kind == "text" for item in expression.arguments)
+        if not has_text and (result := _bound_numeric(name, expression, arguments)):
+            return result
+        # Any other function is known only where its arguments are.
+        is_known = np.logical_and.reduce(
+            [
+                bounds.equals_values(self.evaluate_column(item, table))
+                for item, bounds in noised_inputs
+            ]
+        )
+        exact_bounds = self._bound_public(expression, table)
+        return select_bounds(is_known, exact_bounds, create_unbounded(table.row_count))
+
+    def _find_mean_bounds(self, quotient: Operation | Call, table: Table) -> Bounds | None:
+        total, count = map(_remove_double_cast, quotient.arguments)
+        if not (isinstance(total, Column) and isinstance(count, Column)):
+            return None
+        if (mean := table.bounds.get(f"{total.name}/{count.name}")) is None:
+            return None
+        return self.find_bounds(quotient.arguments[0], replace(table, bounds={total.name: mean}))
 
     def compute_sort_columns(self, keys: Sequence[SortKey], table: Table) -> list[Floats]:
         """Return one array per key, whose ascending order is that key's order, NULLs included."""
@@ -199,8 +319,8 @@ class Evaluator:
             case Operation(operator=operator) if operator not in _TEXT_AND_DATE_OPERATORS:
                 return self._evaluate_operation(expression, table)
             case Call(function=function) if function in _ARITHMETIC:
-                arguments = (self._evaluate(argument, table) for argument in expression.arguments)
-                return _ARITHMETIC[function](*arguments)
+                arguments = [self._evaluate(argument, table) for argument in expression.arguments]
+                return _apply_arithmetic(function, arguments, expression.type)
         return self._evaluate_with_duckdb(expression, table)
 
     def _evaluate_operation(self, operation: Operation, table: Table) -> Floats:
@@ -208,16 +328,12 @@ class Evaluator:
         first_type = operation.arguments[0].type
         if operation.operator == "cast":
             return _cast_values(arguments[0], first_type, operation.type)
-        if self._varies_outcomes and operation.operator in COMPARISON_OPERATORS:
-            is_noised = any(argument.shape[1] > 1 for argument in arguments)
-            if is_noised and first_type.kind not in ("text", "boolean"):
-                return _vary_outcomes(operation, *arguments)
         if operation.operator in _ORDERING_OPERATORS:
             arguments = [self.convert_to_ordered(argument, first_type) for argument in arguments]
             return self.convert_from_ordered(_apply_logic(operation, arguments), operation.type)
         if operation.operator not in _ARITHMETIC:
             return _apply_logic(operation, arguments)
-        values = _ARITHMETIC[operation.operator](*arguments)
+        values = _apply_arithmetic(operation.operator, arguments, operation.type)
         if operation.type.kind == "date":
             return np.where((values >= MIN_DATE) & (values <= MAX_DATE), values, math.nan)
         return values

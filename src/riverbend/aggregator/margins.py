@@ -15,16 +15,18 @@ def match_continuous_scale(scale: float) -> float:
     return math.exp(-0.5 / scale) / -math.expm1(-1 / scale)
 
 
-def compute_margin(scale: float, owner_count: int) -> int:
-    """Return the least integer h for which |total noise| <= h has probability about 95%."""
-    continuous_margin = _compute_unit_margin(owner_count) * match_continuous_scale(scale)
+def compute_margin(scale: float, owner_count: int, tail: float = TAIL_PROBABILITY) -> int:
+    """Return the least integer that the total noise exceeds with a probability of about tail."""
+    continuous_margin = compute_unit_margin(owner_count, tail) * match_continuous_scale(scale)
     return math.ceil(continuous_margin - 0.5)
 
 
-@functools.cache
-def _compute_unit_margin(count: int) -> float:
-    """Return the 97.5% quantile of a sum of count continuous Laplace samples of scale 1."""
-    return _solve_quantile(count) if count <= MAX_EXACT_COUNT else _approximate_quantile(count)
+@functools.lru_cache(maxsize=1024)
+def compute_unit_margin(count: int, tail: float = TAIL_PROBABILITY) -> float:
+    """Return the 1 - tail quantile of a sum of count continuous Laplace samples of scale 1."""
+    if count > MAX_EXACT_COUNT and tail == TAIL_PROBABILITY:
+        return _approximate_quantile(count)
+    return _solve_quantile(count, tail)
 
 
 def _approximate_quantile(count: int) -> float:
@@ -39,7 +41,7 @@ def _approximate_quantile(count: int) -> float:
     )
 
 
-def _solve_quantile(count: int) -> float:
+def _solve_quantile(count: int, tail: float = TAIL_PROBABILITY) -> float:
     """Return the quantile by bisection, in time proportional to count.
 
     The sum is G1 - G2 for two Gamma(count) variables. It exceeds x when a Poisson process has
@@ -58,6 +60,7 @@ def _solve_quantile(count: int) -> float:
         )
     )
     low, high = 2.7 * math.sqrt(count), 3.0 * math.sqrt(count)
+    high *= math.log(2 * tail) / math.log(2 * TAIL_PROBABILITY)
     for _ in range(20):
         middle = (low + high) / 2
         log_middle = math.log(middle)
@@ -65,5 +68,5 @@ def _solve_quantile(count: int) -> float:
             math.exp(k * log_middle - middle - log_factorials[k]) * probability
             for k, probability in enumerate(reversed(cumulative_probabilities))
         )
-        low, high = (middle, high) if tail_probability > TAIL_PROBABILITY else (low, middle)
+        low, high = (middle, high) if tail_probability > tail else (low, middle)
     return high

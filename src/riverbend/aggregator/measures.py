@@ -1,198 +1,231 @@
-"""Estimates of SQL aggregates from noised totals, with replicates for their intervals.
+"""Estimates of SQL aggregates from noised totals, and their bounds.
 
-A replicate is the totals plus simulated noise of the same distribution as the real noise. Any
-function of the totals is evaluated on every replicate, and the central 95% of the outcomes is its
-interval (journal/intervals.md). This is post-processing, so the simulation needs no secure
-randomness; its seed is fixed so that a result reads the same every time.
-
-Arrays have the estimate at index 0 of their last axis, followed by the replicates. NaN is NULL.
+Simulating noise is post-processing, so it needs no secure randomness. Its seed derives from the
+totals, so that a result reads the same every time.
 """
 
-import functools
 import math
 import zlib
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.random import default_rng
-from numpy.typing import NDArray
 
-from riverbend.aggregator.margins import (
-    TAIL_PROBABILITY,
-    compute_margin,
-    match_continuous_scale,
+from riverbend.aggregator.bounds import (
+    FIRST_REPLICATE,
+    Bounds,
+    compute_deviations,
+    create_bounds,
+    get_centers,
 )
-from riverbend.model.release import CellTable, Component, Measure
-
-Floats = NDArray[np.float64]
+from riverbend.aggregator.bounds_arithmetic import apply_monotonic
+from riverbend.aggregator.margins import compute_margin, match_continuous_scale
+from riverbend.aggregator.ranges import Floats, compute_discrete_ranks
+from riverbend.aggregator.totals import Totals
+from riverbend.model.release import Component, Measure
 
 # Array widths are multiples of 40, so that 2.5% of a width is a whole rank.
 _WIDTH_STEP = 40
 _MIN_WIDTH, _MAX_WIDTH = 80, 1_000
-_TARGET_ELEMENT_COUNT = 100_000
-_POOL_SIZE = 2**15
+_TARGET_ELEMENT_COUNT = 200_000
+# The probability that any total of a result is outside its enclosure.
+_ENCLOSURE_ERROR = 0.005
 
 
 def choose_width(value_count: int) -> int:
-    """Return 1 + the number of replicates: fewer for larger releases, to bound the work."""
+    """Return the width of bounds: smaller for larger releases, to bound the work."""
     width = _TARGET_ELEMENT_COUNT // max(value_count, 1) // _WIDTH_STEP * _WIDTH_STEP
     return max(_MIN_WIDTH, min(width, _MAX_WIDTH))
 
 
-@functools.lru_cache(maxsize=32)
-def _generate_noise_pool(owner_count: int, width: int) -> Floats:
-    """Return overlapping rows of sums of owner_count Laplace samples of scale 1."""
-    generator = default_rng(owner_count)
-    gammas = generator.standard_gamma(owner_count, (2, _POOL_SIZE + width))
-    return sliding_window_view(gammas[0] - gammas[1], width)
+def _compute_enclosure_margin(totals: Totals, scale: float, draw_count: int) -> float:
+    """Return Chernoff's bound on a sum of draw_count discrete Laplace samples."""
+    fractions = np.geomspace(1e-3, 0.99, 200)
+    log_moments = 2 * math.log(-math.expm1(-1 / scale)) - np.log(
+        np.expm1((fractions - 1) / scale) * np.expm1((-fractions - 1) / scale)
+    )
+    exponent = math.log(2 * len(totals.values) / _ENCLOSURE_ERROR)
+    return float(np.floor(np.min((exponent + draw_count * log_moments) * scale / fractions)))
 
 
-@functools.cache
-def _generate_row_permutation() -> NDArray[np.int64]:
-    return default_rng(0).permutation(_POOL_SIZE)
+def compute_enclosure_factor(totals: Totals) -> float:
+    """Return the radius of a total's enclosure, in standard deviations of its noise."""
+    scale, count = 1e6, totals.owner_count
+    return _compute_enclosure_margin(totals, scale, count) / (scale * math.sqrt(2 * count))
 
 
-def simulate_replicates(
-    totals: Sequence[int], first_index: int, scale: float, owner_count: int, width: int
-) -> Floats:
-    """Return totals with replicates. first_index is their offset in the partial."""
-    positions = np.arange(first_index, first_index + len(totals)) % _POOL_SIZE
-    values = _generate_noise_pool(owner_count, width)[_generate_row_permutation()[positions]]
-    values *= match_continuous_scale(scale)
-    values[:, 0] = 0
-    values += np.array(totals, np.float64)[:, None]
-    return values
+def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bounds:
+    """Return the bounds of the totals in span. Every total has its own simulated noise."""
+    values = np.array(totals.values[span], "<f8")[:, None]
+    generator = default_rng([span.start, zlib.crc32(values.tobytes())])
+    shape = len(values), (width - FIRST_REPLICATE) // 2
+    # A sum of Laplace samples is normal, with a variance that has a gamma distribution.
+    noise = np.sqrt(2 * generator.standard_gamma(totals.owner_count, shape))
+    noise = np.rint(noise * generator.standard_normal(shape) * match_continuous_scale(scale))
+    margin = _compute_enclosure_margin(totals, scale, totals.owner_count)
+    noise = noise.clip(-margin, margin)
+    lows = np.hstack([values - margin, values, values + noise, values - noise])
+    return create_bounds(lows, np.hstack([values + margin, lows[:, 1:]]))
 
 
 def estimate_measure(
-    table: CellTable,
-    measure: Measure,
-    components: Sequence[Floats],
-    scales: Sequence[float],
-    owner_count: int,
-) -> Floats:
-    """Return measure for each cell, in the representation of its type."""
+    totals: Totals, table_index: int, measure: Measure, components: Sequence[Bounds]
+) -> tuple[Floats, Bounds]:
+    """Return measure for each cell, in the representation of its type, and its bounds."""
+    table = totals.release.tables[table_index]
     first_index, last_index = measure.component_indexes[0], measure.component_indexes[-1]
-    component = table.components[last_index]
+    component, scale = table.components[last_index], totals.scales[table_index][first_index]
     unit = 10.0 ** (measure.type.scale - component.scale)
+    moments = [components[index] for index in measure.component_indexes]
+    first_totals = get_centers(moments[0].lows).reshape(table.cell_count, -1)
     if measure.function in ("count", "sum"):
-        return components[first_index] if unit == 1 else components[first_index] * unit
+        return first_totals * unit, _scale_bounds(moments[0], unit)
+    limits: tuple[float, float] = component.lower * unit, component.upper * unit
     if component.kind == "histogram":
-        histograms = components[first_index].reshape(table.cell_count, component.bin_count, -1)
-        counts = histograms[:, :, 0].sum(axis=1)
-        values = _estimate_quantile(histograms, component, measure) * unit
-        limits = (component.lower * unit, component.upper * unit)
+        values = _estimate_quantile(first_totals, component, measure)
+        bounds = _bound_quantile(totals, moments[0], component, measure, scale)
+    elif measure.function == "mean":
+        values, bounds = _estimate_mean(moments, component)
     else:
-        counts = components[first_index][:, 0]
-        moments = [components[index] for index in measure.component_indexes]
-        if measure.function == "mean":
-            values = _divide(moments[1], moments[0])
-            values += component.lower + component.upper
-            if component.rounding_margin:
-                values += 2 * component.rounding_margin * _choose_signs(moments[1], measure)
-            values *= unit / 2
-            limits = (component.lower * unit, component.upper * unit)
-        else:
-            values = _estimate_variance(moments, component, measure) * unit**2
-            limits = (0.0, ((component.upper - component.lower) * unit) ** 2 / 2)
-    np.clip(values, *limits, out=values)
+        values, bounds = _estimate_variance(moments, component, measure)
+        limits = 0.0, ((component.upper - component.lower) * unit) ** 2 / 2
+        unit **= 2
+    # Replicates stay unclipped, since clipping would bias a sum over cells.
+    lows, highs = bounds.lows * unit, bounds.highs * unit
+    lows[:, 0], highs[:, 0] = lows[:, 0].clip(*limits), highs[:, 0].clip(*limits)
 
     # A cell that may be empty has no estimate, and its interval is the whole range.
-    draw_count = owner_count * table.components[first_index].bin_count
+    draw_count = totals.owner_count * table.components[first_index].bin_count
     min_count = 2 if measure.function == "var_samp" else 1
-    is_unknown = counts < compute_margin(scales[first_index], draw_count) + min_count
-    values[is_unknown, 0::2], values[is_unknown, 1::2] = limits
-    values[is_unknown, 0] = math.nan
-    return values
+    spare_counts = first_totals.sum(axis=1, keepdims=True) - min_count
+    is_unknown = spare_counts < compute_margin(scale, draw_count)
+    margin = _compute_enclosure_margin(totals, scale, draw_count)
+    may_be_null = is_unknown | (spare_counts < margin)
+    bounds = Bounds(lows, highs, may_be_null, may_be_null | (component.kind == "histogram"))
+    values = np.where(is_unknown, math.nan, np.clip(values * unit, *limits))
+    return values, bounds.replace_ranges(is_unknown, *limits)
 
 
-def _choose_signs(totals: Floats, measure: Measure) -> Floats:
-    """Return 0 for each estimate, and for each replicate -1 or 1: the end that an error takes.
-
-    The choice differs by measure and cell, or the errors would cancel in a difference.
-    """
-    seed = zlib.crc32(totals[0, ..., :2].tobytes(), zlib.crc32(measure.name.encode()))
-    signs = np.where(default_rng(seed).random((len(totals), totals.shape[-1])) < 0.5, 1.0, -1.0)
-    signs[:, 0] = 0
-    return signs
+def _scale_bounds(bounds: Bounds, unit: float) -> Bounds:
+    if unit == 1:
+        return bounds
+    return replace(bounds, lows=bounds.lows * unit, highs=bounds.highs * unit)
 
 
 def _divide(sums: Floats, counts: Floats) -> Floats:
-    # A replicate whose count is not positive stands for a tiny count, and so an extreme ratio.
-    divisors = np.maximum(counts, 0.5)
-    return np.divide(sums, divisors, out=divisors)
+    # A count that is not positive stands for a tiny count, and so an extreme ratio.
+    return np.asarray(sums / np.maximum(counts, 0.5))
 
 
-def _estimate_variance(moments: Sequence[Floats], component: Component, measure: Measure) -> Floats:
-    counts, centered_sums, centered_squares = moments
+def _estimate_mean(moments: Sequence[Bounds], component: Component) -> tuple[Floats, Bounds]:
+    ratios = apply_monotonic(_divide, moments[1], moments[0])
+    lows, highs = (
+        (ends + (component.lower + component.upper)) / 2 for ends in (ratios.lows, ratios.highs)
+    )
+    margin = component.rounding_margin
+    return get_centers(lows), create_bounds(lows - margin, highs + margin)
+
+
+def _estimate_variance(
+    moments: Sequence[Bounds], component: Component, measure: Measure
+) -> tuple[Floats, Bounds]:
+    counts = moments[0]
+    means, squares = (apply_monotonic(_divide, sums, counts) for sums in moments[1:])
     squared_width = (component.upper - component.lower) ** 2
     offset = squared_width // component.divisor // 2
-    mean_squares = (_divide(centered_squares, counts) + offset) * component.divisor
-    signs = _choose_signs(centered_squares, measure)
+    lows = (squares.lows + offset) * component.divisor - np.maximum(-means.lows, means.highs) ** 2
+    highs = (squares.highs + offset) * component.divisor - np.clip(0, means.lows, means.highs) ** 2
+    values = np.clip(get_centers(lows), 0, squared_width) / 4
     # Each square was rounded down to a multiple of divisor.
-    mean_squares += (signs > 0) * (component.divisor - 1)
-    variances = np.clip(mean_squares - _divide(centered_sums, counts) ** 2, 0, squared_width) / 4
-    if component.rounding_margin:
-        variances = np.maximum(np.sqrt(variances) + signs * component.rounding_margin, 0) ** 2
+    lows, highs = lows / 4, (highs + component.divisor - 1) / 4
+    highs[:, 0] = np.minimum(highs[:, 0], squared_width / 4)
+    lows[:, 0] = np.minimum(lows[:, 0], highs[:, 0])
+    if margin := component.rounding_margin:
+        # Rounding the values changes their standard deviation by at most margin.
+        lows -= 2 * margin * np.sqrt(np.maximum(lows, 0))
+        highs += 2 * margin * np.sqrt(np.maximum(highs, 0)) + margin**2
+    bounds = create_bounds(lows, highs)
     if measure.function == "var_samp":
-        variances *= _divide(counts, counts - 1)
-    return variances
+        values *= _divide(get_centers(counts.lows), get_centers(counts.lows) - 1)
+        corrections = apply_monotonic(lambda ends: 1 + 1 / np.maximum(ends - 1, 1), counts)
+        bounds = apply_monotonic(np.multiply, bounds, corrections)
+    return values, bounds
 
 
-def compute_discrete_ranks(counts: Floats, fraction: float) -> Floats:
-    """Return the 0-based rank of quantile_disc among counts sorted values."""
-    return np.asarray(np.maximum(np.ceil(np.round(counts * fraction, 6)), 1) - 1)
+def _compute_positions(cumulative_counts: Floats, measure: Measure) -> Floats:
+    """Return the 0-based rank of each cell's quantile, with a fraction if it is interpolated."""
+    counts = cumulative_counts[:, -1:]
+    if measure.function == "quantile_disc":
+        return compute_discrete_ranks(counts, measure.fraction)
+    return (counts - 1) * measure.fraction
+
+
+def _list_bin_limits(component: Component) -> tuple[Floats, Floats]:
+    starts, ends = np.array([component.bin_starts, component.bin_ends], np.float64)
+    return starts - component.rounding_margin, ends + component.rounding_margin
 
 
 def _estimate_quantile(histograms: Floats, component: Component, measure: Measure) -> Floats:
     cumulative_counts = np.cumsum(histograms, axis=1)
-    counts = np.round(cumulative_counts[:, -1])
-    # A row can lie anywhere in its bin, so each replicate takes one end of the bin.
-    takes_end = _choose_signs(histograms, measure) > 0
-    if measure.function == "quantile_disc":
-        ranks = compute_discrete_ranks(counts, measure.fraction)
-        return _find_ranked_value(cumulative_counts, ranks, component, takes_end)
-    positions = (counts - 1) * measure.fraction
-    ranks = np.floor(positions)
-    low = _find_ranked_value(cumulative_counts, ranks, component, takes_end)
-    high = _find_ranked_value(cumulative_counts, np.ceil(positions), component, takes_end)
-    return np.asarray(low + (high - low) * (positions - ranks))
+    positions = _compute_positions(cumulative_counts, measure)
+    low = _find_ranked_value(cumulative_counts, np.floor(positions), component)
+    high = _find_ranked_value(cumulative_counts, np.ceil(positions), component)
+    return np.asarray(low + (high - low) * (positions % 1))
 
 
-def _find_ranked_value(
-    cumulative_counts: Floats, ranks: Floats, component: Component, takes_end: NDArray[np.bool_]
-) -> Floats:
-    """Return the value of the row at each 0-based rank.
+def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Component) -> Floats:
+    """Return the value of the row at each 0-based rank, interpolated within its bin.
 
     Noised cumulative counts are not monotonic. Counting the bins below the rank sorts them in
     effect. Clamping negative bins to 0 instead would pull every quantile toward the middle.
     """
-    targets = ranks[:, None, :] + 0.5
+    targets = ranks + 0.5
     is_below = cumulative_counts < targets
-    bins = np.minimum(is_below.sum(axis=1), component.bin_count - 1)
-    # Only the estimate is interpolated within its bin.
-    is_below, counts = is_below[:, :, 0], cumulative_counts[:, :, 0]
-    counts_before = np.where(is_below, counts, 0).max(axis=1)
-    counts_after = np.where(is_below, math.inf, counts).min(axis=1)
-    fractions = takes_end.astype(np.float64)
-    fractions[:, 0] = _divide(targets[:, 0, 0] - counts_before, counts_after - counts_before)
-    starts, ends = np.array(component.bin_starts)[bins], np.array(component.bin_ends)[bins]
-    starts, ends = starts - component.rounding_margin, ends + component.rounding_margin
+    bins = np.minimum(is_below.sum(axis=1, keepdims=True), component.bin_count - 1)
+    counts_before = np.where(is_below, cumulative_counts, 0).max(axis=1, keepdims=True)
+    counts_after = np.where(is_below, math.inf, cumulative_counts).min(axis=1, keepdims=True)
+    fractions = _divide(targets - counts_before, counts_after - counts_before)
+    starts, ends = (limits[bins] for limits in _list_bin_limits(component))
     return np.asarray(starts + np.clip(fractions, 0, 1) * (ends - starts))
 
 
-def compute_intervals(values: Floats) -> tuple[Floats, Floats]:
-    """Return the ends of the central 95% of each row's replicates, widened to its estimate.
+def _bound_quantile(
+    totals: Totals, histograms: Bounds, component: Component, measure: Measure, scale: float
+) -> Bounds:
+    """Return the range from the first to the last bin at which a cumulative count crosses the rank.
 
-    A NULL replicate, such as the logarithm of a negative count, counts against both tails.
+    Each replicate moves all cumulative counts by one number of standard deviations, so the
+    interval has every bin that a test at that bin alone would not reject.
     """
-    replicates = np.sort(values[:, 1:], axis=1)
-    valid_counts = np.count_nonzero(replicates == replicates, axis=1)
-    tail_index = round(values.shape[1] * TAIL_PROBABILITY) - 1
-    low_indexes = np.maximum(tail_index - (replicates.shape[1] - valid_counts), 0)
-    rows = np.arange(len(values))
-    return (
-        np.fmin(replicates[rows, low_indexes], values[:, 0]),
-        np.fmax(replicates[rows, valid_counts - 1 - low_indexes], values[:, 0]),
+    bin_count, fraction = component.bin_count, measure.fraction
+    cumulative_counts = get_centers(histograms.lows).reshape(-1, bin_count).cumsum(axis=1)
+    positions = _compute_positions(cumulative_counts, measure)
+    # The standard deviation of (cumulative count - fraction * count), relative to that of a bin.
+    sizes = np.arange(1, bin_count + 1)
+    spreads = np.sqrt((1 - fraction) ** 2 * sizes + fraction**2 * (bin_count - sizes))
+    # The noise at the estimate's bin gives two quantiles of one histogram their correlation.
+    noise = (
+        compute_deviations(histograms.lows).reshape(len(positions), bin_count, -1).cumsum(axis=1)
     )
+    bins = np.minimum((cumulative_counts < positions + 0.5).sum(axis=1), bin_count - 2)
+    errors = noise[np.arange(len(bins)), bins] - fraction * noise[:, -1]
+    scores = np.nan_to_num(errors / spreads[bins, None])
+    is_exact = _compute_enclosure_margin(totals, scale, totals.owner_count) == 0
+    deviation = 0 if is_exact else math.sqrt(2 * totals.owner_count) * match_continuous_scale(scale)
+    enclosure_shifts = np.ceil(compute_enclosure_factor(totals) * deviation * spreads)
+    counts = cumulative_counts[:, :, None] + spreads[:, None] * scores[:, None, :]
+
+    def find_values(monotonic_counts: Floats, limits: Floats, weight: int) -> Floats:
+        low, high = (
+            limits[(monotonic_counts[:, :-1] < ranks[:, None] + 0.5).sum(axis=1)]
+            for ranks in (np.floor(positions), np.ceil(positions))
+        )
+        return np.asarray(low + (high - low) * (positions % 1 if is_exact else weight))
+
+    starts, ends = _list_bin_limits(component)
+    counts[:, :, 0] = cumulative_counts + enclosure_shifts
+    lows = find_values(np.maximum.accumulate(counts, axis=1), starts, 0)
+    counts[:, :, 0] = cumulative_counts - enclosure_shifts
+    highs = find_values(np.minimum.accumulate(counts[:, ::-1], axis=1)[:, ::-1], ends, 1)
+    return create_bounds(lows, highs)

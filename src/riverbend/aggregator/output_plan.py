@@ -1,27 +1,49 @@
 """Executes a release's output plan: the part of the SQL above the aggregation.
 
-The estimates decide which rows exist and their order; the replicates follow their rows.
+The estimates decide which rows exist and their order; the bounds follow their rows.
 """
 
 import math
 import sys
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
-from numpy.typing import NDArray
 
-from riverbend.aggregator.evaluator import Evaluator, Indexes, Table
-from riverbend.aggregator.measures import (
-    Floats,
-    choose_width,
+from riverbend.aggregator.bounds import (
+    Bounds,
     compute_intervals,
-    estimate_measure,
-    simulate_replicates,
+    concatenate_bounds,
+    create_unbounded,
+    get_centers,
+    select_bounds,
 )
+from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_unit_margin
+from riverbend.aggregator.measures import (
+    bound_totals,
+    choose_width,
+    compute_enclosure_factor,
+    estimate_measure,
+)
+from riverbend.aggregator.order_bounds import list_certain_keys
+from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
 from riverbend.aggregator.totals import ResultColumn, Totals
-from riverbend.aggregator.windows import execute_group, execute_window, sort_rows, take_or_null
-from riverbend.model.expressions import Column, Expression, Operation, get_column_names
+from riverbend.aggregator.windows import (
+    RANK_FUNCTIONS,
+    execute_group,
+    execute_window,
+    find_uncertain_rows,
+)
+from riverbend.model.expressions import (
+    MAX_DATE,
+    MIN_DATE,
+    Column,
+    Expression,
+    Operation,
+    get_column_names,
+)
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -34,9 +56,12 @@ from riverbend.model.relations import (
     Window,
     walk_relation,
 )
+from riverbend.model.release import Measure
 from riverbend.model.statistic import ParameterValue
 from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 from riverbend.system.errors import InvalidRequestError
+
+_TYPE_LIMITS = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
 
 
 def execute_output_plan(
@@ -50,40 +75,61 @@ def execute_output_plan(
     with np.errstate(all="ignore"):
         table = executor.execute_relation(release.output)
         sort_columns = executor.evaluator.compute_sort_columns(release.order_by, table)
-    order = sort_rows(sort_columns, table.row_count) if sort_columns else slice(None)
-    return [
-        executor.summarize_column(column.source, table.columns[column.source.name][order])
-        for column in release.columns
-    ]
+        order = sort_rows(sort_columns, table.row_count)
+        return [executor.summarize_column(item.source, table, order) for item in release.columns]
 
 
 class _Executor:
     def __init__(self, totals: Totals, parameters: Mapping[str, ParameterValue]) -> None:
-        self._has_noised_selection = totals.release.has_noised_selection is True
-        self.evaluator = Evaluator(parameters, self._has_noised_selection)
+        self.evaluator = Evaluator(parameters, compute_enclosure_factor(totals))
         self._totals = totals
-        # The exact margins of the columns that are plain counts and sums.
-        self._margins: dict[str, float] = {}
+        # The table index and measure of each column that is an unchanged measure.
+        self._measures: dict[str, tuple[int, Measure]] = {}
+        self._rank_names: set[str] = set()
         release = totals.release
         has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
         pair_count = min(release.value_count**2, MAX_OUTPUT_ROWS) if has_join else 0
         self._width = choose_width(max(release.value_count, pair_count // 20))
 
-    def summarize_column(self, column: Column, values: Floats) -> ResultColumn:
-        """Return the estimates of values and, if they have replicates, their intervals."""
-        estimates = self.evaluator.decode_values(values[:, 0], column.type)
-        if column.name in self._margins:
-            margin = self._margins[column.name]
-            lows, highs = values[:, 0] - margin, values[:, 0] + margin
-        elif values.shape[1] > 1 and column.type.kind != "text":
-            lows, highs = compute_intervals(values)
-        else:
-            return ResultColumn(estimates)
+    def summarize_column(self, column: Column, table: Table, order: Indexes) -> ResultColumn:
+        """Return the estimates of column in order and, if they depend on noise, their intervals."""
+        values, bounds = table.columns[column.name], table.bounds.get(column.name)
+        arrays = [values]
+        if bounds and column.type.kind != "text" and column.name not in self._rank_names:
+            lows, highs = self._compute_intervals(column, values, bounds, table.selected_share)
+            limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
+            # Adding 0 turns -0.0 into 0.0.
+            arrays += [
+                np.clip(ends, *limits) + 0
+                for ends in (np.fmin(lows, values), np.fmax(highs, values))
+            ]
         return ResultColumn(
-            estimates,
-            self.evaluator.decode_values(lows, column.type),
-            self.evaluator.decode_values(highs, column.type),
+            *(self.evaluator.decode_values(array[order, 0], column.type) for array in arrays)
         )
+
+    def _compute_intervals(
+        self, column: Column, values: Floats, bounds: Bounds, selected_share: float
+    ) -> tuple[Floats, Floats]:
+        """Return intervals of which 95% hold, even if the selected rows have the largest errors."""
+        tail, owner_count = TAIL_PROBABILITY * selected_share, self._totals.owner_count
+        source = self._measures.get(column.name)
+        is_sum = source and source[1].function in ("count", "sum")
+        if source and is_sum and (bounds.is_null == bounds.may_be_null).all():
+            margin = self._totals.compute_sum_margin(*source, tail)
+            return values - margin, values + margin
+        lows, highs = compute_intervals(bounds, is_monotonic=source is not None)
+        if selected_share == 1:
+            return lows, highs
+        # There are too few replicates for a smaller tail, so extrapolate as for a total.
+        growth = compute_unit_margin(owner_count, tail) / compute_unit_margin(owner_count) - 1
+
+        def extend_lows(ends: Floats, ranges: Floats) -> Floats:
+            distances = np.where(
+                bounds.is_irregular, ends - ranges[:, :1], get_centers(ranges) - ends
+            )
+            return np.asarray(np.maximum(ends - np.fmax(growth * distances, 0), ranges[:, :1]))
+
+        return extend_lows(lows, bounds.lows), -extend_lows(-highs, -bounds.highs)
 
     def execute_relation(self, relation: Relation) -> Table:
         """Return the rows of relation."""
@@ -101,94 +147,111 @@ class _Executor:
                 return self._join_tables(relation)
             case Group():
                 return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
-            case Window():
-                table, mask = self._mask_rows(relation)
-                return table if mask[:, 0].all() else table.take_rows(np.flatnonzero(mask[:, 0]))
-        table = self.execute_relation(relation.input)
-        match relation:
-            case Filter():
-                return table.take_rows(self._find_matches(relation.condition, table))
-            case Project():
-                return self._project_columns(relation, table)
+        table, mask = self._mask_rows(relation)
+        if mask.all():
+            return table
+        return replace(
+            table.take_rows(np.flatnonzero(mask[:, 0])),
+            has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
+            selected_share=table.selected_share * _compute_share(mask),
+        )
 
-    def _mask_rows(self, relation: Relation) -> tuple[Table, NDArray[np.bool_]]:
-        """Return the rows before relation's last filters, and those that each replicate keeps."""
+    def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
+        """Return the rows that may pass relation's last filters, and the mask of those filters."""
+        if not isinstance(relation, Window | Filter | Project):
+            table = self.execute_relation(relation)
+            return table, np.ones((table.row_count, 1), np.bool_)
+        table, mask = self._mask_rows(relation.input)
+        if isinstance(relation, Project):
+            return self._project_columns(relation, table), mask
         if isinstance(relation, Window):
-            table, mask = self._mask_rows(relation.input)
+            ranks = (item for item in relation.functions if item.function in RANK_FUNCTIONS)
+            self._rank_names.update(item.output.name for item in ranks)
             return execute_window(self.evaluator, relation, table, mask), mask
-        if self._has_noised_selection and isinstance(relation, Filter | Project):
-            table, mask = self._mask_rows(relation.input)
-            if isinstance(relation, Project):
-                return self._project_columns(relation, table), mask
-            return table, mask & (self.evaluator.evaluate_column(relation.condition, table) == 1)
-        table = self.execute_relation(relation)
-        return table, np.ones((table.row_count, 1), np.bool_)
+        mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
+        rows = np.flatnonzero(mask.any(axis=1))
+        return table.take_rows(rows), mask[rows]
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index
         cell_table, scales = totals.release.tables[table_index], totals.scales[table_index]
         components = [
-            simulate_replicates(
-                totals.values[span], span.start, scale, totals.owner_count, self._width
-            )
+            bound_totals(totals, span, scale, self._width)
             for span, scale in zip(totals.spans[table_index], scales, strict=True)
         ]
         measures = {measure.name: measure for measure in cell_table.measures}
-        columns = {}
+        columns, bounds = {}, {}
         for column, source in zip(scan.columns, scan.sources, strict=True):
-            measure = measures.get(source)
+            name, measure = column.name, measures.get(source)
             if measure is None:
-                values = totals.expand_key(table_index, source)
-                columns[column.name] = self.evaluator.encode_values(values)
+                columns[name] = self.evaluator.encode_values(totals.expand_key(table_index, source))
                 continue
-            columns[column.name] = estimate_measure(
-                cell_table, measure, components, scales, totals.owner_count
-            )
-            if measure.function in ("count", "sum"):
-                self._margins[column.name] = totals.compute_sum_margin(table_index, measure)
-        return Table(cell_table.cell_count, columns)
-
-    def _find_matches(self, condition: Expression, table: Table) -> Indexes:
-        return np.flatnonzero(self.evaluator.evaluate_estimate(condition, table) == 1)
+            columns[name], bounds[name] = estimate_measure(totals, table_index, measure, components)
+            self._measures[name] = table_index, measure
+        return Table(cell_table.cell_count, columns, bounds)
 
     def _project_columns(self, project: Project, table: Table) -> Table:
-        columns = dict(table.columns)
+        columns, bounds = dict(table.columns), dict(table.bounds)
         for definition in project.definitions:
             name, expression = definition.output.name, definition.expression
             columns[name] = self.evaluator.evaluate_column(expression, table)
-            if isinstance(expression, Column) and expression.name in self._margins:
-                self._margins[name] = self._margins[expression.name]
-        return Table(table.row_count, columns)
+            if column_bounds := self.evaluator.find_bounds(expression, table):
+                bounds[name] = column_bounds
+            if isinstance(expression, Column) and expression.name in self._measures:
+                self._measures[name] = self._measures[expression.name]
+            if isinstance(expression, Column) and expression.name in self._rank_names:
+                self._rank_names.add(name)
+        return replace(table, columns=columns, bounds=bounds)
 
     def _concatenate_branches(
         self, outputs: Sequence[Column], branches: Sequence[tuple[Table, Sequence[Expression]]]
     ) -> Table:
-        columns = {}
+        evaluator, columns, bounds = self.evaluator, {}, {}
         for index, output in enumerate(outputs):
-            parts = [self.evaluator.evaluate_column(row[index], table) for table, row in branches]
-            width = max((part.shape[1] for part in parts), default=1)
-            parts = [np.broadcast_to(part, (len(part), width)) for part in parts]
-            columns[output.name] = np.concatenate([np.empty((0, width)), *parts])
-        return Table(sum(table.row_count for table, _ in branches), columns)
+            sources = [(row[index], table) for table, row in branches]
+            parts = [evaluator.evaluate_column(*source) for source in sources]
+            columns[output.name] = np.concatenate([np.empty((0, 1)), *parts])
+            if any(table.select_columns(item).bounds for item, table in sources):
+                bounds[output.name] = concatenate_bounds(
+                    [evaluator.evaluate_bounds(*source) for source in sources]
+                )
+        tables = [table for table, _ in branches]
+        return Table(
+            sum(table.row_count for table in tables),
+            columns,
+            bounds,
+            any(table.has_uncertain_rows for table in tables),
+            min((table.selected_share for table in tables), default=1),
+        )
 
     def _join_tables(self, join: Join) -> Table:
         left, right = self.execute_relation(join.left), self.execute_relation(join.right)
         left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
+        # Whether each left row may have other matches in the noise-free tables.
+        is_uncertain = np.full(left.row_count, right.has_uncertain_rows)
+        for pair in _find_equalities(join.condition, left, right):
+            for key, table in zip(pair, (left, right), strict=True):
+                is_uncertain |= not list_certain_keys(self.evaluator, [key], table)
         if join.condition is not None:
-            pairs = Table(
-                len(left_rows),
-                left.drop_replicates().take_rows(left_rows).columns
-                | right.drop_replicates().take_rows(right_rows).columns,
+            pairs = _combine_columns(
+                left.select_columns(join.condition).take_rows(left_rows),
+                right.select_columns(join.condition).take_rows(right_rows),
             )
-            matches = self._find_matches(join.condition, pairs)
-            left_rows, right_rows = left_rows[matches], right_rows[matches]
+            mask = self.evaluator.evaluate_mask(join.condition, pairs)
+            is_uncertain[left_rows[find_uncertain_rows(mask)[:, 0]]] = True
+            left = replace(left, selected_share=left.selected_share * _compute_share(mask))
+            left_rows, right_rows = left_rows[mask[:, 0]], right_rows[mask[:, 0]]
         if join.kind == "left":
             unmatched_rows = np.setdiff1d(np.arange(left.row_count), left_rows)
             positions = np.searchsorted(left_rows, unmatched_rows)
             left_rows = np.insert(left_rows, positions, unmatched_rows)
             right_rows = np.insert(right_rows, positions, -1)
-        columns = {name: take_or_null(array, right_rows) for name, array in right.columns.items()}
-        return Table(len(left_rows), left.take_rows(left_rows).columns | columns)
+        matches = replace(right.take_rows(right_rows), has_uncertain_rows=bool(is_uncertain.any()))
+        if (may_match := is_uncertain[left_rows] & (right_rows < 0)).any():
+            unbounded = create_unbounded(matches.row_count)
+            for name, bounds in matches.bounds.items():
+                matches.bounds[name] = select_bounds(may_match[:, None], unbounded, bounds)
+        return _combine_columns(left.take_rows(left_rows), matches)
 
     def _find_candidate_pairs(
         self, condition: Expression | None, left: Table, right: Table
@@ -215,6 +278,21 @@ class _Executor:
         columns = [self.evaluator.evaluate_estimate(item, table) for item in expressions]
         keys = np.column_stack([np.zeros(table.row_count), *columns])
         return [tuple(key) for key in np.where(np.isnan(keys), math.inf, keys).tolist()]
+
+
+def _compute_share(mask: Flags) -> float:
+    """Return the share of the rows that may meet a condition whose estimates do."""
+    return max(int(mask[:, 0].sum()), 1) / max(int(mask.any(axis=1).sum()), 1)
+
+
+def _combine_columns(left: Table, right: Table) -> Table:
+    return Table(
+        left.row_count,
+        left.columns | right.columns,
+        left.bounds | right.bounds,
+        left.has_uncertain_rows or right.has_uncertain_rows,
+        left.selected_share * right.selected_share,
+    )
 
 
 def _find_equalities(

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from riverbend.aggregator.margins import compute_margin
+from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_margin
 from riverbend.model.expressions import Value
 from riverbend.model.release import Measure, ReleaseSpec
 from riverbend.privacy.sensitivity import compute_noise_scales
@@ -47,10 +47,12 @@ class Totals:
         inner_count = math.prod(len(key.values) for key in keys[index + 1 :])
         return [value for value in keys[index].values for _ in range(inner_count)] * outer_count
 
-    def compute_sum_margin(self, table_index: int, measure: Measure) -> float:
-        """Return the 95% margin of a count or a sum, in the representation of its type."""
+    def compute_sum_margin(
+        self, table_index: int, measure: Measure, tail: float = TAIL_PROBABILITY
+    ) -> float:
+        """Return the margin of a count or a sum, in the representation of its type."""
         scale = self.scales[table_index][measure.component_indexes[0]]
-        margin = compute_margin(scale, self.owner_count)
+        margin = compute_margin(scale, self.owner_count, tail)
         return self._convert_sums(table_index, measure, [margin])[0]
 
     def read_sums(self, table_index: int, measure: Measure) -> ResultColumn:

@@ -1,71 +1,35 @@
-"""Groups and windows of the output plan. Both reduce ranges of sorted rows."""
+"""Groups and windows of the output plan. Both reduce ranges of sorted rows.
+
+A mask selects the rows of a table, and has the columns that Evaluator.evaluate_mask returns.
+"""
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Literal
 
 import numpy as np
-from numpy.typing import NDArray
 
-from riverbend.aggregator.evaluator import Evaluator, Indexes, Table
-from riverbend.aggregator.measures import Floats, compute_discrete_ranks
-from riverbend.model.expressions import Expression
+from riverbend.aggregator.aggregate_bounds import RowRanges
+from riverbend.aggregator.bounds import Bounds, create_unbounded, select_bounds
+from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
+from riverbend.aggregator.ranges import (
+    REDUCTIONS,
+    Flags,
+    Floats,
+    Indexes,
+    aggregate_sorted_ranges,
+    count_ranges,
+    find_runs,
+    reduce_ranges,
+    sort_rows,
+    take_or_null,
+)
+from riverbend.model.expressions import BOOLEAN, INTEGER, Constant, Expression, Operation
 from riverbend.model.relations import Aggregate, Frame, Group, SortKey, Window, WindowFunction
 
-_REDUCTIONS: dict[str, tuple[np.ufunc, float]] = {
-    "sum": (np.add, 0.0),
-    "product": (np.multiply, 1.0),
-    "min": (np.minimum, math.inf),
-    "max": (np.maximum, -math.inf),
-}
-
-
-def sort_rows(sort_columns: Sequence[Floats], row_count: int) -> Indexes:
-    """Return the row indexes in the order of sort_columns, with ties in row order."""
-    return np.lexsort([np.arange(row_count), *reversed(sort_columns)])
-
-
-def _find_runs(sorted_columns: Sequence[Floats], row_count: int) -> tuple[Indexes, Indexes]:
-    """Return, for each row, the start and exclusive end of its run of equal rows."""
-    is_start = np.zeros(row_count, np.bool_)
-    is_start[:1] = True
-    for column in sorted_columns:
-        is_start[1:] |= column[1:] != column[:-1]
-    boundaries = np.append(np.flatnonzero(is_start), row_count)
-    run_numbers = np.cumsum(is_start)
-    return boundaries[run_numbers - 1], boundaries[run_numbers]
-
-
-def _reduce_ranges(function: str, values: Floats, starts: Indexes, ends: Indexes) -> Floats:
-    """Reduce the non-NULL values[start:end] of each range, or give NULL if there are none.
-
-    Each range is split into blocks whose sizes are the bits of its length, so overlapping
-    frames cost O(n log n) in total.
-    """
-    operation, identity = _REDUCTIONS[function]
-    is_null = np.isnan(values)
-    blocks = np.where(is_null, identity, values)
-    results = np.full((len(starts), values.shape[1]), identity)
-    positions, lengths = starts.copy(), ends - starts
-    for bit in range(int(lengths.max(initial=0)).bit_length()):
-        size = 1 << bit
-        rows = np.flatnonzero(lengths & size)
-        results[rows] = operation(results[rows], blocks[positions[rows]])
-        positions[rows] += size
-        blocks = operation(blocks[:-size], blocks[size:])
-    has_value = _count_ranges(~is_null, starts, ends) > 0
-    return np.where(has_value & np.isfinite(results), results, math.nan)
-
-
-def _count_ranges(mask: NDArray[np.bool_], starts: Indexes, ends: Indexes) -> Floats:
-    prefix_counts = np.zeros((len(mask) + 1, mask.shape[1]))
-    np.cumsum(mask, axis=0, out=prefix_counts[1:])
-    return prefix_counts[ends] - prefix_counts[starts]
-
-
-def take_or_null(values: Floats, indexes: Indexes) -> Floats:
-    """Return the rows of values at indexes, where index -1 gives NULL."""
-    return np.concatenate([values, np.full((1, values.shape[1]), math.nan)])[indexes]
+RANK_FUNCTIONS = ("row_number", "rank", "dense_rank")
 
 
 def _aggregate_ranges(
@@ -74,47 +38,103 @@ def _aggregate_ranges(
     table: Table,
     starts: Indexes,
     ends: Indexes,
-    mask: NDArray[np.bool_],
+    mask: Flags,
 ) -> Floats:
     if item.condition is not None:
         mask = mask & (evaluator.evaluate_column(item.condition, table) == 1)
     if item.argument is None:
-        return _count_ranges(mask, starts, ends)
+        return count_ranges(mask, starts, ends).astype(np.longdouble)
     values = evaluator.evaluate_column(item.argument, table)
     if item.function in ("first", "last"):
         order_by = item.order_by if isinstance(item, Aggregate) else ()
         order = sort_rows(evaluator.compute_sort_columns(order_by, table), table.row_count)
-        ranks = np.where(mask[:, :1], np.argsort(order)[:, None], math.nan)
-        ranks = _reduce_ranges("min" if item.function == "first" else "max", ranks, starts, ends)
+        ranks = np.where(mask, np.argsort(order)[:, None], math.nan)
+        ranks = reduce_ranges("min" if item.function == "first" else "max", ranks, starts, ends)
         return take_or_null(values[order], np.nan_to_num(ranks[:, 0], nan=-1).astype(np.intp))
     values = np.where(mask, evaluator.convert_to_ordered(values, item.argument.type), math.nan)
-    if item.function in _REDUCTIONS:
-        results = _reduce_ranges(item.function, values, starts, ends)
+    if item.function in REDUCTIONS:
+        results = reduce_ranges(item.function, values, starts, ends)
+        results[np.isinf(results)] = math.nan
     else:
         fraction = item.fraction if isinstance(item, Aggregate) else 0.0
-        ranges = list(zip(starts.tolist(), ends.tolist(), strict=True))
-        by_range = {
-            (start, end): _aggregate_sorted(item.function, values[start:end], fraction)
-            for start, end in set(ranges)
-        }
-        results = np.array([by_range[key] for key in ranges]).reshape(-1, values.shape[1])
+        results = aggregate_sorted_ranges(item.function, values, starts, ends, fraction)
     return evaluator.convert_from_ordered(results, item.output.type)
 
 
-def _aggregate_sorted(function: str, values: Floats, fraction: float) -> Floats:
-    """Return count_distinct or a quantile of the non-NULL values of each replicate."""
-    values = np.sort(np.concatenate([values, np.full((1, values.shape[1]), math.nan)]), axis=0)
-    counts = np.count_nonzero(~np.isnan(values), axis=0)
-    if function == "count_distinct":
-        return np.asarray(counts - (values[1:] == values[:-1]).sum(axis=0), np.float64)
-    if function == "quantile_disc":
-        positions = compute_discrete_ranks(counts, fraction)
-    else:
-        positions = np.maximum(counts - 1, 0) * fraction
-    replicates = np.arange(values.shape[1])
-    low = values[np.floor(positions).astype(np.intp), replicates]
-    high = values[np.ceil(positions).astype(np.intp), replicates]
-    return np.asarray(low + (high - low) * (positions % 1))
+def split_mask(mask: Flags) -> tuple[Flags, Flags]:
+    """Return whether each row is certainly selected, and whether it possibly is."""
+    return (mask, mask) if mask.shape[1] == 1 else (mask[:, 1:2], mask[:, 2:])
+
+
+def find_uncertain_rows(mask: Flags) -> Flags:
+    """Return whether the estimates may have selected or dropped each row wrongly."""
+    return np.asarray((mask != mask[:, :1]).any(axis=1, keepdims=True))
+
+
+def _list_inputs(item: Aggregate | WindowFunction) -> list[Expression | None]:
+    order_by = item.order_by if isinstance(item, Aggregate) else ()
+    return [item.argument, item.condition, *(key.expression for key in order_by)]
+
+
+def _depends_on_noise(table: Table, mask: Flags, *expressions: Expression | None) -> bool:
+    return mask.shape[1] > 1 or bool(table.select_columns(*expressions).bounds)
+
+
+def _bound_ranges(
+    evaluator: Evaluator,
+    item: Aggregate | WindowFunction,
+    table: Table,
+    order: Indexes,
+    ranges: tuple[Indexes, Indexes],
+    mask: Flags,
+    function: str,
+) -> Bounds:
+    """Return the bounds of function, for item's inputs, over ranges of the indexes in order."""
+    table, mask = table.select_columns(*_list_inputs(item)).take_rows(order), mask[order]
+    if item.condition is not None:
+        mask = mask & evaluator.evaluate_mask(item.condition, table)
+    rows = RowRanges(*ranges, *split_mask(mask), evaluator.enclosure_factor)
+    if item.argument is None:
+        return rows.bound_count()
+    values = evaluator.evaluate_bounds(item.argument, table)
+    if item.function in ("first", "last", "shift"):
+        order_by = item.order_by if isinstance(item, Aggregate) else ()
+        positions = OrderBounds(evaluator, order_by, table, breaks_ties=True).bound_positions()
+        is_last = item.function == "last"
+        return rows.bound_last_row(values, positions if is_last else positions.negate_values())
+    if item.output.type.kind == "text":
+        return rows.bound_any_row(values)
+    fraction = item.fraction if isinstance(item, Aggregate) else 0.0
+    return rows.bound_aggregate(function, values, fraction)
+
+
+def _list_conjuncts(condition: Expression | None) -> set[Expression]:
+    if isinstance(condition, Operation) and condition.operator == "and":
+        return set(condition.arguments)
+    return set() if condition is None else {condition}
+
+
+def _list_bounded_functions(
+    item: Aggregate | WindowFunction, items: Sequence[Aggregate | WindowFunction]
+) -> dict[str, str]:
+    """Return item's function by its key in Table.bounds and, if it is AVG's sum, the mean too."""
+    functions: dict[str, str] = {item.output.name: item.function}
+    if item.function != "sum" or item.argument is None:
+        return functions
+    is_present = Operation("not", (Operation("is_null", (item.argument,), BOOLEAN),), BOOLEAN)
+    for count in items:
+        if (
+            count.function == "count"
+            and getattr(count, "frame", None) == getattr(item, "frame", None)
+            and _list_conjuncts(count.condition) == _list_conjuncts(item.condition) | {is_present}
+        ):
+            functions[f"{item.output.name}/{count.output.name}"] = "mean"
+    return functions
+
+
+def _allow_any_subset(mask: Flags) -> Flags:
+    """Return a mask in which no row is certainly selected."""
+    return np.logical_and(mask, [True, False, True])
 
 
 def _compute_partition_columns(
@@ -123,29 +143,37 @@ def _compute_partition_columns(
     return evaluator.compute_sort_columns([SortKey(item) for item in expressions], table)
 
 
-def execute_group(
-    evaluator: Evaluator, group: Group, table: Table, mask: NDArray[np.bool_]
-) -> Table:
-    """Return one row per group, in the order of each group's first row.
-
-    mask selects the rows of table, for the estimate and for each replicate.
-    """
-    keys = _compute_partition_columns(evaluator, [key.expression for key in group.keys], table)
+def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags) -> Table:
+    """Return one row per group of the rows in mask, in the order of each group's first row."""
+    expressions = [key.expression for key in group.keys]
+    keys = _compute_partition_columns(evaluator, expressions, table)
     order = sort_rows([*keys, np.where(mask[:, 0], 0.0, 1.0)], table.row_count)
-    table, mask = table.take_rows(order), mask[order]
+    estimates, is_selected = Table(table.row_count, table.columns).take_rows(order), mask[order, :1]
     starts, ends = np.array([0]), np.array([table.row_count])
     if keys:
-        starts, ends = map(np.unique, _find_runs([key[order] for key in keys], table.row_count))
-        starts, ends = starts[mask[starts, 0]], ends[mask[starts, 0]]
+        starts, ends = map(np.unique, find_runs([key[order] for key in keys], table.row_count))
+        starts, ends = starts[is_selected[starts, 0]], ends[is_selected[starts, 0]]
         group_order = np.argsort(order[starts])
         starts, ends = starts[group_order], ends[group_order]
-    columns = {
-        key.output.name: evaluator.evaluate_column(key.expression, table)[starts]
-        for key in group.keys
-    }
+    columns, bounds = {}, {}
+    for key in group.keys:
+        columns[key.output.name] = evaluator.evaluate_column(key.expression, estimates)[starts]
+        if key_bounds := evaluator.find_bounds(key.expression, table):
+            bounds[key.output.name] = key_bounds.take_rows(order[starts])
+    order, ranges = sort_rows(keys, table.row_count), (starts, ends)
+    if list_certain_keys(evaluator, expressions, table) != expressions:
+        ranges = np.zeros_like(starts), np.full_like(ends, table.row_count)
+        mask = _allow_any_subset(mask)
     for item in group.aggregates:
-        columns[item.output.name] = _aggregate_ranges(evaluator, item, table, starts, ends, mask)
-    return Table(len(starts), columns)
+        name = item.output.name
+        columns[name] = _aggregate_ranges(evaluator, item, estimates, starts, ends, is_selected)
+        if table.has_uncertain_rows:
+            bounds[name] = create_unbounded(len(starts))
+        elif _depends_on_noise(table, mask, *expressions, *_list_inputs(item)):
+            for name, function in _list_bounded_functions(item, group.aggregates).items():
+                bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, mask, function)
+    is_uncertain = table.has_uncertain_rows or find_uncertain_rows(mask).any()
+    return Table(len(starts), columns, bounds, bool(keys and is_uncertain), table.selected_share)
 
 
 class _SortedWindow:
@@ -155,19 +183,19 @@ class _SortedWindow:
         self._evaluator = evaluator
         partition_keys = _compute_partition_columns(evaluator, window.partition_by, table)
         keys = partition_keys + evaluator.compute_sort_columns(window.order_by, table)
-        self._order = sort_rows(keys, table.row_count)
-        self._table = table.take_rows(self._order)
-        self._keys = [key[self._order] for key in keys]
-        self._partition = _find_runs(self._keys[: len(partition_keys)], table.row_count)
-        self._peers = _find_runs(self._keys, table.row_count)
+        self.order = sort_rows(keys, table.row_count)
+        self._table = Table(table.row_count, table.columns).take_rows(self.order)
+        self._keys = [key[self.order] for key in keys]
+        self.partition = find_runs(self._keys[: len(partition_keys)], table.row_count)
+        self._peers = find_runs(self._keys, table.row_count)
         self._rows = np.arange(table.row_count)
 
-    def compute_function(self, item: WindowFunction, mask: NDArray[np.bool_]) -> Floats:
+    def compute_function(self, item: WindowFunction, mask: Flags) -> Floats:
         """Return item for each input row. An aggregate reads only the rows in mask."""
-        return self._compute_sorted(item, mask[self._order])[np.argsort(self._order)]
+        return self._compute_sorted(item, mask[self.order])[np.argsort(self.order)]
 
-    def _compute_sorted(self, item: WindowFunction, mask: NDArray[np.bool_]) -> Floats:
-        partition_starts, partition_ends = self._partition
+    def _compute_sorted(self, item: WindowFunction, mask: Flags) -> Floats:
+        partition_starts, partition_ends = self.partition
         match item.function:
             case "row_number":
                 ranks = self._rows - partition_starts
@@ -183,11 +211,15 @@ class _SortedWindow:
                 values = self._evaluator.evaluate_column(item.argument, self._table)
                 return take_or_null(values, indexes)
             case _:
-                starts = self._find_frame_boundary(item.frame, item.frame.start, is_end=False)
-                ends = self._find_frame_boundary(item.frame, item.frame.end, is_end=True)
-                ends = np.maximum(starts, ends)
+                starts, ends = self.find_frames(item)
                 return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
-        return np.asarray(ranks + 1.0)[:, None]
+        return np.asarray(ranks + 1, np.longdouble)[:, None]
+
+    def find_frames(self, item: WindowFunction) -> tuple[Indexes, Indexes]:
+        """Return the start and exclusive end of the sorted rows that item reads for each row."""
+        frame = Frame("rows", item.offset, item.offset) if item.function == "shift" else item.frame
+        starts = self._find_frame_boundary(frame, frame.start, is_end=False)
+        return starts, np.maximum(starts, self._find_frame_boundary(frame, frame.end, is_end=True))
 
     def _evaluate_offset(self, offset: Expression) -> int:
         value = self._evaluator.evaluate_estimate(offset, Table(1, {}))[0]
@@ -197,38 +229,108 @@ class _SortedWindow:
         self, frame: Frame, offset: Expression | None, *, is_end: bool
     ) -> Indexes:
         if offset is None:
-            return self._partition[is_end]
+            return self.partition[is_end]
         distance = self._evaluate_offset(offset)
         if frame.unit == "rows":
-            return np.clip(self._rows + distance + is_end, *self._partition)
+            return np.clip(self._rows + distance + is_end, *self.partition)
         if distance == 0:
             return self._peers[is_end]
         # A NULL key is infinite here, so it stays among its peers at any distance.
         boundaries = np.empty_like(self._rows)
-        for start, end in zip(*map(np.unique, self._partition), strict=True):
+        for start, end in zip(*map(np.unique, self.partition), strict=True):
             keys = self._keys[-1][start:end]
             side: Literal["left", "right"] = "right" if is_end else "left"
             boundaries[start:end] = start + np.searchsorted(keys, keys + distance, side)
         return boundaries
 
 
-def execute_window(
-    evaluator: Evaluator, window: Window, table: Table, mask: NDArray[np.bool_]
-) -> Table:
-    """Return table with the window's functions added. mask is as for execute_group.
+class _MaskedWindow:
+    """A window over the rows in a mask."""
 
-    A positional function sees only the estimate's rows, and is NULL for the others.
-    """
-    sorted_window, columns = _SortedWindow(evaluator, window, table), dict(table.columns)
-    is_selected, selected_window = mask[:, 0], sorted_window
-    if not is_selected.all():
-        selected_rows = table.take_rows(np.flatnonzero(is_selected))
-        selected_window = _SortedWindow(evaluator, window, selected_rows)
-    indexes = np.where(is_selected, np.cumsum(is_selected) - 1, -1)
-    for item in window.functions:
+    def __init__(self, evaluator: Evaluator, window: Window, table: Table, mask: Flags) -> None:
+        self._evaluator, self._window, self._table, self._mask = evaluator, window, table, mask
+        self._all_rows = self._selected_rows = _SortedWindow(evaluator, window, table)
+        if not mask[:, 0].all():
+            selected = Table(table.row_count, table.columns).take_rows(np.flatnonzero(mask[:, 0]))
+            self._selected_rows = _SortedWindow(evaluator, window, selected)
+        self._certain_keys = list_certain_keys(evaluator, window.partition_by, table)
+        self._has_certain_partitions = len(self._certain_keys) == len(window.partition_by)
+
+    def compute_function(self, item: WindowFunction) -> Floats:
+        """Return the estimates. A positional function is NULL for a row outside the mask."""
+        is_selected = self._mask[:, 0]
+        if not item.is_positional:
+            return self._all_rows.compute_function(item, self._mask[:, :1])
+        values = self._selected_rows.compute_function(item, self._mask[is_selected, :1])
+        return take_or_null(values, np.where(is_selected, np.cumsum(is_selected) - 1, -1))
+
+    def bound_function(self, item: WindowFunction, function: str) -> Bounds:
+        """Return the bounds. A frame that noise can change may be any subset of its partition."""
+        evaluator, table, mask = self._evaluator, self._table, self._mask
+        partition_keys = [SortKey(key) for key in self._certain_keys]
+        keys = [*partition_keys, *self._window.order_by]
+        order_bounds = OrderBounds(evaluator, keys, table, item.function == "row_number")
+        columns = _compute_partition_columns(evaluator, self._certain_keys, table)
+        order = sort_rows(columns, table.row_count)
+        starts, ends = find_runs([column[order] for column in columns], table.row_count)
+        partitions = starts[np.argsort(order)], ends[np.argsort(order)]
+        if item.function in RANK_FUNCTIONS:
+            mask = mask if self._has_certain_partitions else _allow_any_subset(mask)
+            is_dense = item.function == "dense_rank"
+            return order_bounds.bound_ranks(partitions[0], *split_mask(mask), is_dense)
+        frames, is_stable = self._find_stable_frames(item, order_bounds)
+        result = _bound_ranges(evaluator, item, table, self._all_rows.order, frames, mask, function)
+        if is_stable.all():
+            return result
+        default = _bound_ranges(
+            evaluator, item, table, order, partitions, _allow_any_subset(mask), function
+        )
+        return select_bounds(is_stable, result, default)
+
+    def _find_stable_frames(
+        self, item: WindowFunction, order_bounds: OrderBounds
+    ) -> tuple[tuple[Indexes, Indexes], Flags]:
+        """Return each row's frame among all sorted rows, and whether noise cannot change it."""
+        order, (first_rows, end_rows) = self._all_rows.order, self._all_rows.partition
+        starts, ends = map(np.copy, self._all_rows.find_frames(item))
+        is_unstable = order_bounds.find_overlaps()[order]
+        offsets = {item.frame.start, item.frame.end} - {None}
+        rows = np.arange(len(order))
         if item.is_positional:
-            values = selected_window.compute_function(item, mask[is_selected, :1])
-            columns[item.output.name] = take_or_null(values, indexes)
-        else:
-            columns[item.output.name] = sorted_window.compute_function(item, mask)
-    return Table(table.row_count, columns)
+            is_unstable |= find_uncertain_rows(self._mask)[order]
+            # A frame reaches to the partition's end if it runs out of selected rows.
+            selected = np.flatnonzero(self._mask[order, 0])
+            low, high = self._selected_rows.find_frames(item)
+            positions, indexes = np.append(selected, len(order)), np.arange(len(selected))
+            is_short = (
+                indexes - low < selected - starts[selected],
+                high - indexes < ends[selected] - selected,
+            )
+            limits = first_rows[selected], end_rows[selected]
+            new_starts = np.where(is_short[0], limits[0], positions[low].clip(*limits))
+            new_ends = np.where(is_short[1], limits[1], np.append(0, selected + 1)[high])
+            starts[selected], ends[selected] = new_starts, np.maximum(new_starts, new_ends)
+        elif not offsets:
+            is_unstable[:] = False
+        spans = np.minimum(starts, rows), np.maximum(ends, rows + 1)
+        if item.frame.unit == "range" and offsets - {Constant(0, INTEGER)}:
+            is_unstable |= order_bounds.is_uncertain[order]
+            spans = first_rows, end_rows
+        is_stable = (count_ranges(is_unstable, *spans) == 0) & self._has_certain_partitions
+        inverse = np.argsort(order)
+        return (starts[inverse], ends[inverse]), is_stable[inverse]
+
+
+def execute_window(evaluator: Evaluator, window: Window, table: Table, mask: Flags) -> Table:
+    """Return table with the window's functions over the rows in mask added."""
+    masked_window = _MaskedWindow(evaluator, window, table, mask)
+    columns, bounds = dict(table.columns), dict(table.bounds)
+    keys = [*window.partition_by, *(key.expression for key in window.order_by)]
+    for item in window.functions:
+        columns[item.output.name] = masked_window.compute_function(item)
+        if table.has_uncertain_rows:
+            bounds[item.output.name] = create_unbounded(table.row_count)
+        elif _depends_on_noise(table, mask, *keys, *_list_inputs(item)):
+            for name, function in _list_bounded_functions(item, window.functions).items():
+                bounds[name] = masked_window.bound_function(item, function)
+    return replace(table, columns=columns, bounds=bounds)

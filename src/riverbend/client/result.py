@@ -107,14 +107,18 @@ class Result:
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows as a data frame. This needs the notebook extra.
 
-        An exclusion or a detected cut-off adds a column, which pandas' own exports keep.
+        An exclusion, a likely cut-off or a request from 0.1 adds a column, which pandas' own
+        exports keep.
         """
         try:
             import pandas
         except ImportError as error:
             message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
             raise ImportError(message) from error
-        cells = self.caveats.get_warning_cells()
+        may_be_biased = self.request.draft.statistic.is_version_1 or any(
+            count.low > 0 for count in self.cutoff_counts
+        )
+        cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()
         table = append_constant_columns(Table(self.rows, self.columns), cells)
         frame = pandas.DataFrame(table.rows, columns=table.columns)
         frame.attrs.update(self.caveats.get_cells())

@@ -190,8 +190,8 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     output: Relation
     columns: tuple[OutputColumn, ...]
     order_by: tuple[SortKey, ...]
-    # Whether noised comparisons select the cells of an aggregate, so that intervals must cover
-    # both outcomes of each uncertain one. Version 1 never has it.
+    # Whether noised comparisons select the cells of an aggregate. Version 1 never has it, and
+    # intervals do not depend on it, but it is a part of approved requests.
     has_noised_selection: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property

@@ -1,0 +1,64 @@
+"""A result claims neither a bias that noise explains nor a precision that it lacks."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
+from tests.aggregator.simulation import simulate_partials
+from tests.aggregator.test_noised_selection import EPSILON, compile_release
+from tests.query.harness import NOISELESS_EPSILON, compile_sql
+
+
+@pytest.mark.parametrize("owner_count", [1, 12])
+@pytest.mark.parametrize("epsilon", [EPSILON, 300 * EPSILON])
+def test_noise_alone_is_not_stated_as_bias(owner_count, epsilon):
+    release = compile_sql(
+        "SELECT avg(total_cost) FROM visits", 1, bounds={"total_cost": [0, 9]}
+    ).release
+    generator, notices = np.random.default_rng(0), []
+    for _ in range(500):
+        partials = simulate_partials(release, 0, epsilon, owner_count, generator)
+        notices += list_cutoff_notices(combine_cutoff_counts(release, partials, epsilon))
+    assert len(notices) == 1_000
+    assert not [notice for notice in notices if ": biased" in notice]
+
+
+@pytest.mark.parametrize(
+    ("margin_count", "expected"), [(1, "n: up to"), (2, "n: may be biased"), (3, "n: biased")]
+)
+def test_notice_follows_the_size_of_the_count(margin_count, expected):
+    release = compile_sql("SELECT count(*) AS n FROM visits", 1).release
+    margin = combine_cutoff_counts(release, [[0, 0]], EPSILON)[0].high
+    (count,) = combine_cutoff_counts(release, [[0, margin_count * margin]], EPSILON)
+    assert count.describe_count().startswith(expected)
+
+
+def test_selected_cells_have_an_interval_although_version_1_calls_them_public():
+    release, values = compile_release("SELECT count(*) AS x FROM cells WHERE n > 50", [50] * 111)
+    columns = (replace(release.columns[0], is_noised=False),)
+    release = replace(release, columns=columns, has_noised_selection=False)
+    assert combine_partials(release, [values], EPSILON, {}).intervals == [{"x": (0, 111)}]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a window reads public cells that have no rows"
+)
+def test_moving_average_skips_empty_cells():
+    query = """SELECT avg(n) OVER (ORDER BY age ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS x
+        FROM cells"""
+    release, values = compile_release(query, [8, 9] + [0] * 109)
+    low, high = combine_partials(release, [values], NOISELESS_EPSILON, {}).intervals[1]["x"]
+    assert low <= 8.5 <= high
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the noise of a cut-off count hides a few patients"
+)
+def test_rows_cut_off_from_few_patients_are_covered_or_detected():
+    """Of 1,000 patients, 5 have 2,001 rows each, and each patient contributes one row."""
+    release = compile_sql("SELECT count(*) AS n FROM visits", 1).release
+    low, high = combine_partials(release, [[1_000, 5]], EPSILON, {}).intervals[0]["n"]
+    (count,) = combine_cutoff_counts(release, [[1_000, 5]], EPSILON)
+    assert count.is_detected or low <= 11_000 <= high
