@@ -244,10 +244,10 @@ def test_crash_at_any_step_of_a_checkpoint_leaves_the_old_or_the_new_state(root,
 
     copy_wal_into_file = state_storage._copy_wal_into_file
 
-    def copy_wal_with_crashes(path, vfs_name):
+    def copy_wal_with_crashes(path):
         copy_files()
         old_data = path.read_bytes()
-        copy_wal_into_file(path, vfs_name)
+        copy_wal_into_file(path)
         copy_files()
         # Only every second page has reached the disk.
         with (crash_directories[-1] / "consensus" / path.name).open("r+b") as stream:

@@ -24,7 +24,6 @@ SEED_COUNT, STEP_COUNT = 150, 25
 DISK_CALLS = [
     *((os, name) for name in ("open", "pread", "pwrite", "fsync", "fdatasync", "unlink")),
     (database._DatabaseFile, "_read_verified"),
-    (database._DatabaseFile, "_record_write"),
     (database._WalFile, "_read_verified"),
     (database._WalFile, "_record_write"),
 ]

@@ -11,6 +11,7 @@ from tests.consensus.process_group import ProcessExitedError, ProcessGroup
 
 # More than SQLite's cache holds, so that a scan evicts dirty pages and reads others back.
 VALUE_COUNT, VALUE_BYTES = 200, 20_000
+WAL_INDEX_HEADER_BYTES = 136
 MARKED_VALUE = "x" * 5000 + "marker" + "x" * 5000
 
 
@@ -64,6 +65,15 @@ def test_rollback_without_a_storage_error_ends_the_process(replica):
 def test_damaged_wal_page_is_not_read(replica):
     damage_marker(replica, "state-*.sqlite-wal")
     check_exit(replica, "get_value", "marked")
+    check_recovery(replica)
+
+
+def test_damaged_wal_index_gives_no_outdated_page(replica):
+    [path] = replica.consensus_directory.glob("state-*.sqlite-shm")
+    with path.open("r+b") as stream:
+        stream.seek(WAL_INDEX_HEADER_BYTES)
+        stream.write(bytes(path.stat().st_size - WAL_INDEX_HEADER_BYTES))
+    check_exit(replica, "scan_values")
     check_recovery(replica)
 
 

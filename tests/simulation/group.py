@@ -46,19 +46,20 @@ class SimulatedGroup:
     def start(self):
         for replica in self.replicas.values():
             replica.start()
-        lost_count = sum(replica.has_lost_disk for replica in self.replicas.values())
-        if lost_count >= get_majority(sum(not item.is_learner for item in self.checker.members)):
-            self._vouch_on_request()
+        lost_replicas = [replica for replica in self.replicas.values() if replica.has_lost_disk]
+        voter_names = [member.name for member in self.checker.members if not member.is_learner]
+        lost_voters = [replica for replica in lost_replicas if replica.name in voter_names]
+        self._vouch_on_request(lost_voters[get_majority(len(voter_names)) - 1 :])
 
-    def _vouch_on_request(self):
+    def _vouch_on_request(self, replicas):
         """Act as the operator of a group that was restored without a majority of its disks."""
-        for replica in self.replicas.values():
+        if not replicas or self.find_leader():
+            return
+        for replica in replicas:
             core = replica.node and replica.node.core
             if core and core.disk_status is DiskStatus.STALE and "vouch`" in describe_problem(core):
                 replica.run_event(core.vouch)
-                break
-        if not self.find_leader():
-            self.simulation.schedule(1, self._vouch_on_request)
+        self.simulation.schedule(1, self._vouch_on_request, replicas)
 
     def create_joining_replica(self, is_learner=False):
         """Return a replica that is not started and not a member, and its Member."""

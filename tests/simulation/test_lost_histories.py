@@ -172,6 +172,9 @@ def test_vouching_for_older_disks_elects_the_newest_running_one(member_count, st
     scenario.run_for(5)
     for replica in others[: member_count // 2 + 1]:
         vouch_for(replica)
+    newest.pause()
+    scenario.run_for(5)
+    newest.resume()
     scenario.wait_until(lambda: has_key(others[0], key))
 
 

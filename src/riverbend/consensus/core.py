@@ -49,6 +49,8 @@ class RaftCore(RaftState):
         self.candidacies: dict[str, tuple[Position, float]] = {}
         # How long the driver takes to hear from every running replica that knows this one.
         self.contact_delay_seconds = 0.0
+        # The voters with newer data that ran at the vouch. The operator did not give that data up.
+        self._awaited_names: set[str] = set()
         # The voters whose last granted vote named a committed entry that this log lacks.
         self.diverged_names: set[str] = set()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
@@ -88,6 +90,7 @@ class RaftCore(RaftState):
 
     def vouch(self) -> None:
         """Become active on an operator's word that the disk is current."""
+        self._awaited_names = set(self._get_newer_candidates())
         self._enter_epoch(self.draw_id(), follows_vouch=True)
         self._accept_vouch()
 
@@ -109,7 +112,10 @@ class RaftCore(RaftState):
             name: position
             for name, (position, request_time) in self.candidacies.items()
             if self._compare_log(position) > 0
-            and self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
+            and (
+                name in self._awaited_names
+                or self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
+            )
         }
 
     def list_preferred_candidates(self) -> list[str]:
@@ -422,6 +428,7 @@ class RaftCore(RaftState):
         self._probe.record_contact()
         self.is_removed = False
         self.diverged_names.clear()
+        self._awaited_names.clear()
         self.leader_contact_time = self.clock.now
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
         self._restart_election_timer()

@@ -11,8 +11,7 @@ from typing import Any, NoReturn
 
 import apsw
 
-from riverbend.consensus.files import DamagedStorageError
-from riverbend.consensus.page_checksum import PAGE_BYTES, WalChecksums, compute_page_checksum
+from riverbend.consensus.page_checksum import PAGE_BYTES, PageVerifier, compute_page_checksum
 
 FailureHandler = Callable[[Exception], NoReturn]
 _vfs_numbers = itertools.count()
@@ -31,16 +30,14 @@ class _Cursor(apsw.Cursor):
 
 
 class VerifyingVfs(apsw.VFS):
-    """The file access of all connections to one database, whose WAL starts empty.
+    """The file access of the only connection that changes a database, whose WAL starts empty.
 
-    page_checksums has the verified checksum of each page of the database file, and follows its
-    writes. on_failure gets every error before SQLite does, in the thread of the statement.
+    page_checksums are those of the verified file. on_failure gets every error before SQLite does.
     """
 
     def __init__(self, page_checksums: "array[int]", on_failure: FailureHandler) -> None:
         self.name = f"riverbend-{next(_vfs_numbers)}"
-        self.page_checksums = page_checksums
-        self.wal_checksums = WalChecksums()
+        self.verifier = PageVerifier(page_checksums)
         self.on_failure = on_failure
         super().__init__(self.name, base="")
 
@@ -68,7 +65,7 @@ class _VerifiedFile(apsw.VFSFile):
         raise NotImplementedError
 
     def _record_write(self, data: bytes, offset: int) -> None:
-        raise NotImplementedError
+        pass
 
     def xRead(self, amount: int, offset: int) -> bytes:  # noqa: N802
         try:
@@ -89,22 +86,19 @@ class _DatabaseFile(_VerifiedFile):
         # SQLite reads whole pages, and parts of the first.
         index, start = divmod(offset, PAGE_BYTES)
         page = apsw.VFSFile.xRead(self, PAGE_BYTES, offset - start).ljust(PAGE_BYTES, b"\0")
-        checksums = self._vfs.page_checksums
-        if compute_page_checksum(page) != (checksums[index] if index < len(checksums) else 0):
-            raise DamagedStorageError(f"page {index + 1} of the state database is damaged")
+        self._vfs.verifier.verify_page(index + 1, compute_page_checksum(page))
         return page[start : start + byte_count]
-
-    def _record_write(self, data: bytes, offset: int) -> None:
-        index, checksums = offset // PAGE_BYTES, self._vfs.page_checksums
-        checksums.extend([0] * (index + 1 - len(checksums)))
-        checksums[index] = compute_page_checksum(data)
 
 
 class _WalFile(_VerifiedFile):
     def _read_verified(self, byte_count: int, offset: int) -> bytes:
         data = apsw.VFSFile.xRead(self, byte_count, offset).ljust(byte_count, b"\0")
-        self._vfs.wal_checksums.verify_read(data, offset)
+        if byte_count >= PAGE_BYTES:
+            frame = self._vfs.verifier.verify_frame(data, offset)
+            # SQLite reads a page with its frame's header only to compute the frame's checksum.
+            if byte_count == PAGE_BYTES:
+                self._vfs.verifier.verify_page(*frame)
         return data
 
     def _record_write(self, data: bytes, offset: int) -> None:
-        self._vfs.wal_checksums.record_write(data, offset)
+        self._vfs.verifier.record_wal_write(data, offset)

@@ -74,44 +74,68 @@ def compute_checksum(page_checksums: "array[int]") -> int:
     return sum(itertools.starmap(_weigh_page, enumerate(page_checksums, 1))) % CHECKSUM_MODULUS
 
 
-class WalChecksums:
-    """The page number and page checksum of each frame, as SQLite wrote it.
+def _set_element(values: "array[int]", index: int, value: int) -> None:
+    values.extend([0] * (index + 1 - len(values)))
+    values[index] = value
 
-    The checksums in the frames do not suffice: SQLite verifies them only in a recovery, and a
-    commit recomputes them from what it reads back.
+
+class PageVerifier:
+    """Remembers what one connection has written, starting from an empty WAL and page_checksums.
+
+    The checksums in the WAL's frames do not suffice: SQLite verifies them only in a recovery, and
+    a commit recomputes them from what it reads back.
     """
 
-    def __init__(self) -> None:
-        self._page_numbers, self._page_checksums = array("I"), array("I")
+    def __init__(self, page_checksums: "array[int]") -> None:
+        self._page_checksums = page_checksums
+        self._frame_page_numbers, self._frame_checksums = array("I"), array("I")
+        # The frame whose page is not yet in _page_checksums, since its header may be written later.
+        self._pending_index: int | None = None
 
-    def record_write(self, data: bytes, offset: int) -> None:
-        """Record a write, which is the file's header, a frame's header or a frame's page."""
-        if offset < _WAL_HEADER_BYTES:
-            return
+    def record_wal_write(self, data: bytes, offset: int) -> None:
+        """Record the write of the WAL's header, of a frame's header or of a frame's page."""
         index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
-        assert (start, len(data)) in ((0, _FRAME_HEADER.size), (_FRAME_HEADER.size, PAGE_BYTES))
-        values = self._page_checksums if start else self._page_numbers
-        values.extend([0] * (index + 1 - len(values)))
-        values[index] = compute_page_checksum(data) if start else _FRAME_HEADER.unpack(data)[0]
+        if index != self._pending_index:
+            self._finish_frame()
+        if index < 0:
+            return
+        if start:
+            assert (start, len(data)) == (_FRAME_HEADER.size, PAGE_BYTES)
+            _set_element(self._frame_checksums, index, compute_page_checksum(data))
+            self._pending_index = index
+        else:
+            _set_element(self._frame_page_numbers, index, *_FRAME_HEADER.unpack(data))
 
-    def verify_read(self, data: bytes | memoryview, offset: int) -> None:
-        """Raise DamagedStorageError if data is a frame or a page that differs from its write."""
-        if len(data) < PAGE_BYTES:
-            return
+    def _finish_frame(self) -> None:
+        if (index := self._pending_index) is not None:
+            page_index = self._frame_page_numbers[index] - 1
+            _set_element(self._page_checksums, page_index, self._frame_checksums[index])
+            self._pending_index = None
+
+    def verify_frame(self, data: bytes | memoryview, offset: int) -> tuple[int, int]:
+        """Check a frame's page, with or without its header. Return its page number and checksum."""
         index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
-        page_number = self._page_numbers[index] if start else _FRAME_HEADER.unpack_from(data)[0]
-        if (page_number, compute_page_checksum(data[-PAGE_BYTES:])) != self.get_frame(index):
+        expected = self._frame_page_numbers[index], self._frame_checksums[index]
+        page_number = expected[0] if start else _FRAME_HEADER.unpack_from(data)[0]
+        if (page_number, compute_page_checksum(data[-PAGE_BYTES:])) != expected:
             raise DamagedStorageError(f"frame {index + 1} of the state database's WAL is damaged")
+        return expected
 
-    def get_frame(self, index: int) -> tuple[int, int]:
-        """Return the page number and page checksum of the frame at index, counted from 0."""
-        return self._page_numbers[index], self._page_checksums[index]
+    def verify_page(self, page_number: int, checksum: int) -> None:
+        """Raise DamagedStorageError unless checksum is that of the page's last write.
+
+        So an outdated copy, to which a damaged WAL index can lead, also counts as damage.
+        """
+        self._finish_frame()
+        checksums = self._page_checksums
+        if checksum != (checksums[page_number - 1] if page_number <= len(checksums) else 0):
+            raise DamagedStorageError(f"page {page_number} of the state database is damaged")
 
 
 def compute_checksum_change(
     database_descriptor: int,
     wal_descriptor: int,
-    wal_checksums: WalChecksums,
+    verifier: PageVerifier,
     previous: WalCommit,
     commit: WalCommit,
 ) -> int:
@@ -128,8 +152,8 @@ def compute_checksum_change(
         offset = _WAL_HEADER_BYTES + block_frame * _FRAME_BYTES
         block = memoryview(os.pread(wal_descriptor, size, offset).ljust(size, b"\0"))
         for start in range(0, size, _FRAME_BYTES):
-            wal_checksums.verify_read(block[start : start + _FRAME_BYTES], offset + start)
-            page_number, checksum = wal_checksums.get_frame(block_frame + start // _FRAME_BYTES)
+            frame = block[start : start + _FRAME_BYTES]
+            page_number, checksum = verifier.verify_frame(frame, offset + start)
             # A rolled-back savepoint can leave a frame beyond the end, which SQLite does not copy.
             if page_number <= commit.page_count:
                 weights[page_number] = _weigh_page(page_number, checksum)

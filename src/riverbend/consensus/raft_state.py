@@ -28,6 +28,9 @@ class DivergedError(Exception):
             "To rejoin, move the content of its data directory elsewhere and start it again"
         )
 
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return DivergedError, ()
+
 
 @dataclass(frozen=True, slots=True)
 class StoredState:

@@ -42,7 +42,7 @@ class StateMachine(Protocol):
 
     The replica owns the transaction, which stays open across many commands. Applied state is
     therefore visible only through the connection passed to open, and only apply may write to it.
-    Savepoints are allowed; COMMIT and ROLLBACK are not.
+    COMMIT, ROLLBACK and ROLLBACK TO are not allowed.
     """
 
     def open(self, database: Any) -> None:

@@ -50,10 +50,9 @@ def _raise_error(error: Exception) -> NoReturn:
     raise error
 
 
-def _copy_wal_into_file(path: Path, vfs_name: str | None = None) -> None:
+def _copy_wal_into_file(path: Path) -> None:
     """Run SQLite's checkpoint on a connection of the calling thread."""
-    flags = apsw.SQLITE_OPEN_READWRITE
-    with contextlib.closing(apsw.Connection(str(path), flags, vfs_name)) as database:
+    with contextlib.closing(apsw.Connection(str(path))) as database:
         database.execute("PRAGMA synchronous = FULL")
         while True:
             result = database.execute("PRAGMA wal_checkpoint(PASSIVE)").get
@@ -231,13 +230,13 @@ class StateStorage:
             change = compute_checksum_change(
                 self._descriptor,
                 wal.fileno(),
-                self._vfs.wal_checksums,
+                self._vfs.verifier,
                 self._saved_commit,
                 self._last_commit,
             )
             os.fsync(wal.fileno())
         self._write_manifest(self._generation, (self.checksum + change) % CHECKSUM_MODULUS)
-        _copy_wal_into_file(self._get_path(), self._vfs.name)
+        _copy_wal_into_file(self._get_path())
         self._saved_commit = self._last_commit
         self.snapshot = snapshot
 

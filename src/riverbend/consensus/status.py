@@ -80,7 +80,10 @@ def describe_problem(core: RaftCore) -> str:
     majority = get_majority(len(states))
     if len(active) >= majority or (not unreachable and len(stale) < majority):
         if names := core.list_preferred_candidates():
-            return f"It is waiting for the election of {' or '.join(names)}, which has newer data."
+            return (
+                f"It is waiting for the election of {' or '.join(names)}, which has newer data. "
+                f"{REPLACEMENT_ADVICE}"
+            )
         return "The group is electing a leader."
     if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:
         return f"It has no leader yet, and is contacting {', '.join(unreachable)}."
