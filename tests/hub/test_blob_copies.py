@@ -12,7 +12,7 @@ from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.maintenance import check_removal
 from riverbend.system.errors import UnavailableError
 from tests.hub import test_blob_faults
-from tests.hub.test_blob_faults import BLOB_ID, CONTENT, OFFSETS, append_chunks
+from tests.hub.test_blob_faults import BLOB_ID, CONTENT, EXTENTS, OFFSETS, append_chunks
 
 VOTERS, LEARNERS = ["hub-1", "hub-2", "hub-3"], ["hub-4", "hub-5", "hub-6"]
 machines = test_blob_faults.machines
@@ -82,22 +82,48 @@ async def test_copies_that_are_damaged_in_different_items_are_merged(machines):
         assert (machine.path.read_bytes(), machine.missing_count) == (CONTENT, 0)
 
 
+def apply_loss_reports(machine):
+    answer_call = machine.call
+
+    async def apply_loss(call):
+        if isinstance(call, messages.ReportLostBlob):
+            return machine.table.truncate_blob(call.blob_id, call.offset)
+        return await answer_call(call)
+
+    machine.call = apply_loss
+
+
+async def damage_second_item_everywhere(machines):
+    await append_chunks(machines, 0, 1, 2)
+    for machine in machines:
+        machine.path.write_bytes(
+            CONTENT[: OFFSETS[1]].ljust(OFFSETS[2], b"\0") + CONTENT[OFFSETS[2] :]
+        )
+    apply_loss_reports(machines[0])
+    await machines[0].run_passes(8)
+
+
+async def test_intact_item_after_a_lost_one_is_kept(machines):
+    await damage_second_item_everywhere(machines)
+    assert machines[0].files.read_item(EXTENTS[2]) == b"third"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the state can drop only a blob's tail"
+)
+async def test_store_becomes_healthy_after_the_loss_of_an_inner_item(machines):
+    await damage_second_item_everywhere(machines)
+    assert machines[0].missing_count == 0
+
+
 @pytest.mark.parametrize("reporter_index", [0, 1])
 async def test_chunk_that_is_torn_in_its_only_copy_is_dropped(machines, reporter_index):
     await append_chunks(machines, 0, 1, 2)
     machines[0].path.write_bytes(CONTENT[: OFFSETS[2]].ljust(len(CONTENT), b"\0"))
     for machine in machines[1:]:
         machine.path.unlink()
-    reporter = machines[reporter_index]
-    answer_call = reporter.call
-
-    async def apply_loss(call):
-        if isinstance(call, messages.ReportLostBlob):
-            return reporter.table.truncate_blob(call.blob_id, call.offset)
-        return await answer_call(call)
-
-    reporter.call = apply_loss
-    await reporter.run_passes(2)
+    apply_loss_reports(machines[reporter_index])
+    await machines[reporter_index].run_passes(2)
     for machine in machines:
         await machine.run_passes(4)
         assert (machine.path.read_bytes(), machine.missing_count) == (CONTENT[: OFFSETS[2]], 0)
@@ -115,6 +141,8 @@ async def test_unreadable_copy_is_replaced(machines):
     machine = machines[0]
     await append_chunks(machines, 0, 1, 2)
     machine.path.write_bytes(bytes(len(CONTENT)))
-    machine.files.read_blob = mock.Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    machine.files.read_blob = machine.files._change_blob = mock.Mock(
+        side_effect=OSError(errno.EIO, "Input/output error")
+    )
     await machine.run_passes()
     assert machine.path.read_bytes() == CONTENT

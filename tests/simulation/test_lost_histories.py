@@ -60,10 +60,10 @@ def has_key(replica, key):
     return replica.state_machine.get_value(key) is not None
 
 
-def grow_and_restore_founders(are_disks_empty, running_added_count=0):
+def grow_and_restore_founders(empty_count, running_added_count=0):
     scenario = Scenario(3)
     first, second, third = scenario.replicas
-    disks = dict.fromkeys([first, second]) if are_disks_empty else copy_disks([first, second])
+    disks = copy_disks([first, second]) | dict.fromkeys(scenario.replicas[:empty_count])
     third.lose_power()
     added = [add_voter(scenario), add_voter(scenario)]
     scenario.commit_write(first)
@@ -81,11 +81,12 @@ def grow_and_restore_founders(are_disks_empty, running_added_count=0):
 
 
 def test_empty_disks_do_not_refound_a_grown_group():
-    grow_and_restore_founders(are_disks_empty=True)
+    grow_and_restore_founders(empty_count=2)
 
 
-def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs():
-    grow_and_restore_founders(are_disks_empty=False, running_added_count=1)
+@pytest.mark.parametrize("empty_count", [0, 1])
+def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs(empty_count):
+    grow_and_restore_founders(empty_count, running_added_count=1)
 
 
 @pytest.mark.xfail(
@@ -93,8 +94,24 @@ def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs():
     raises=AssertionError,
     reason="no running replica has a record of the growth, so it looks like a power failure",
 )
-def test_old_disks_and_a_voter_that_missed_the_growth_do_not_refound_a_group():
-    grow_and_restore_founders(are_disks_empty=False)
+@pytest.mark.parametrize("empty_count", [0, 1])
+def test_old_disks_and_a_voter_that_missed_the_growth_do_not_refound_a_group(empty_count):
+    grow_and_restore_founders(empty_count)
+
+
+def test_empty_founders_found_no_group_while_later_voters_run():
+    scenario = Scenario(3)
+    added = [add_voter(scenario), add_voter(scenario)]
+    scenario.split_network(scenario.replicas, added)
+    restore_disks(dict.fromkeys(scenario.replicas), is_rebooted=True)
+    for replica in scenario.replicas:
+        replica.node.core.contact_delay_seconds = CONTACT_DELAY_SECONDS
+    scenario.run_for(1)
+    scenario.network.heal()
+    for replica in added:
+        replica.run_event(replica.node.core.handle_peer_connected)
+    scenario.run_for(5)
+    assert scenario.group.find_leader() is None
 
 
 def test_fifth_voter_is_not_committed_without_a_majority_of_the_four():

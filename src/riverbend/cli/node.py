@@ -29,9 +29,12 @@ from riverbend.deploy.diagnostics import check_node
 from riverbend.deploy.local.processes import get_node_command
 from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.errors import NotFoundError, RiverbendError
+from riverbend.system.retries import iterate_attempts
 from riverbend.views.formatting import format_value
 
 command = CommandGroup()
+
+_START_TIMEOUT_SECONDS, _POLL_SECONDS = 20.0, 0.2
 
 config_argument = click.argument(
     "config_path", type=Path, metavar="CONFIG", help="The node's node.toml."
@@ -167,14 +170,20 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
     """Declare a recovering replica's disk current, when its group cannot recover by itself."""
     with connect(profile) as client:
         with show_progress("Asking the replicas"):
-            rows = [
-                row
-                for row in describe_group(client.get_group_status())
-                if name in (row["name"], row["address"])
-            ]
+            # A replica that is still starting may have the newest data.
+            for _ in iterate_attempts(_START_TIMEOUT_SECONDS, _POLL_SECONDS):
+                members = describe_group(client.get_group_status())
+                absent = [
+                    row["name"] or row["address"] for row in members if row["role"] == "unreachable"
+                ]
+                if not absent:
+                    break
+        rows = [row for row in members if name in (row["name"], row["address"])]
         if not rows:
             raise NotFoundError(f"the group has no replica {name!r}; see `riverbend group status`")
         question = f"Vouch for {name}, and lose whatever no running replica holds?"
+        if absent:
+            print_text(f"No answer from {', '.join(absent)}, which may have newer data.")
         require_confirmation(question, is_confirmed)
         with show_progress(f"Calling {name}"):
             client.vouch(rows[0]["address"])

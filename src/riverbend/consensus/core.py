@@ -129,7 +129,7 @@ class RaftCore(RaftState):
 
     def _may_have_unknown_voters(self) -> bool:
         """Return whether the group may have grown since this disk, which unanimity cannot show."""
-        is_starting = self.log.last_index > 0 and self.clock.now < self.contact_delay_seconds
+        is_starting = self.clock.now < self.contact_delay_seconds
         return is_starting or bool(self.list_unknown_voters())
 
     # Timers and hints
@@ -323,7 +323,8 @@ class RaftCore(RaftState):
         member = next((item for item in self.members if item.name == sender), None)
         is_learner = bool(member and member.is_learner)
         is_election_due = not (has_leader or self._is_vote_unsynced or is_learner)
-        is_granted = is_election_due and comparison >= 0
+        is_preferred = sender in (self.list_preferred_candidates() or [sender])
+        is_granted = is_election_due and comparison >= 0 and is_preferred
         # Of two simultaneous pre-candidates one yields, which avoids a split vote.
         if is_granted and (comparison > 0 or sender < self.name):
             self._pre_vote = None

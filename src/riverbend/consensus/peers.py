@@ -256,11 +256,11 @@ class PeerNetwork:
         """
         if now >= self._check_time:
             self._check_time = now + _PING_INTERVAL_SECONDS
-            revoked_serial_numbers = self._credentials.revocations.serial_numbers
+            revocations = self._credentials.revocations
             for link in self._links.values():
                 for channel in link.channels.values():
                     channel.check_connection(now)
-                    if channel.connection.peer.serial_number in revoked_serial_numbers:
+                    if revocations.is_revoked(channel.connection.peer):
                         channel.connection.close(UnavailableError("its certificate is revoked"))
 
     async def dial_peer(self, name: str) -> Connection:

@@ -272,6 +272,8 @@ class Replica:
     async def vouch(self, operator_name: str) -> None:
         """Make this recovering replica active, on an operator's word that its disk is current."""
         core = self._node.core
+        # Until then, a running replica with newer data may be unknown.
+        await asyncio.sleep(CONTACT_DELAY_SECONDS - core.clock.now)
         self._node.check_vouch()
         position = core.log.get_last_position()
         await asyncio.to_thread(self._storage.record_vouch, operator_name, position)

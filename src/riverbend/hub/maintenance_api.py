@@ -71,10 +71,6 @@ class MaintenanceApi:
         self.missing_count = call.missing_count
 
     async def _drop_blob(self, _caller: Identity, call: messages.ReportLostBlob) -> None:
-        # An archive cannot be torn, and its other items can still be read.
-        query = "SELECT 1 FROM final_runs WHERE blob_id = ?"
-        if call.is_damaged and self._state.store.fetch_value(query, call.blob_id):
-            return
         if await self._commit_command(commands.DropBlob(call.blob_id, call.offset)):
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 

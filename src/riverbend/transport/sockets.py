@@ -207,7 +207,7 @@ async def dial(
     ):
         connection.close()
         raise UnavailableError(f"{address} did not present a valid node certificate of {group}")
-    if connection.peer.serial_number in credentials.revocations.serial_numbers:
+    if credentials.revocations.is_revoked(connection.peer):
         connection.close()
         raise UnavailableError(f"the certificate of {connection.peer.name} is revoked")
     return connection

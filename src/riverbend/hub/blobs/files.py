@@ -1,6 +1,7 @@
 """One machine's blob directory, which all of the node's processes share."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import tempfile
@@ -77,6 +78,13 @@ class BlobFiles:
 
     def repair_blob(self, blob_id: int, content: bytes) -> None:
         """Durably make content the start of a blob. Chunks that were appended meanwhile stay."""
+        try:
+            self.read_blob(blob_id)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            # The kernel reads a block before it overwrites part of it.
+            self.delete_blobs([blob_id])
         if not os.path.exists(self._get_path(blob_id)) and self._create_blob(blob_id, content):
             return
         # If this process is killed before the sync, only the temporary file shows that one is due.

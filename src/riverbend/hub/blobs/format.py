@@ -1,5 +1,6 @@
 """A blob is an append-only file of items, each with its own checksum so that it can be erased."""
 
+import re
 import struct
 import zlib
 from collections.abc import Container
@@ -11,6 +12,8 @@ from riverbend.protocol.encoding import Count
 HEADER = b"RBBLOB__" + (2).to_bytes(4)
 # The length of an item's content, and its checksum.
 ITEM_HEADER = struct.Struct("!II")
+# The start of an item header whose length is from 1 to 2**28 - 1.
+_LENGTH_PATTERN = re.compile(rb"(?=[\x00-\x0f].{7})(?!\x00{4})", re.DOTALL)
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -72,6 +75,17 @@ def unpack_item(extent: Extent, data: bytes) -> bytes | None:
     content = data[ITEM_HEADER.size :]
     is_valid = data.startswith(_pack_item_header(extent.blob_id, extent.offset, content))
     return content if is_valid and len(content) == extent.length else None
+
+
+def has_intact_item(blob_id: int, content: bytes, start_offset: int) -> bool:
+    """Search from start_offset for an item that matches its checksum, also past damaged headers."""
+    for match in _LENGTH_PATTERN.finditer(content, start_offset):
+        offset = match.start()
+        extent = Extent(blob_id, offset, ITEM_HEADER.unpack_from(content, offset)[0])
+        end = extent.end_offset
+        if end <= len(content) and unpack_item(extent, content[offset:end]) is not None:
+            return True
+    return False
 
 
 def measure_intact_prefix(blob_id: int, content: bytes, erased_offsets: Container[int]) -> int:

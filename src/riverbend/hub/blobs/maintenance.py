@@ -12,7 +12,7 @@ import logging
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.archives import write_archive
-from riverbend.hub.blobs.format import Extent, measure_intact_prefix
+from riverbend.hub.blobs.format import Extent, has_intact_item, measure_intact_prefix
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -44,7 +44,6 @@ class StoreMaintenance:
         self._orphan_pass_counts: dict[tuple[int, int], int] = {}
         # The size of the longest copy of each blob that no machine had whole at the last attempt.
         self._surviving_sizes: dict[int, int] = {}
-        self._reported_damages: set[messages.ReportLostBlob] = set()
         self._damaged_ids: set[int] = set()
         self._unverified_ids: list[int] = []
         self._verification_time = 0.0
@@ -198,14 +197,12 @@ class StoreMaintenance:
             await self._store_copy(blob_id, content)
             self._damaged_ids.discard(blob_id)
             return True
-        if is_lost:
+        # The state can drop only a blob's whole tail, and items that can be read must stay.
+        if is_lost and not any(has_intact_item(blob_id, copy, len(content)) for copy in copies):
             self._surviving_sizes[blob_id] = len(content)
-            report = messages.ReportLostBlob(blob_id, len(content), size in map(len, copies))
             # A copy can move between two peers during one round, so the loss takes two.
-            if len(content) == last_surviving_size and report not in self._reported_damages:
-                await self._link.call(report)
-                if report.is_damaged:
-                    self._reported_damages.add(report)
+            if len(content) == last_surviving_size:
+                await self._link.call(messages.ReportLostBlob(blob_id, len(content)))
         return False
 
     async def _store_copy(self, blob_id: int, content: bytes) -> None:
