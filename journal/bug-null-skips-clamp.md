@@ -10,6 +10,8 @@ redundant, and so added the code of NULL, which is the maximum plus 1.
 **Fix.** `is_nullable` is deleted. Each value is tested for NULL, by the condition of its sample if the plan spells that
 test out, and otherwise by the component. The kernels always clamp the code and its square. The
 bound on rows and cells had the same flaw, since it was skipped if the operators promised few rows: it now always applies.
+From [version 3](statistic-version-3.md), inference also knows that such a date, or a position past 32 bits, can be
+NULL, so counts and means skip it.
 
 **Cost.** Included in [that of the deleted shortcuts](bug-latest-match.md).
 

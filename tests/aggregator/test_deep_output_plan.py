@@ -12,7 +12,11 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.encoding import decode
 release = decode(sys.stdin.buffer.read(), ReleaseSpec)
-print(len(combine_partials(release, [[100] * release.value_count], 10**9, {}).rows))
+def count_rows(caller_depth):
+    if caller_depth:
+        return count_rows(caller_depth - 1)
+    return len(combine_partials(release, [[100] * release.value_count], 10**9, {}).rows)
+print(count_rows(200))
 """
 
 

@@ -160,3 +160,14 @@ def test_the_deepest_accepted_chain_executes(operation, snapshot):
     assert prepare_statistic(plan, snapshot).execute({})[0] > 0
     with pytest.raises(InvalidRequestError, match="depends on a chain"):
         compile_sql(create_chain(step, step_count + 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release has no count for her")
+def test_a_release_without_a_join_count_reports_a_left_out_patient(snapshot, monkeypatch):
+    statistic = prepare_statistic(
+        compile_sql("SELECT count(DISTINCT patient_id) FROM visits"), snapshot
+    )
+    inject_kernel_error(monkeypatch, snapshot, ValueError())
+    record_duckdb_patients(monkeypatch, failing_patient=17)
+    (values,) = execute_with_recovery(statistic, [{}])
+    assert values.sum() == snapshot.patient_count

@@ -295,18 +295,6 @@ def test_values_are_reduced_by_index(width):
             )
 
 
-@each_width
-def test_one_step_within_a_span_makes_it_unsorted(width):
-    for length, index in itertools.product((2, 64, 65, 130), (1, 63, 64, 129)):
-        indexes = np.arange(length)
-        rising = (indexes >= index).astype(UNSIGNED_TYPES[width]) << (width - 1)
-        for is_reversed, values in ((True, rising), (False, ~rising)):
-            vector, one_span = from_numpy(values), from_numpy(indexes == 0)
-            assert kernels.is_sorted(vector, one_span, is_reversed) == (index >= length)
-            assert kernels.is_sorted(vector, one_span, not is_reversed)
-            assert kernels.is_sorted(vector, from_numpy(indexes % index == 0), is_reversed)
-
-
 def test_sums_of_32_bits_do_not_wrap_in_64():
     for generator, length, _, starts in list_cases():
         for limit in (2**20, 2**23, 2**32):
@@ -395,7 +383,6 @@ SIGNATURES = {
     "fill_vector": "nwn",
     "find_boundaries": "b",
     "gather_values": "vv",
-    "is_sorted": "vbn",
     "is_full": "b",
     "mark_changes": "vb",
     "mark_distinct": "vbn",

@@ -1,15 +1,24 @@
-"""The work does not double with each CTE that reads a value twice."""
+"""The work is linear in CTEs that each read a value twice, and in an index's partitions."""
+
+import time
 
 import pytest
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.reference import executor as reference
+from riverbend.model.schema import Column, Index, Schema
 from riverbend.query import builders
-from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql, load_plain_database
+from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
+from tests.query.generator import build_batch, generate_rows, write_rows
+from tests.query.harness import compile_sql, load_plain_database, make_statistic
 
 STEP_COUNT = 16
 MAX_CALL_COUNT = 2**13
+# At least ten times what linear work takes.
+MAX_CPU_SECONDS = 3
 
 
 @pytest.fixture(scope="module")
@@ -40,10 +49,9 @@ def create_sql(first, step, last, source="visits a", step_count=STEP_COUNT):
             "hba1c > 5 AS x", "(x OR age < {0}) AND (x OR stay < {0}) AS x", "count_if(NOT x)"
         ),
         create_sql(
-            "total_cost::INT AS x, total_cost::INT + age AS y",
-            "date_part('dow', make_date(2000 + x % 9, 1 + y % 9, 1 + age % 9)) * 99999 AS x, "
-            "date_part('dow', make_date(2000 + y % 8, 1 + x % 8, 1 + age % 9)) * 99999 AS y",
-            "count_if(x > y)",
+            "admit_date + total_cost::INT % 999999 AS x",
+            "make_date(isodow(x), quarter(x), isodow(x)) AS x",
+            "count_if(day(x) > 1)",
         ),
     ],
     ids=["or", "and", "calls"],
@@ -70,3 +78,28 @@ def test_compiler_steps(source, snapshot, monkeypatch):
     sql = create_sql("a.age // 40 AS x", step, last, source, 31)
     count = prepare_statistic(compile_sql(sql), snapshot).execute({})[0]
     assert count == count_with_duckdb(sql, snapshot) > 0
+
+
+def test_duckdb_does_not_inline_the_steps(snapshot):
+    step = "CASE WHEN stay = {0} THEN x + 1 ELSE x END AS x"
+    last, source = (
+        "count(DISTINCT patient_id) FILTER (x > 9)",
+        "visits a JOIN visits USING (patient_id)",
+    )
+    plan = compile_sql(create_sql("a.age AS x", step, last, source, 15))
+    start_time = time.process_time()
+    values = reference.prepare_statistic(plan, snapshot).execute({})
+    assert time.process_time() - start_time < MAX_CPU_SECONDS
+    assert values.tolist() == prepare_statistic(plan, snapshot).execute({}).tolist()
+
+
+def test_an_index_with_many_partitions(tmp_path):
+    columns = Column("patient_id", "identifier"), Column("code", "integer", maximum=2**31)
+    schema, codes = Schema("visits", "patient_id", columns, indexes=(Index("code"),)), range(60_000)
+    batch = build_batch([{"patient_id": code // 5, "code": code} for code in codes], schema)
+    indexed = open_snapshot(tmp_path / write_snapshot([batch], schema, tmp_path))
+    statistic = make_statistic("SELECT count(DISTINCT patient_id) FROM visits WHERE code > 0")
+    prepared = prepare_statistic(compile_statistic(statistic, schema), indexed)
+    start_time = time.process_time()
+    assert prepared.execute({})[0] == 12_000
+    assert time.process_time() - start_time < MAX_CPU_SECONDS

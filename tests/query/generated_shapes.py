@@ -45,6 +45,10 @@ ACCEPTED_TEMPLATES = {
         count_if(format('{}', «total_cost¦hba1c * 1.0») LIKE '%.__')¦
         quantile_disc(«age¦length_of_stay», «0.5¦0.8») // 4 * 4¦
         count_if(ascii(diagnosis_code)::DECIMAL(18, 9) > 70)» FROM visits""",
+    "large values": """SELECT count_if(
+        «floor(x)¦ceil(x)¦trunc(x)¦round(x, -1)¦round(x::BIGINT, -2)»
+        «>¦<» x) FROM (SELECT «90000000000000000¦-90000000000000000» + hba1c * 7 AS x
+        FROM visits)""",
     "sorted rows": """WITH t AS (FROM visits ORDER BY admit_date «DESC¦ASC», visit_id DESC)
         SELECT sum(x) FROM («SELECT «first¦any_value»(age) AS x FROM t GROUP BY patient_id¦
           SELECT (SELECT age FROM t WHERE t.patient_id = a.patient_id LIMIT 1) AS x

@@ -48,6 +48,7 @@ EXPECTED_REFUSALS = (
     "exceeds 1e15",
     "rounded to multiples",
     "no value",
+    "omits one of its values",
 )
 
 

@@ -83,7 +83,7 @@ def test_an_interpolated_quantile_of_equal_decimals_is_that_decimal(snapshot):
     "value",
     [
         "month(if(min(age) > 50, DATE '9999-12-31', DATE '2020-12-01') + count(*))",
-        "length(left(min(diagnosis_code), (count(*) - 1) * 2147483647))",
+        "length(left(min(diagnosis_code), count(*) + 2147483645))",
     ],
 )
 def test_a_value_that_leaves_its_range_is_known_to_be_null(value, snapshot):
@@ -129,3 +129,10 @@ def test_a_clamped_aggregate_across_patients_cannot_overflow(function, snapshot)
 def test_sql_that_would_differ_from_duckdb_is_refused(condition, reason):
     with pytest.raises(InvalidRequestError, match=reason):
         compile_sql(f"SELECT count(*) FROM visits a WHERE {condition}")
+
+
+def test_declared_values_must_include_that_of_a_constant_key():
+    sql = "SELECT 'all' AS cohort, count(*) FROM visits GROUP BY cohort"
+    assert compile_sql(sql, keys={"cohort": {"values": ["all"]}}).release.tables[0].cell_count == 1
+    with pytest.raises(InvalidRequestError, match="omits one of its values"):
+        compile_sql(sql, keys={"cohort": {"values": ["adults"]}})

@@ -13,6 +13,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain, Statistic
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
+from riverbend.query.release_equality import has_same_release
 from riverbend.query.render.description import describe_aggregation, list_cutoff_suffixes
 from riverbend.system.errors import InvalidRequestError
 
@@ -65,7 +66,9 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
         except InvalidRequestError as error:
             review.warnings.append(f"Only {release_name} accepted this SQL: {error}")
         else:
-            if newest_plan != plan and not statistic.is_version_1:
+            is_same = has_same_release(newest_plan, plan.release, plan.columns_read)
+            is_same &= newest_plan.aggregations == plan.aggregations
+            if not is_same and not statistic.is_version_1:
                 review.warnings.append(
                     f"This request keeps the rules of {release_name}, under which its SQL can give "
                     "another result than DuckDB. A higher revision gets the corrected rules."

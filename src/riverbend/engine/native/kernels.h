@@ -106,7 +106,6 @@ typedef struct {
     void (*scatter)(void *output, u32 last, const void *input, const u32 *indexes, size_t length);
     void (*search)(u32 *output, const void *keys, u32 key_count, const void *targets,
                    const u32 *lows, const u32 *highs, size_t length);
-    int (*is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed);
     /* In both, stamps has last + 1 elements, all zero. */
     void (*mark_distinct)(u64 *output, const void *keys, const u64 *starts, size_t length,
                           u32 *stamps, u32 last);

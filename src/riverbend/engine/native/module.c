@@ -242,7 +242,6 @@ static PyMethodDef methods[] = {
     METHOD(scan_bits),
     METHOD(scan_spans),
     METHOD(broadcast_spans),
-    METHOD(is_sorted),
     METHOD(sort_spans),
     METHOD(number_groups),
     METHOD(reduce_by_index),

@@ -1,18 +1,5 @@
 /* Kernels over sorted unsigned integers of BITS bits. typed_kernels.h includes this file. */
 
-/* Compares each element with the next one, unless that starts a span. */
-KERNEL int TYPED(is_sorted)(const void *input, const u64 *starts, size_t length, int is_reversed) {
-    const T *lower = (const T *)input + is_reversed, *upper = (const T *)input + !is_reversed;
-    for (size_t first = 0; first + 1 < length; first += 64) {
-        u8 flags[64];
-        for (int index = 0; index < 64; index++)
-            flags[index] = -(upper[first + index] < lower[first + index]);
-        u64 ends = starts[first / 64] >> 1 | starts[first / 64 + 1] << 63;
-        if ((pack_flags(flags) & ~ends) << (64 - MIN(length - 1 - first, 64))) return 0;
-    }
-    return 1;
-}
-
 /* Returns how many of the PROBE_LENGTH keys precede the first that is at least target. */
 KERNEL u32 TYPED(probe_keys)(const T *keys, T target) {
 #ifdef AVX512

@@ -69,18 +69,6 @@ FUNCTION(broadcast_spans) {
     }                                                                                              \
     Py_XDECREF(scratch)
 
-FUNCTION(is_sorted) {
-    PARSE("VBn");
-    Argument input = arguments[0];
-    REQUIRE(input.bit_width > 1);
-    int result;
-    Py_BEGIN_ALLOW_THREADS
-    result = get_typed(input.bit_width)
-                 ->is_sorted(input.data, arguments[1].data, length, arguments[2].number != 0);
-    Py_END_ALLOW_THREADS
-    return PyBool_FromLong(result);
-}
-
 FUNCTION(sort_spans) {
     PARSE("VB");
     Argument keys = arguments[0];

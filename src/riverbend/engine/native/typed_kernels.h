@@ -271,7 +271,6 @@ static const TypedKernels TYPED(kernels) = {
     .translate = TYPED(translate),
     .scatter = TYPED(scatter),
     .search = TYPED(search),
-    .is_sorted = TYPED(is_sorted),
     .sort = TYPED(sort),
     .number_groups = TYPED(number_groups),
     .reduce_by_index = TYPED(reduce_by_index),

@@ -102,11 +102,11 @@ class ReferenceStatistic:
         # One patient cannot be split, and must not fail. The plan's bound on her memory holds
         # for the plan's own join order, so that bound takes the place of DuckDB's limit.
         memory_limit = _CACHE_MEMORY_LIMIT if self._has_cache else _MEMORY_LIMIT
-        cursor.execute("SET memory_limit = '1TB'; SET disabled_optimizers = 'join_order'")
+        _configure_database(cursor, "1TB", "join_order")
         try:
             return self._execute_statements(cursor, parameters, patients)
         finally:
-            cursor.execute(f"SET memory_limit = '{memory_limit}'; RESET disabled_optimizers")
+            _configure_database(cursor, memory_limit)
 
     def _execute_statements(
         self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: Sequence[int]
@@ -217,14 +217,24 @@ def get_cache_path(snapshot: Snapshot) -> Path:
     return snapshot.directory.with_name(snapshot.directory.name + CACHE_SUFFIX)
 
 
+def _configure_database(
+    database: "duckdb.DuckDBPyConnection", memory_limit: str, *disabled_optimizers: str
+) -> "duckdb.DuckDBPyConnection":
+    # This one inlines the projections above a join, in memory that can double with each of them.
+    names = ",".join(["partial_aggregate_pushdown", *disabled_optimizers])
+    return database.execute(
+        f"SET memory_limit = '{memory_limit}'; SET disabled_optimizers = '{names}'"
+    )
+
+
 @functools.cache
 def _open_database(process_id: int) -> "duckdb.DuckDBPyConnection":
-    return connect_duckdb().execute(f"SET memory_limit = '{_MEMORY_LIMIT}'")
+    return _configure_database(connect_duckdb(), _MEMORY_LIMIT)
 
 
 @functools.lru_cache(maxsize=4)
 def _open_cache_file(path: Path, process_id: int) -> "duckdb.DuckDBPyConnection":
-    return connect_duckdb(str(path)).execute(f"SET memory_limit = '{_CACHE_MEMORY_LIMIT}'")
+    return _configure_database(connect_duckdb(str(path)), _CACHE_MEMORY_LIMIT)
 
 
 def render_stored_rows(schema: Schema, names: Iterable[str]) -> str:

@@ -421,6 +421,26 @@ class CellTableBuilder:
         return Scan(columns, sources, list(aggregations).index(id(select)))
 
 
+def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
+    """Refuse declared values that omit that of `key`, which reads no column and so has one cell."""
+    declared = block.compilation.declarations.keys.find_entry(key.column_names, key.node)
+    if declared is None or block.is_before_version_3:
+        return
+    value_type, label = key.expression.type, f"keys.{[*key.column_names, format_node(key.node)][0]}"
+    listed = {
+        _convert_key_value(item, value_type, label)
+        for item in expand_key_domain(declared, label) or ()
+    }
+    possible = block.compilation.inference.infer_domain(key.expression, None).list_values(
+        value_type
+    )
+    if listed and (possible is None or not listed.issuperset(possible)):
+        raise RefusalError(
+            f"this key reads no column, and {label} omits one of its values; remove that entry",
+            key.node,
+        )
+
+
 def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
     if value_type.kind == "text" and not isinstance(value, str):
         raise InvalidRequestError(f"{label} is a text key; list its values in quotes")

@@ -25,6 +25,7 @@ from riverbend.query import builders as build
 from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
 from riverbend.query.binder.constant_tables import bind_list, is_list, make_list_test
+from riverbend.query.binder.exact_rounding import record_exact_rounding
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
 from riverbend.query.functions import SIGNATURES
@@ -304,7 +305,10 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
         _check_argument_count(node, least_count, greatest_count)
         if not block.is_before_version_3:
             make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
-        return make_expression(*map(block.bind, arguments))
+        values = list(map(block.bind, arguments))
+        result = make_expression(*values)
+        record_exact_rounding(block, name, values, result)
+        return result
     if name in date_binder.DATE_PART_FUNCTIONS:
         _check_argument_count(node, 1, 1)
         return date_binder.bind_date_part(block, name, arguments[0])

@@ -9,7 +9,7 @@ from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, Relation, get_output_names
 from riverbend.query.binder.aggregate_calls import bind_call, find_aggregates, get_called_function
 from riverbend.query.binder.aggregates import AggregateLowering
-from riverbend.query.binder.cell_tables import CellTableBuilder, GroupKey
+from riverbend.query.binder.cell_tables import CellTableBuilder, GroupKey, check_constant_key
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import (
@@ -69,8 +69,7 @@ def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectIt
             raise RefusalError("move this aggregate to the outermost SELECT of the subquery")
         for key in keys:
             if is_across and not get_column_names(key.expression):
-                # A constant key has one value in a run, whatever is declared for it.
-                block.compilation.declarations.keys.find_entry(key.column_names, key.node)
+                check_constant_key(block, key)
         keys = [key for key in keys if get_column_names(key.expression)]
         if is_across:
             _aggregate_patients(block, select, keys, calls, items)

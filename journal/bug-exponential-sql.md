@@ -1,0 +1,16 @@
+# Accepted SQL hung the compiler or a worker
+
+**Found by** an independent model tester of SQL. 26 CTEs that each read a flag twice missed a 30 s deadline on 100
+rows, 31 such CTEs hung `request check`, and an index with 150,000 values hung a count.
+
+**Cause.** Nested `AND` and `OR` were evaluated again for each reference. The pair rewriter inlined all projections,
+even without a join. A list was searched once for each partition.
+
+**Fix.** Nested connectives keep their bitmaps. The rewriter inlines only above a join, and gives up past 50,000
+terms. The list is gone. The same doubling was in two more places: nested row functions recomputed their inputs on
+each selection, and DuckDB's `partial_aggregate_pushdown` inlines projections above a join, so the DuckDB executor
+disables it. That one showed when DuckDB, as the oracle of a new test, took 114 GiB.
+
+**Cost.** A nested connective is evaluated on all rows of its input, and not only under a mask.
+
+**Tests.** `tests/engine/test_repeated_subexpressions.py`.

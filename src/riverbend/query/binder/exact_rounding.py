@@ -1,0 +1,47 @@
+"""Rounds integers and decimals in integer arithmetic, where a double would lose digits."""
+
+from collections.abc import Sequence
+
+from riverbend.model.expressions import INTEGER, Constant, Expression
+from riverbend.query import builders as build
+from riverbend.query.binder.scopes import QueryBlock
+
+_FUNCTION_NAMES = ("floor", "ceil", "ceiling", "trunc", "round")
+_MAX_EXACT_MAGNITUDE = 2**52
+
+
+def record_exact_rounding(
+    block: QueryBlock, name: str, arguments: Sequence[Expression], result: Expression
+) -> None:
+    """Record an exact form of `result`, if the function `name` rounds a large value as a double."""
+    if name not in _FUNCTION_NAMES or not block.checks_overflow:
+        return
+    value, places = arguments[0], [*arguments, build.ZERO][1]
+    if not (
+        isinstance(places, Constant) and places.type == INTEGER and isinstance(places.value, int)
+    ):
+        return
+    exponent = value.type.scale - places.value
+    if (
+        result.type.kind not in ("integer", "decimal")
+        or (name == "round" and places.value >= 0)
+        or not 0 <= exponent <= 18
+        or block.compilation.checks.overflow.find_magnitude(value, block.relation)
+        <= _MAX_EXACT_MAGNITUDE
+    ):
+        return
+    step = 10**exponent
+    # The least remainders that round up and down, away from the truncated value.
+    up, down = {"floor": (step, 1), "trunc": (step, step), "round": (step // 2,) * 2}.get(
+        name, (1, step)
+    )
+    remainder = build.make_modulo(value, Constant(step, value.type))
+    correction = build.make_case(
+        build.make_comparison("greater_equal", remainder, Constant(up, value.type)),
+        Constant(step, value.type),
+        build.make_comparison("less_equal", remainder, Constant(-down, value.type)),
+        Constant(-step, value.type),
+        build.ZERO,
+    )
+    rounded = build.make_add(build.make_subtract(value, remainder), correction)
+    block.compilation.exact_forms[result] = build.make_cast(rounded, result.type)
