@@ -70,7 +70,7 @@ def _plan_table(
             name = column.name + MONTH_SUFFIX
             columns[name] = _plan_column(name, column, first, last - first + 1)
     projections = (
-        _plan_projection(schema, index, columns, distinct_values.get(index.column, ()))
+        plan_projection(schema, index, columns, distinct_values.get(index.column, ()))
         for index in schema.indexes
     )
     return Layout(schema, columns, tuple(item for item in projections if item.partitions))
@@ -100,9 +100,10 @@ def _plan_column(
     )
 
 
-def _plan_projection(
+def plan_projection(
     schema: Schema, index: Index, columns: dict[str, StoredColumn], values: Collection[Any]
 ) -> Projection:
+    """Return the projection of index. values are those that an integer column has."""
     partitions, start = [], 0
     keys = (text[: index.prefix_length or None] for text in columns[index.column].dictionary)
     indexed_keys = set(index.values)

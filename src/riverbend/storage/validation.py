@@ -27,6 +27,7 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
+from riverbend.storage.layout import plan_projection
 from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.months import to_months
 from riverbend.storage.trees import (
@@ -102,6 +103,7 @@ def _validate_table(manifest: Manifest, is_one_of_several: bool) -> None:
 def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
     """Raise SnapshotError unless each offset, row number and code of segment is in range."""
     row_count, file_name = segment.description.row_count, segment.description.file_name
+    _validate_padding(segment)
     offsets = segment.read_array("offsets").astype(np.int64)
     has_rows = np.diff(offsets) > 0
     if PATIENTS_NAME in segment.description.arrays:
@@ -119,6 +121,7 @@ def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
         and np.array_equal(segment.read_array("ranks"), compute_ranks(first_rows, row_count)),
         f"{file_name} has inconsistent patient boundaries",
     )
+    patients = np.repeat(np.arange(len(has_rows)), np.diff(offsets))
     for column in manifest.columns:
         codes = segment.read_codes(column)
         if column.has_validity:
@@ -127,6 +130,8 @@ def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
             _require(is_equal, f"{file_name} has a wrong validity bitmap for {column.name}")
         is_in_range = codes.max(initial=-1) < column.value_count + column.has_nulls
         _require(is_in_range, f"{file_name} has a code of {column.name} that is out of range")
+        is_ordered = _has_stated_order(column, codes, patients, manifest.schema.order_column)
+        _require(is_ordered, f"{column.name} in {file_name} lacks its stated order or uniqueness")
     _validate_months(manifest, segment)
     _validate_search_structures(manifest, segment)
     for projection in manifest.projections:
@@ -143,7 +148,8 @@ def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
             ),
             f"the projection on {projection.column} in {file_name} does not match its rows",
         )
-        _validate_entry_patients(projection, segment, np.searchsorted(offsets, rows, "right") - 1)
+        _validate_partitions(manifest, projection, segment)
+        _validate_entry_patients(projection, segment, patients[rows])
 
 
 def validate_row_totals(segment: MappedSegment, tables: list[MappedSegment]) -> None:
@@ -151,6 +157,53 @@ def validate_row_totals(segment: MappedSegment, tables: list[MappedSegment]) -> 
     offsets = sum(table.read_array("offsets").astype(np.int64) for table in tables)
     is_equal = np.array_equal(segment.read_array("offsets"), offsets)
     _require(is_equal, f"{segment.description.file_name} does not count the rows of its tables")
+
+
+def _validate_padding(segment: MappedSegment) -> None:
+    """Raise SnapshotError unless only zero bits lie between each array and the next alignment."""
+    for name, array in segment.description.arrays.items():
+        byte_count, bit_count = divmod(array.length * array.bit_width, 8)
+        start = array.byte_offset + byte_count
+        end = -(-(start + bool(bit_count)) // ARRAY_ALIGNMENT) * ARRAY_ALIGNMENT
+        padding = int.from_bytes(segment.mapping[start:end], "little") >> bit_count
+        _require(not padding, f"{name} in {segment.description.file_name} has bits past its end")
+
+
+def _has_stated_order(
+    column: StoredColumn, codes: NDArray[np.int64], patients: NDArray[Any], order_column: str
+) -> bool:
+    """Tell whether each patient's codes are as sorted and as distinct as the manifest states."""
+    if column.is_increasing or column.name == order_column:
+        steps = np.diff(codes)[np.diff(patients) == 0]
+        if (steps < column.is_increasing).any():
+            return False
+    if not (column.is_unique or column.is_increasing):
+        return True
+    keys = np.sort(patients * column.value_count + codes)
+    return bool((codes < column.value_count).all() and np.diff(keys).all())
+
+
+def _validate_partitions(
+    manifest: Manifest, projection: Projection, segment: MappedSegment
+) -> None:
+    """Raise SnapshotError unless each partition of the index has exactly its rows, in order."""
+    name, columns = projection.column, {column.name: column for column in manifest.columns}
+    problem = f"the partitions of {name} in {segment.description.file_name} do not fit its index"
+    indexes = [index for index in manifest.schema.indexes if index.column == name]
+    _require(len(indexes) == 1, problem)
+    codes = segment.read_codes(columns[name])
+    values = (np.unique(codes[codes < columns[name].value_count]) + columns[name].minimum).tolist()
+    expected = plan_projection(manifest.schema, indexes[0], columns, values)
+    # An integer column also has partitions for the values of other segments.
+    _require(set(expected.partitions) <= set(projection.partitions), problem)
+    # A code lies in a partition if an odd number of the partitions' bounds are at most that code.
+    bound_counts = np.searchsorted(np.ravel(projection.partitions), codes, "right")
+    rows = np.flatnonzero(bound_counts % 2)
+    partitions = bound_counts[rows] // 2
+    sizes = np.bincount(partitions, minlength=len(projection.partitions))
+    _require(np.array_equal(np.diff(segment.read_array(f"{name}/offsets")), sizes), problem)
+    expected_rows = rows[np.argsort(partitions, kind="stable")]
+    _require(np.array_equal(segment.read_array(f"{name}/rows"), expected_rows), problem)
 
 
 def _validate_entry_patients(
