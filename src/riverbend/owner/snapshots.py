@@ -77,7 +77,8 @@ class SnapshotStore:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
         snapshot_ids = [path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)]
         for snapshot_id in sorted(snapshot_ids, key=self.get_age_seconds):
-            await self.install_snapshot(snapshot_id)
+            with contextlib.suppress(UnavailableError):
+                await self.install_snapshot(snapshot_id)
 
     async def install_snapshot(self, snapshot_id: str) -> bool:
         """Verify the installed or else the staged files, and tell whether the snapshot is here."""
@@ -105,7 +106,7 @@ class SnapshotStore:
                 path = self._directory / snapshot_id
                 try:
                     await asyncio.to_thread(self._verify_files, snapshot_id, path, manifest)
-                except (OSError, SnapshotError):
+                except (OSError, SnapshotError, UnavailableError):
                     self.withdraw_snapshot(snapshot_id)
                     damaged_ids.append(snapshot_id)
         return damaged_ids
@@ -155,9 +156,14 @@ class SnapshotStore:
         record_path.unlink(missing_ok=True)
         self._suspected_ids.discard(snapshot_id)
         checksums = verify_segment_hashes(path, manifest)
-        self._verification_directory.mkdir(exist_ok=True)
-        replace_file(checksum_path, checksums)
-        record_path.write_bytes(record)
+        try:
+            self._verification_directory.mkdir(exist_ok=True)
+            # Checksums derive from the rows, so other users may not read them.
+            self._verification_directory.chmod(0o700)
+            replace_file(checksum_path, checksums)
+            record_path.write_bytes(record)
+        except OSError as error:
+            raise UnavailableError(f"cannot store the snapshot's checksums: {error}") from None
 
     async def write_chunk(self, chunk: WriteSnapshotChunk) -> None:
         """Write into the staging directory. The manifest is written last."""
