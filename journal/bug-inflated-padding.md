@@ -13,7 +13,7 @@ of 7 scales, 1.5% overran.
 
 - A batch reveals nothing before its padded time has passed, so it takes its level only then, with that level's margin. Without an
   overrun it returns the level at once. Concurrent batches therefore all use the lowest.
-- A cheap plan's margin grows from 7 to 12 scales. A plan with p over 1 ms starts with narrower noise and 12 scales, in the same time
+- A cheap plan's margin grows from 7 to 12 scales. A plan with p over 0.6 ms starts with narrower noise and 12 scales, in the same time
   as before, and its later levels are wider. Both series have the old sum of evidence.
 - Overruns are stored under a new key. A slot of 0.2 starts again, with scales that fit into what its overruns left of that sum.
   A self-join with 60 overruns is then padded to 11 s.

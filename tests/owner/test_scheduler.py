@@ -26,7 +26,7 @@ def test_wait_is_the_slot_whatever_the_scan_takes(scan_seconds):
     hospital = HospitalModel()
     work = hospital.submit_run(create_slot(12.0), scan_seconds)
     hospital.run_for(30)
-    assert hospital.get_wait(work) == pytest.approx(12.25 + OVERHEAD_SECONDS)
+    assert hospital.get_wait(work) == pytest.approx(0.25 + 1.02 * 12)
     assert not hospital.stored_slots
 
 

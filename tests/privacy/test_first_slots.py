@@ -11,6 +11,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache
 from riverbend.protocol.encoding import encode
+from riverbend.query.analysis import patient_time
 from riverbend.query.analysis.patient_time import _CLASS_SECONDS
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.functions import SIGNATURES
@@ -38,6 +39,12 @@ MEASURED_SECONDS = {
 @pytest.fixture(scope="module")
 def snapshot(tmp_path_factory):
     return write_rows(generate_rows(0), tmp_path_factory.mktemp("snapshot"))
+
+
+@pytest.fixture
+def ignore_largest_patient(monkeypatch):
+    """Estimate the time of a patient with 4,096 rows alone."""
+    monkeypatch.setattr(patient_time, "_MAX_LARGEST_PATIENT_SECONDS", 0)
 
 
 def compile_count(source):
@@ -79,6 +86,7 @@ def test_a_new_generation_plans_a_statistic_again(snapshot, tmp_path):
     assert list(map(prepared.index, prepared)) == [0, 0, 2, 2, 2]
 
 
+@pytest.mark.usefixtures("ignore_largest_patient")
 def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
     for path in EXAMPLE_PATHS:
         plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
@@ -97,6 +105,7 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
         "age BETWEEN low AND high",
     ],
 )
+@pytest.mark.usefixtures("ignore_largest_patient")
 def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
     def compute_slot_ratio(entries):
         source = f"""(SELECT median(high * age) AS m FROM visits

@@ -45,7 +45,7 @@ _PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
     FROM visits a JOIN visits b USING (patient_id) GROUP BY patient_id)"""
 # A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
 COVERED_CASES = {
-    "linear, 4,096 rows": Case(_LINEAR, 0.00025),
+    "linear, 100,000 rows": Case(_LINEAR, 0.0005),
     "mean over pairs, 1,500 rows": Case(_PAIRS.format("avg"), 0.06),
     "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
     "0.1's mean, 4,096 rows": Case(_PAIRS.format("avg"), 0.27, is_version_1=True),
@@ -53,8 +53,8 @@ COVERED_CASES = {
 }
 CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
-    "linear, 4 times the cost": Case(_LINEAR, 0.001),
-    "linear, 24 times the cost": Case(_LINEAR, 0.006),
+    "linear, 4 times the cost": Case(_LINEAR, 0.002),
+    "linear, 24 times the cost": Case(_LINEAR, 0.012),
 }
 # "plain" repeats a scan of 20 ms. The others choose parameters that set the scan's cost to a
 # threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge.

@@ -13,6 +13,9 @@ from typing import NamedTuple
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.slots import Slot
 
+# A scan that one patient prolongs also changes its worker's waits for a core before and after it.
+_MIN_OVERHEAD_SHARE = 0.02
+
 
 class WorkerId(NamedTuple):
     """replica is a peer's address, or "" for this replica."""
@@ -62,6 +65,10 @@ class Batch:
     noise_scale: float = 0.0
     started_part_count: int = 0
     overrun_seconds: float = 0.0
+
+    def get_min_overhead_seconds(self) -> float:
+        """Return the time to which a job's messages, waits and sealing are padded."""
+        return self.is_long * _MIN_OVERHEAD_SHARE * self.single_job_seconds
 
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""

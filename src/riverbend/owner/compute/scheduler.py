@@ -111,7 +111,8 @@ class Scheduler:
                 self._drop_attempt(attempt, now)
                 return
         scan_seconds = outcome.wall_seconds if isinstance(outcome, tasks.Computed) else 0.0
-        base_time = max(now - scan_seconds, attempt.start_time) if batch.slot else self._now
+        min_time = attempt.start_time + batch.get_min_overhead_seconds()
+        base_time = max(now - scan_seconds, min_time) if batch.slot else self._now
         task = attempt.task
         timeout_seconds = task.timeout_seconds if isinstance(task, tasks.ComputePartials) else 0.0
         # The deadline interrupts all attempts at once. If a hedge's reply could then come first,
@@ -309,6 +310,7 @@ class Scheduler:
         if batch.single_job_seconds <= _LONG_JOB_SECONDS:
             times = outcome.core_wait_seconds, job.padded_seconds, self._now
             self._contention.record_job(worker.replica, *times)
+        start_time += batch.get_min_overhead_seconds()
         delay_seconds = min(self._now - start_time - job.padded_seconds, self._hedge_seconds)
         seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
         self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
@@ -515,6 +517,7 @@ class Scheduler:
         self._effects.append(attempt)
         self._charge_researchers(job, seconds)
         self._idle_times[worker] = job.hedge_time = math.inf
+        seconds += job.batch.get_min_overhead_seconds()
         seconds += job.batch.overrun_seconds / max(len(job.batch.parts), 1)
         if self._is_contended() or (slot and not slot.is_measured):
             # The job is likely to be late on any worker.

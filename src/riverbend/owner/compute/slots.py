@@ -16,7 +16,7 @@ _SCALE_STEP, _FIRST_LEVEL = 1.5, 4
 _MIN_MARGIN_SCALES, _MARGIN_SCALES = 7, 12
 # Above this patient_seconds, a few levels take a margin past a deadline. So the first two levels
 # use most of that sum, and noise alone causes an overrun in only 1 of 10,000 and 75,000 scans.
-_COSTLY_PATIENT_SECONDS = 0.001
+_COSTLY_PATIENT_SECONDS = 0.0006
 _FIRST_COSTLY_LEVELS, _COSTLY_SCALE_STEP = ((3.5, 12), (6.5, 14)), 5
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16

@@ -49,6 +49,10 @@ _CLASS_SECONDS: dict[CostClass, float] = {
     "enumerated_pairs": 0.45,
     "sorted_pairs": 2.057,
 }
+# The largest patient whom an import admits takes this long to read, filter, aggregate and verify.
+_LARGEST_PATIENT_SCAN_SECONDS = 0.0004
+# Her time is covered up to this. Three workers then need 14 s for a burst of 500 runs.
+_MAX_LARGEST_PATIENT_SECONDS = 0.002
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
 _SLIDING_DISTINCT_TIME = 300
@@ -88,11 +92,19 @@ def estimate_patient_seconds(
     is_version_1: bool,
 ) -> float:
     """Return the time of the plan's cost class, or of its operators if they take longer."""
+
+    def estimate_seconds(row_count: int) -> float:
+        arguments = row_count, uses_duckdb, cardinalities, inference
+        return sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
+
     limits_pairs = cost_class.endswith("_pairs") and not is_version_1
     row_count = math.isqrt(limits.MAX_ENUMERATED_PAIRS) if limits_pairs else _ROW_COUNT
-    arguments = row_count, uses_duckdb, cardinalities, inference
-    seconds = sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
-    return max(seconds, _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2)
+    largest_seconds = _LARGEST_PATIENT_SCAN_SECONDS + estimate_seconds(limits.MAX_PATIENT_ROW_COUNT)
+    return max(
+        estimate_seconds(row_count),
+        _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2,
+        min(largest_seconds, _MAX_LARGEST_PATIENT_SECONDS),
+    )
 
 
 class _PatientTime:

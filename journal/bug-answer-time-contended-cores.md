@@ -1,0 +1,20 @@
+# On contended cores, answer time reveals a covered patient
+
+Found by the model-written [second review of privacy](second-review-of-privacy.md). It is partly fixed.
+
+**How it showed.** A patient with 1,500 rows in a mean over pairs gave an AUC of 0.75 in 20 trials.
+
+**Cause.** Padding hid the scan, but a job's other time was added to it unchanged. On a busy machine, that time had a median of
+2.5 ms without her and 2.3 ms with her, in 100 jobs of a real worker each (AUC 0.40). The guess that a long scan lengthens the
+wait after it had the wrong sign here.
+
+**Fix.** A long job's time outside the scan is padded to 2% of its duration, which is 50 ms for pairs.
+
+**Cost.** Those 2%.
+
+**What remains.** A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
+channels](../docs/privacy.md#answer-time): evidence over many statistics, an estimate that is too low (0.11 s for a deviation over
+pairs that took 0.34 s), and a lack of memory.
+
+**Tests.** `test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job` in `tests/privacy/test_large_patients.py`, which has
+an expected failure for each of those four.

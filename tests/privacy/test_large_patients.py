@@ -1,0 +1,127 @@
+"""What answer times and failures reveal about a patient with many rows."""
+
+import multiprocessing
+import resource
+import time
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.synthetic import generate_batches
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.owner.compute.slots import Slot
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
+from tests.engine.cases import ROOT
+from tests.query.harness import make_statistic
+from tests.simulation.hospital_model import HospitalModel, create_slot
+from tests.simulation.timing_campaign import COVERED_CASES, compute_accuracy, list_log_ratios
+
+SCHEMA = load_schema("visits")
+# The most CPU time that five patients with 100,000 rows were measured to add.
+MEASURED_SECONDS = {
+    "weekday_profile": 0.00023,
+    "pressure_and_hba1c_covariance": 0.00038,
+    "missed_diagnosis_lookback": 0.00056,
+    "admission_after_emergency_discharge": 0.00112,
+}
+PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
+    FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
+) WHERE m > 1"""
+
+
+def compile_plan(sql):
+    return compile_statistic(make_statistic(sql), SCHEMA)
+
+
+def write_patient(directory, row_count):
+    """Return the directory of a snapshot with one patient."""
+    table = pa.Table.from_batches(generate_batches(SCHEMA, row_count, 0))
+    index = table.schema.get_field_index(SCHEMA.privacy_unit)
+    table = table.set_column(index, SCHEMA.privacy_unit, pa.array(np.ones(row_count, np.int64)))
+    return directory / write_snapshot(table.to_batches(), SCHEMA, directory)
+
+
+@pytest.mark.parametrize("name", MEASURED_SECONDS)
+def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name):
+    [path] = ROOT.glob(f"benchmarks/*/*/{name}.toml")
+    plan = compile_statistic(load_request_draft(path).statistic, SCHEMA)
+    assert plan.patient_seconds >= MEASURED_SECONDS[name]
+
+
+def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
+    def measure_wait(other_seconds):
+        hospital = HospitalModel()
+        work = hospital.submit_run(create_slot(2.5), 0.06)
+        hospital.other_seconds[work] = other_seconds
+        hospital.run_for(30)
+        return hospital.get_wait(work)
+
+    assert measure_wait(0.002) == measure_wait(0.04) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p covers 100,000 rows up to 2 ms")
+def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
+    terms = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
+    plan = compile_plan(f"SELECT count(*) FROM visits WHERE 1 < {terms}")
+    prepared = prepare_statistic(
+        plan, open_snapshot(write_patient(tmp_path, MAX_PATIENT_ROW_COUNT))
+    )
+    prepared.execute({})
+    start_time = time.thread_time()
+    prepared.execute({})
+    assert time.thread_time() - start_time < 4 * plan.patient_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved scan outlasts its padding")
+def test_answer_time_does_not_reveal_a_covered_patient_on_starved_cores():
+    def measure_wait(has_patient):
+        hospital, slot = HospitalModel(has_patient=has_patient), Slot(0.06, 1)
+        hospital.slowdowns = dict.fromkeys(hospital.workers, 10)
+        work = hospital.submit_run(slot, 0.3, patient_seconds=slot.patient_seconds)
+        hospital.run_for(30)
+        return hospital.get_wait(work)
+
+    assert measure_wait(True) == pytest.approx(measure_wait(False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="evidence adds up over statistics")
+def test_forty_statistics_do_not_reveal_a_covered_patient():
+    log_ratios = list_log_ratios(COVERED_CASES["mean over pairs, 1,500 rows"], "tuned", 20)
+    assert compute_accuracy(log_ratios, statistic_count=40) < 0.61
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate is no upper bound")
+def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
+    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
+
+
+def try_scan_with_little_memory(directories):
+    """Return whether the scan of each snapshot succeeds with 16 MiB more than the first needed."""
+    plan, outcomes = compile_plan(PAIR_SQL.format("median")), []
+    statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
+    execute_with_recovery(statistics[0], [{}])
+    byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (byte_count + (16 << 20),) * 2)
+    for statistic in statistics:
+        try:
+            outcomes.append(bool(execute_with_recovery(statistic, [{}])))
+        except (MemoryError, ImportError):
+            outcomes.append(False)
+    return outcomes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no memory is reserved for a scan")
+def test_lack_of_memory_does_not_reveal_a_patient(tmp_path):
+    directories = [write_patient(tmp_path, row_count) for row_count in (1, 1500)]
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        call = pool.apply_async(try_scan_with_little_memory, [directories])
+        with_small_patient, with_large_patient = call.get(120)
+    assert with_small_patient == with_large_patient
