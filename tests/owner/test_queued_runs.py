@@ -1,6 +1,7 @@
 """Runs that are queued or padded while their request, snapshot or leader changes."""
 
 import asyncio
+import sqlite3
 from types import SimpleNamespace
 from unittest import mock
 
@@ -8,10 +9,14 @@ import pytest
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.state.commands import RaiseSlot
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
 from tests.deploy.waiting import wait_until
 from tests.owner.test_padded_runs import DATASET, HOSPITAL, PAIR_SQL
 
+YEAR, CODE_DIGEST = 2030, b"code"
 REQUEST = {
     "title": "Test",
     "purpose": "Test",
@@ -56,22 +61,31 @@ def test_leader_finishes_a_started_long_job_before_it_stops(cluster):
         cluster.start(leader)
 
 
+def start_run(snapshot_id, snapshot_ids, replies, slots=None):
+    """Return a driver whose one worker gives replies, its run's task, and its log commands."""
+    state, workers, commands = mock.Mock(slots=slots), mock.Mock(worker_count=1), []
+    state.budgets.year = YEAR
+    state.governance.requests = {("request", DATASET): SimpleNamespace(block_position=0)}
+    state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new")}
+    snapshots = SimpleNamespace(
+        has_snapshot=snapshot_ids.__contains__, list_snapshot_ids=lambda: frozenset(snapshot_ids)
+    )
+    workers.is_ready.return_value = True
+    futures = [asyncio.create_task(asyncio.sleep(0, encode(reply))) for reply in replies]
+    workers.call_worker.side_effect = [*futures, asyncio.Future()]
+    code = mock.Mock(get_request=lambda *_: SimpleNamespace(code_digest=CODE_DIGEST))
+    peers = mock.Mock(list_peers=list)
+    driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots)
+    run = SimpleNamespace(request_id="request", researcher="rika", parameters={})
+    task = tasks.ComputePartials(DATASET, snapshot_id, ["run"], b"")
+    call = driver.compute_partial(task, run, asyncio.get_running_loop().time() + 60)
+    return driver, asyncio.create_task(call), commands
+
+
 def test_run_that_waits_for_a_deleted_snapshot_is_returned_to_its_caller():
     async def replace_snapshot():
-        state, snapshot_ids = mock.MagicMock(), {"old", "new"}
-        state.governance.requests = {("request", DATASET): SimpleNamespace(block_position=0)}
-        state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new")}
-        snapshots = SimpleNamespace(
-            has_snapshot=snapshot_ids.__contains__,
-            list_snapshot_ids=lambda: frozenset(snapshot_ids),
-        )
-        workers = mock.Mock(worker_count=1, is_ready=lambda: True)
-        workers.call_worker.return_value = asyncio.Future()
-        peers = mock.Mock(list_peers=list)
-        driver = ComputeDriver(state, mock.Mock(), mock.Mock(), workers, peers, snapshots)
-        run = SimpleNamespace(request_id="request", researcher="rika", parameters={})
-        task = tasks.ComputePartials(DATASET, "old", [], b"")
-        call = asyncio.create_task(driver.compute_partial(task, run, float("inf")))
+        snapshot_ids = {"old", "new"}
+        driver, call, _ = start_run("old", snapshot_ids, [])
         assert not (await asyncio.wait([call], timeout=0.05))[0]
         snapshot_ids.remove("old")
         driver.update_workers()
@@ -79,3 +93,22 @@ def test_run_that_waits_for_a_deleted_snapshot_is_returned_to_its_caller():
 
     with pytest.raises(UnavailableError, match="has been replaced"):
         asyncio.run(replace_snapshot())
+
+
+def test_stored_slot_of_an_earlier_release_starts_again_and_keeps_its_overrun_count():
+    state = OwnerState()
+    state.open(sqlite3.connect(":memory:"))
+    state.slots.raise_slot(YEAR, RaiseSlot(0, DATASET, CODE_DIGEST, 1000 * 10**6))
+
+    async def compute_partial():
+        replies = [tasks.PlanLimits(0.0001, 1), tasks.Computed([], b"", 0.1, 0.1)]
+        driver, call, commands = start_run("new", {"new"}, replies, state.slots)
+        while not commands:
+            assert not (await asyncio.wait([call], timeout=0.01))[0]
+        call.cancel()
+        return commands[0], [slot.earlier_overrun_count for slot in driver._slots.values()]
+
+    command, earlier_counts = asyncio.run(compute_partial())
+    state.slots.raise_slot(YEAR, command)
+    assert earlier_counts == [1] and state.slots.get_slot(YEAR, DATASET, CODE_DIGEST) == (1000, 1)
+    assert state.slots.get_slot(YEAR, DATASET, command.code_digest)[0] < 1

@@ -6,8 +6,10 @@ import pytest
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Work
+from riverbend.owner.compute.slots import Slot
 from tests.owner.test_scheduler import list_count_waits
 from tests.simulation.hospital_model import SNAPSHOT_ID, HospitalModel, create_slot
+from tests.simulation.timing_campaign import COVERED_CASES, _estimate_patient_seconds
 
 SORTED_PAIRS_SECONDS = 11.6
 
@@ -94,3 +96,12 @@ def test_idle_hospital_answers_twelve_distinct_runs_over_sorted_pairs():
     works = [hospital.submit_run(slot, 0.01) for _ in range(12)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its 4,096 rows are padded to 86 s")
+def test_request_of_version_1_over_sorted_pairs_meets_the_default_deadline():
+    hospital = HospitalModel()
+    patient_seconds = _estimate_patient_seconds(COVERED_CASES["0.1's median, 4,096 rows"])
+    work = hospital.submit_run(Slot(patient_seconds, 1), 0.01)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < 30
