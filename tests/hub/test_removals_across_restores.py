@@ -183,3 +183,16 @@ def test_a_result_that_excluded_a_removed_hospital_gains_no_contributor():
     hub.reconnect("a", outcomes=outcomes)
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.REFUSED]
     assert hub.get_run(run).answers == ["delivered", "removed"]
+
+
+@pytest.mark.parametrize("is_settled", [False, True])
+def test_a_returning_hospital_destroys_no_result_from_after_the_restore(is_settled):
+    hub = HubHarness().integrate()
+    hub.restore(hub.create_backup())
+    hub.reconnect("a")
+    hub.set_membership("b", is_removed=True)
+    hub.answer("a", run := hub.admit_run(is_key_new=True), partial=b"value")
+    hub.reconnect(
+        "b", **{"verdicts": {run.id: True}} if is_settled else {"answers": build_query(run)}
+    )
+    assert hub.get_run(run).partials == [b"value", None]
