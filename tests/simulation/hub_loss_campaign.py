@@ -177,7 +177,7 @@ class HubLossChecker(PromiseChecker):
                 assert answer == self._declines[key], f"a decline became {answer}"
             subject_id = {"deadline": run_id, "removed": f"{run_id}/{owner}"}.get(answer)
             if subject_id and self._witnesses[subject_id]:
-                self._late_pairs[key] = subject_id
+                self._late_pairs.setdefault(key, set(self._witnesses[subject_id]))
 
     def check_final_state(self):
         for (run_id, owner), commitment in self._contributions.items():
@@ -189,14 +189,15 @@ class HubLossChecker(PromiseChecker):
             debit = self.ledgers[owner].debits.get(run_id)
             is_charged = debit and debit.state != "voided" and not self.restore_counts[owner]
             assert not is_charged, "a decline became a charge"
-        for (run_id, owner), subject_id in self._late_pairs.items():
+        for (run_id, owner), witnesses in self._late_pairs.items():
             debit = self.ledgers[owner].debits.get(run_id)
             has_failed = self._shown_results[run_id] == "failed"
             is_repeated = has_failed and self._admission_counts[run_id] > 1
             is_exempt = self.restore_counts[owner] or is_repeated
             # Only the wall clock tells a restored hub that a run's deadline has passed.
             is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
-            is_exempt = is_exempt or self._witnesses[subject_id] <= self._dismissed_witnesses
+            intact_witnesses = {name for name in witnesses if not self.restore_counts[name]}
+            is_exempt = is_exempt or intact_witnesses <= self._dismissed_witnesses
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def are_members_synced(self):
@@ -340,6 +341,11 @@ class HubLossInjector(NetworkFaultInjector):
             loss_time = self._random.uniform(1, FAULT_DURATION_SECONDS)
             self._simulation.schedule(loss_time * self._random.random() ** 0.5, self._back_up_hub)
             self._simulation.schedule(loss_time, self._lose_hub)
+            if self._simulation.draw_chance(0.15):
+                # No admission follows this removal, so it must outlast the restore.
+                owner = self._random.choice(self._deployment.owners)
+                start_change = self._workload.start_membership_change
+                self._simulation.schedule(loss_time - 1, start_change, owner, True)
 
     def _react_to_delayed_change(self, owner):
         if self._restores_owners:

@@ -241,8 +241,6 @@ class ReportLostBlob(Call[None], frozen=True):
 
     blob_id: int
     offset: int
-    # Whether a machine has bytes after offset, which fail their checksum.
-    is_damaged: bool = False
 
 
 class ArchivePlan(msgspec.Struct, array_like=True):
