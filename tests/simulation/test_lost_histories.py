@@ -140,6 +140,23 @@ def test_disk_of_a_lost_history_does_not_rejoin(snapshot_interval, clock_change_
         scenario.run_for(10)
 
 
+@pytest.mark.parametrize("clock_change_seconds", [0, -YEAR_SECONDS])
+def test_restores_of_the_same_backups_share_no_term(clock_change_seconds):
+    scenario = create_unchecked_scenario()
+    backups, terms = copy_disks(scenario.replicas), set()
+    for replica in scenario.replicas:
+        replica.clock_offset_seconds += clock_change_seconds
+    for _ in range(10):
+        for replica in scenario.replicas:
+            replica.crash()
+        # The messages of the lost history would carry its term into the next.
+        scenario.run_for(0.1)
+        restore_disks(backups, is_rebooted=True)
+        scenario.group.wait_until_converged()
+        terms.add(scenario.group.find_leader().node.core.term)
+    assert len(terms) == 10
+
+
 def fork_history(snapshot_interval, clock_change_seconds):
     """Return a restored group, one disk of the history that it lost, and a key of the new one."""
     scenario = create_unchecked_scenario(3, snapshot_interval)
@@ -150,9 +167,10 @@ def fork_history(snapshot_interval, clock_change_seconds):
     for _ in range(3):
         scenario.commit_write(replicas[0])
     lost_disks = copy_disks(replicas[:1])
-    scenario.run_for(2)
     for replica in replicas:
+        replica.crash()
         replica.clock_offset_seconds += clock_change_seconds
+    scenario.run_for(2)
     restore_disks(backups, is_rebooted=True)
     scenario.group.wait_until_converged()
     keys = [scenario.commit_write(replicas[1]) for _ in range(10)]

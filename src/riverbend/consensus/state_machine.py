@@ -1,40 +1,7 @@
 """The interface between the replicated log and the application."""
 
-from collections.abc import Iterable, Iterator
-from typing import Any, Protocol, runtime_checkable
-
-
-class Cursor(Protocol):
-    """The part of a DB-API cursor that a state machine may use."""
-
-    @property
-    def rowcount(self) -> int:
-        """The number of changed rows. It is valid until the connection's next statement."""
-
-    @property
-    def lastrowid(self) -> int | None:
-        """The id of the inserted row. It is valid until the connection's next statement."""
-
-    def __iter__(self) -> Iterator[Any]: ...
-
-    def fetchone(self) -> Any:
-        """Return the next row, or None."""
-
-    def fetchall(self) -> list[Any]:
-        """Return the remaining rows."""
-
-    def close(self) -> None:
-        """End the statement."""
-
-
-class Database(Protocol):
-    """The part of an SQLite connection that a state machine may use."""
-
-    def execute(self, statement: str, parameters: Any = ..., /) -> Cursor:
-        """Execute one statement."""
-
-    def executemany(self, statement: str, parameter_rows: Iterable[Any], /) -> Cursor:
-        """Execute one statement for each of parameter_rows."""
+import sqlite3
+from typing import Protocol, runtime_checkable
 
 
 class StateMachine(Protocol):
@@ -42,10 +9,12 @@ class StateMachine(Protocol):
 
     The replica owns the transaction, which stays open across many commands. Applied state is
     therefore visible only through the connection passed to open, and only apply may write to it.
-    COMMIT, ROLLBACK and ROLLBACK TO are not allowed.
+    COMMIT, ROLLBACK and ROLLBACK TO are not allowed. A replica passes an APSW connection, so use
+    only execute and executemany, and of a cursor only iteration, fetchone, fetchall, close and,
+    before the next statement, rowcount and lastrowid.
     """
 
-    def open(self, database: Any) -> None:
+    def open(self, database: sqlite3.Connection) -> None:
         """Create missing tables and rebuild in-memory caches.
 
         Called at start, and again with a new connection after a snapshot has been installed.

@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, cast
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -244,7 +244,7 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
     storage.state.open_database()
     storage.state.begin_transaction()
     state = HubState()
-    state.open(cast("Any", storage.state.database))
+    storage.state.attach_state_machine(state)
     blobs: dict[int, _ReferencedBlob] = {}
 
     def collect_blobs(is_required: bool) -> None:
