@@ -360,6 +360,7 @@ class RaftCore(RaftState):
             self.diverged_names.add(sender)
         elif response.is_granted:
             self.diverged_names.discard(sender)
+            self._awaited_names.discard(sender)
             self._count_vote(election, sender, response.nonce, response.disk_status)
         elif not election.is_pre_vote:
             # The vote may be split, so the full election timeout would be wasted.

@@ -3,12 +3,13 @@
 import re
 import struct
 import zlib
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import msgspec
 
 from riverbend.protocol.encoding import Count
 
+MAX_OFFSET = 2**62
 HEADER = b"RBBLOB__" + (2).to_bytes(4)
 # The length of an item's content, and its checksum.
 ITEM_HEADER = struct.Struct("!II")
@@ -38,9 +39,11 @@ def get_item_length(item: Item | None) -> int:
     return item.length if isinstance(item, Extent) else len(item or b"")
 
 
-def is_in_tail(item: Item | None, blob_id: int, offset: int) -> bool:
-    """Return whether item is in the given blob, at or after offset."""
-    return isinstance(item, Extent) and item.blob_id == blob_id and item.offset >= offset
+def is_in_tail(item: Item | None, blob_id: int, offset: int, end_offset: int = MAX_OFFSET) -> bool:
+    """Return whether item is in the given blob, at or after offset and before end_offset."""
+    return (
+        isinstance(item, Extent) and item.blob_id == blob_id and offset <= item.offset < end_offset
+    )
 
 
 def _pack_item_header(blob_id: int, offset: int, content: bytes) -> bytes:
@@ -77,15 +80,25 @@ def unpack_item(extent: Extent, data: bytes) -> bytes | None:
     return content if is_valid and len(content) == extent.length else None
 
 
-def has_intact_item(blob_id: int, content: bytes, start_offset: int) -> bool:
-    """Search from start_offset for an item that matches its checksum, also past damaged headers."""
+def find_intact_item(blob_id: int, content: bytes, start_offset: int) -> int:
+    """Return the offset of the next intact item, also past damaged headers, or MAX_OFFSET."""
     for match in _LENGTH_PATTERN.finditer(content, start_offset):
         offset = match.start()
         extent = Extent(blob_id, offset, ITEM_HEADER.unpack_from(content, offset)[0])
         end = extent.end_offset
         if end <= len(content) and unpack_item(extent, content[offset:end]) is not None:
-            return True
-    return False
+            return offset
+    return MAX_OFFSET
+
+
+def restore_headers(content: bytes, erasures: Iterable[Extent]) -> bytes:
+    """Return content with the parts that no checksum covers: HEADER and each erasure's length."""
+    restored = bytearray(HEADER[: len(content)] + content[len(HEADER) :])
+    for extent in erasures:
+        if extent.end_offset <= len(content):
+            _, checksum = ITEM_HEADER.unpack_from(content, extent.offset)
+            ITEM_HEADER.pack_into(restored, extent.offset, extent.length, checksum)
+    return bytes(restored)
 
 
 def measure_intact_prefix(blob_id: int, content: bytes, erased_offsets: Container[int]) -> int:

@@ -12,7 +12,7 @@ import logging
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.archives import write_archive
-from riverbend.hub.blobs.format import Extent, has_intact_item, measure_intact_prefix
+from riverbend.hub.blobs.format import MAX_OFFSET, Extent, find_intact_item, measure_intact_prefix
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -198,7 +198,9 @@ class StoreMaintenance:
             self._damaged_ids.discard(blob_id)
             return True
         # The state can drop only a blob's whole tail, and items that can be read must stay.
-        if is_lost and not any(has_intact_item(blob_id, copy, len(content)) for copy in copies):
+        if is_lost and all(
+            find_intact_item(blob_id, copy, len(content)) == MAX_OFFSET for copy in copies
+        ):
             self._surviving_sizes[blob_id] = len(content)
             # A copy can move between two peers during one round, so the loss takes two.
             if len(content) == last_surviving_size:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.blobs.format import ITEM_HEADER, Extent, Item
 from riverbend.hub.state.commands import OpenStore, StoredBlob, StoreSession
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, encode
@@ -139,6 +139,14 @@ class BlobTable:
         else:
             execute("DELETE FROM blobs WHERE id = ?", (blob_id,))
         return True
+
+    def erase_range(self, blob_id: int, offset: int, end_offset: int) -> bool:
+        """Unregister a blob's items from offset to end_offset, and return whether that is new."""
+        if end_offset >= self._get_size(blob_id):
+            return self.truncate_blob(blob_id, offset)
+        query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
+        length = end_offset - offset - ITEM_HEADER.size
+        return length >= 0 and self._store.execute(query, (blob_id, offset, length)).rowcount > 0
 
     def list_blobs(self, store_name: str) -> list[tuple[int, int, bool]]:
         """Return each blob's id and byte count, and whether it was written to store_name."""
