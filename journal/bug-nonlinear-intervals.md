@@ -17,8 +17,8 @@ minimum extends to its tangent. The allowance for curvature and the narrowing of
 which the generated test checks; they are not proved.
 
 **Cost.** An end can be infinite. Combining a release of 300 to 1,000 values took 5 to 9 ms of CPU time on a busy
-machine, against 1 ms. These are median widths over 40 trials with 12 hospitals, with the trials that covered in
-parentheses:
+machine, against 1 ms. A join of 133,956 rows took 5 s and 1.4 GB, against 1 s and 0.9 GB. These are median widths over
+40 trials with 12 hospitals, with the trials that covered in parentheses:
 
 | Expression | 12 cells of 2,000 to 5,300, epsilon 1: before | after | 40 cells of 100, epsilon 2: before | after |
 |---|--:|--:|--:|--:|

@@ -119,3 +119,8 @@ def test_quotient_whose_divisor_may_be_near_zero_is_unbounded():
         "SELECT 1 / (n / 3 - 1) AS x, (1 / sqrt(n))::INT AS y FROM cells", [3] * 111
     )
     assert table.intervals[0] == {"x": (-math.inf, math.inf), "y": (0, math.inf)}
+
+
+def test_mean_of_cells_that_may_be_absent_stays_within_their_values():
+    table = combine_counts("SELECT avg(n) AS x FROM cells WHERE n >= 5000", [5_000] * 111)
+    assert table.intervals[0]["x"] == pytest.approx((5_000, 5_000), rel=0.1)

@@ -79,6 +79,10 @@ class Bounds:
             np.append(self.is_irregular, False)[indexes, None],
         )
 
+    def slice_rows(self, rows: slice) -> "Bounds":
+        """Return consecutive rows, without copying them."""
+        return Bounds(*(array[rows] for array in vars(self).values()))
+
     def negate_values(self) -> "Bounds":
         """Return the bounds of the negated values."""
         return replace(self, lows=-self.highs, highs=-self.lows)

@@ -7,14 +7,20 @@ decimals are long doubles, which on Linux hold every 64-bit integer.
 
 import functools
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
 
 from riverbend.aggregator import bounds_arithmetic as arithmetic
-from riverbend.aggregator.bounds import Bounds, create_bounds, create_unbounded, select_bounds
+from riverbend.aggregator.bounds import (
+    Bounds,
+    concatenate_bounds,
+    create_bounds,
+    create_unbounded,
+    select_bounds,
+)
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, take_or_null
 from riverbend.engine.scalars.arrays import Array, evaluate_operation
 from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
@@ -34,6 +40,9 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import SortKey
 from riverbend.model.statistic import ParameterValue
+
+# Limits the memory of the intermediate bounds of an expression.
+_BATCH_ROW_COUNT = 2_048
 
 
 @dataclass(frozen=True)
@@ -59,6 +68,16 @@ class Table:
             columns={name: take_or_null(array, indexes) for name, array in self.columns.items()},
             bounds={name: bounds.take_rows(indexes) for name, bounds in self.bounds.items()},
         )
+
+    def split_batches(self) -> Iterator["Table"]:
+        """Yield the rows in batches of _BATCH_ROW_COUNT, without copying them."""
+        for start in range(0, self.row_count, _BATCH_ROW_COUNT):
+            rows = slice(start, min(start + _BATCH_ROW_COUNT, self.row_count))
+            yield Table(
+                rows.stop - start,
+                {name: array[rows] for name, array in self.columns.items()},
+                {name: bounds.slice_rows(rows) for name, bounds in self.bounds.items()},
+            )
 
     def select_columns(self, *expressions: Expression | None) -> "Table":
         """Return only the columns that expressions read."""
@@ -259,6 +278,9 @@ class Evaluator:
         """Return the bounds of expression, or None if it does not depend on noise."""
         if not isinstance(expression, Operation | Call):
             return table.bounds.get(expression.name) if isinstance(expression, Column) else None
+        if table.row_count > _BATCH_ROW_COUNT:
+            batches = (self.find_bounds(expression, batch) for batch in table.split_batches())
+            return concatenate_bounds(parts) if (parts := list(filter(None, batches))) else None
         inputs = [(item, self.find_bounds(item, table)) for item in expression.arguments]
         noised_inputs = [(item, bounds) for item, bounds in inputs if bounds]
         if not noised_inputs:

@@ -170,7 +170,7 @@ class _Executor:
             return execute_window(self.evaluator, relation, table, mask), mask
         mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
         rows = np.flatnonzero(mask.any(axis=1))
-        return table.take_rows(rows), mask[rows]
+        return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index

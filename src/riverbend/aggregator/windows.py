@@ -115,18 +115,24 @@ def _list_conjuncts(condition: Expression | None) -> set[Expression]:
 
 
 def _list_bounded_functions(
-    item: Aggregate | WindowFunction, items: Sequence[Aggregate | WindowFunction]
+    evaluator: Evaluator,
+    table: Table,
+    item: Aggregate | WindowFunction,
+    items: Sequence[Aggregate | WindowFunction],
 ) -> dict[str, str]:
     """Return item's function by its key in Table.bounds and, if it is AVG's sum, the mean too."""
     functions: dict[str, str] = {item.output.name: item.function}
     if item.function != "sum" or item.argument is None:
         return functions
     is_present = Operation("not", (Operation("is_null", (item.argument,), BOOLEAN),), BOOLEAN)
+    conditions = [_list_conjuncts(item.condition) | {is_present}]
+    if not evaluator.evaluate_bounds(item.argument, table).may_be_null.any():
+        conditions.append(_list_conjuncts(item.condition))
     for count in items:
         if (
             count.function == "count"
             and getattr(count, "frame", None) == getattr(item, "frame", None)
-            and _list_conjuncts(count.condition) == _list_conjuncts(item.condition) | {is_present}
+            and _list_conjuncts(count.condition) in conditions
         ):
             functions[f"{item.output.name}/{count.output.name}"] = "mean"
     return functions
@@ -170,7 +176,8 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
         if table.has_uncertain_rows:
             bounds[name] = create_unbounded(len(starts))
         elif _depends_on_noise(table, mask, *expressions, *_list_inputs(item)):
-            for name, function in _list_bounded_functions(item, group.aggregates).items():
+            functions = _list_bounded_functions(evaluator, table, item, group.aggregates)
+            for name, function in functions.items():
                 bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, mask, function)
     is_uncertain = table.has_uncertain_rows or find_uncertain_rows(mask).any()
     return Table(len(starts), columns, bounds, bool(keys and is_uncertain), table.selected_share)
@@ -331,6 +338,7 @@ def execute_window(evaluator: Evaluator, window: Window, table: Table, mask: Fla
         if table.has_uncertain_rows:
             bounds[item.output.name] = create_unbounded(table.row_count)
         elif _depends_on_noise(table, mask, *keys, *_list_inputs(item)):
-            for name, function in _list_bounded_functions(item, window.functions).items():
+            functions = _list_bounded_functions(evaluator, table, item, window.functions)
+            for name, function in functions.items():
                 bounds[name] = masked_window.bound_function(item, function)
     return replace(table, columns=columns, bounds=bounds)
