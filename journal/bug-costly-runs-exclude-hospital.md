@@ -17,4 +17,5 @@ long job waits for cores only while twice its duration remains. [Noise no longer
 12 within 30 s. One patient can add her cost to each run, so a shared scan needs the sum of their margins. All 12 would need all
 six workers, and none would be left for short runs.
 
-**Tests.** `tests/owner/test_worker_shares.py`, with an expected failure for distinct runs.
+**Tests.** `tests/owner/test_worker_shares.py`, with an expected failure for distinct runs, and one for requests from 0.1,
+which are padded to 86 s. The soak of seed 920007 ran once, unchanged, with no violation.

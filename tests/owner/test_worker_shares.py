@@ -105,3 +105,11 @@ def test_request_of_version_1_over_sorted_pairs_meets_the_default_deadline():
     work = hospital.submit_run(Slot(patient_seconds, 1), 0.01)
     hospital.run_for(30)
     assert hospital.get_wait(work) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each one's first always starts")
+def test_slow_compilations_of_several_researchers_leave_a_worker_for_runs():
+    hospital = HospitalModel()
+    for index in range(len(hospital.workers)):
+        submit_compilation(hospital, f"author-{index}", 25)
+    assert max(list_count_waits(hospital)) < 1
