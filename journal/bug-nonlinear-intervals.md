@@ -36,6 +36,8 @@ means or ratios when a count's enclosure reaches 0.
 
 **Wrong guesses.** Extending to the tangent only at the end left `1 / (1 + n * n)` and `LEAST(n * n, 1)` uncovered at n
 = 0, since a steep outer function magnifies a tiny miss. It now also happens before each steep function and each clamp.
+A maximum of squares then still covered in 55% of trials, because the slope of a square grows with its own error. A
+maximum or quantile now reads the enclosure of each curved argument.
 
 **Test.** `tests/aggregator/test_interval_coverage.py`: `test_interval_covers_a_nonlinear_expression` and
 `test_interval_covers_a_generated_expression`, against DuckDB.

@@ -22,6 +22,7 @@ RANKED = "(SELECT *, row_number() OVER (ORDER BY n DESC) AS position FROM cells)
     [
         ("SELECT max(n) AS x FROM cells", "equal"),
         ("SELECT min(n) / avg(n) AS x FROM cells", "equal"),
+        ("SELECT max((abs(s - 200) - 200) ** 2) AS x FROM cells", "equal"),
         ("SELECT stddev(n) AS x FROM cells", "equal"),
         ("SELECT quantile_cont(n, 0.9) AS x FROM cells", "equal"),
         ("SELECT corr(n, k) AS x FROM cells", "large"),

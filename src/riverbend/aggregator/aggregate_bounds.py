@@ -34,6 +34,8 @@ from riverbend.aggregator.ranges import (
 
 # A replicate of a quadratic has the estimate's bias twice. The rest allows for higher orders.
 _BIAS_FACTOR = 3
+# The ratio of the two sides of an enclosure up to which a value is nearly linear in the noise.
+_MAX_LINEAR_ASYMMETRY = 1.5
 
 
 @dataclass(frozen=True)
@@ -201,5 +203,9 @@ class RowRanges:
 
 def _linearize_ends(values: Bounds) -> tuple[Floats, Floats]:
     """Return lows and highs whose deviations simulate the errors of their centers."""
-    values = values.widen_to_enclosure(values.is_irregular)
+    # The slope of a curved function grows with its own error, which no replicate simulates.
+    below = get_centers(values.lows) - values.lows[:, :1]
+    above = values.highs[:, :1] - get_centers(values.highs)
+    is_curved = np.maximum(below, above) > _MAX_LINEAR_ASYMMETRY * np.minimum(below, above)
+    values = values.widen_to_enclosure(values.is_irregular | is_curved)
     return extend_to_tangent(values.lows), -extend_to_tangent(-values.highs)
