@@ -1,11 +1,8 @@
 """A ledger entry tells a data owner what was released, whatever its author called it."""
 
-import pytest
-
 from tests.console.studies import approve_study, fetch_pages, run_study, submit_study
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the labels are the author's aliases")
 def test_ledger_entry_names_the_columns_behind_an_alias(cluster):
     sql = "SELECT diagnosis_code LIKE 'F32%' AS is_weekend, COUNT(*) FROM visits GROUP BY 1"
     run_study(cluster, approve_study(cluster, submit_study(cluster, sql=sql)))

@@ -320,7 +320,10 @@ class DataOwnerClient(BaseClient):
     async def label_debit(self, debit: models.Debit) -> Release:
         """Join a debit with its request, which gives each released value a meaning."""
         await self._load_integrated_request(debit.request_id)
-        return Release(debit, await self.get_request_document(debit.request_id))
+        document = await self.get_request_document(debit.request_id)
+        dataset = next(name for name in document.draft.datasets if get_owner(name) == self.group)
+        current = await self.call_hospital(owner_calls.GetDatasetSchema(dataset))
+        return Release(debit, document, current.schema if current else None)
 
     async def find_debited_request(self, request_id: str) -> RequestDocument | None:
         """Return a debit's request, or None if a restore lost it and the hub does not supply it."""

@@ -10,9 +10,11 @@ import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
 from riverbend.client.models import Debit
+from riverbend.client.reviews import label_tables
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.expressions import decode_value
 from riverbend.model.release import CellTable, Component
+from riverbend.model.schema import Schema
 from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import RequestDocument
 from riverbend.views.blocks import Fields
@@ -32,9 +34,10 @@ _COMPONENT_NOUNS = {
 class Release:
     """A debit with its request. Unless the debit has a partial, nothing was released."""
 
-    def __init__(self, debit: Debit, request: RequestDocument) -> None:
+    def __init__(self, debit: Debit, request: RequestDocument, schema: Schema | None) -> None:
         self.debit = debit
         self.request = request
+        self._schema = schema
 
     @functools.cached_property
     def tables(self) -> list[list[dict[str, Any]]]:
@@ -42,7 +45,8 @@ class Release:
         if self.debit.partial is None:
             return []
         values = iter(self.debit.partial)
-        return [rows for t in self.request.release.tables for rows in _label_values(t, values)]
+        tables = label_tables(self.request, self._schema)
+        return [rows for table in tables for rows in _label_values(table, values)]
 
     @functools.cached_property
     def estimates(self) -> CombinedTable | None:
@@ -66,7 +70,9 @@ class Release:
 
 def _label_values(table: CellTable, values: Iterator[int]) -> list[list[dict[str, Any]]]:
     """Consume the values of table. Return its cells, and then the bins of each histogram."""
-    names = [key.name for key in table.keys]
+    names: list[str] = []
+    for key in table.keys:
+        names.append(make_unique_header(key.name, names))
     domains = [[decode_value(item, key.type) for item in key.values] for key in table.keys]
     cells = [dict(zip(names, cell, strict=True)) for cell in itertools.product(*domains)]
     rows, histograms = [dict(cell) for cell in cells], []

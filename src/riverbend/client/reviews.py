@@ -1,5 +1,6 @@
 """What a request would release, derived from its plan and not from its author's words."""
 
+import contextlib
 import functools
 import itertools
 from collections.abc import Mapping, Sequence
@@ -9,8 +10,10 @@ from msgspec.structs import replace
 
 from riverbend.aggregator.description import describe_release
 from riverbend.client.models import Dataset, Request
+from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain, Statistic
+from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
 from riverbend.query.release_equality import has_same_release
@@ -82,6 +85,34 @@ def review_plan(
     """Return the review of a compiled statistic."""
     from riverbend.query.analysis.warnings import list_warnings
 
+    release, cohorts = _derive_labels(plan, schema)
+    return Review(describe_release(release, cohorts), list_warnings(plan, schema, parameters))
+
+
+def label_tables(request: RequestDocument, schema: Schema | None) -> Sequence[CellTable]:
+    """Return the released tables with derived labels, or numbered ones if schema does not fit."""
+    from riverbend.query.compiler import compile_statistic
+    from riverbend.query.release_equality import has_same_release
+
+    if schema:
+        with contextlib.suppress(InvalidRequestError):
+            plan = compile_statistic(request.draft.statistic, schema)
+            if has_same_release(plan, request.release, request.columns_read):
+                return _derive_labels(plan, schema)[0].tables
+    return [
+        replace(
+            table,
+            keys=tuple(replace(key, name=f"key {n}") for n, key in enumerate(table.keys, 1)),
+            components=tuple(
+                replace(item, label=f"value {n}") for n, item in enumerate(table.components, 1)
+            ),
+        )
+        for table in request.release.tables
+    ]
+
+
+def _derive_labels(plan: Plan, schema: Schema) -> tuple[ReleaseSpec, Sequence[list[str]]]:
+    """Return the release without its author's names, and each aggregation's cohort."""
     descriptions = [describe_aggregation(item, schema) for item in plan.aggregations]
     cohorts, tables = zip(*descriptions, strict=True)
     suffixes = itertools.chain(*map(list_cutoff_suffixes, plan.aggregations, tables))
@@ -90,5 +121,4 @@ def review_plan(
         for count, suffix in zip(plan.release.cutoff_components, suffixes, strict=True)
     ):
         tables += (replace(plan.release.tables[-1], components=counts),)
-    release = replace(plan.release, tables=tables)
-    return Review(describe_release(release, cohorts), list_warnings(plan, schema, parameters))
+    return replace(plan.release, tables=tables), cohorts

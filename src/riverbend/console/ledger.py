@@ -7,7 +7,6 @@ from aiohttp import web
 
 from riverbend.audit.export import stream_ledger
 from riverbend.client.models import Spending
-from riverbend.client.releases import Release
 from riverbend.console.budgets import choose_dataset
 from riverbend.console.pages import Page, get_download_headers
 from riverbend.system.errors import NotFoundError, RiverbendError
@@ -72,8 +71,8 @@ async def show_release(request: web.Request) -> web.Response:
     dataset, _ = await choose_dataset(page)
     debit = await page.client.get_debit(dataset, int(request.match_info["position"]))
     document = await page.client.find_debited_request(debit.request_id)
-    release = Release(debit, document) if document else None
-    tables = release.tables if release else []
+    release = await page.client.label_debit(debit) if document else None
+    tables = await asyncio.to_thread(lambda: release.tables) if release else []
     if page.get_text("format") == "csv":
         text = "\n".join(format_csv(rows, list(rows[0])) for rows in tables)
         headers = get_download_headers(f"release-{debit.position}.csv", "text/csv")

@@ -39,7 +39,7 @@ class DatasetApi:
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
         register = service.register
-        register(owner_calls.GetDatasetSchema, ["operator"], self._get_schema)
+        register(owner_calls.GetDatasetSchema, ["operator", "data_owner"], self._get_schema)
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
