@@ -237,10 +237,11 @@ class ReportStoreHealth(Call[None], frozen=True):
 
 
 class ReportLostBlob(Call[None], frozen=True):
-    """Commit that no machine has more of a blob than its first offset bytes."""
+    """Commit that no machine has a blob's items from offset to end_offset."""
 
     blob_id: int
     offset: int
+    end_offset: int = 2**62
 
 
 class ArchivePlan(msgspec.Struct, array_like=True):

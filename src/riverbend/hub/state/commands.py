@@ -146,10 +146,11 @@ class CommitArchive(Command, frozen=True):
 
 
 class DropBlob(Command, frozen=True):
-    """Forget a blob from offset on, after more disks were lost than the fault model allows."""
+    """Forget a range of a blob, after more disks were lost than the fault model allows."""
 
     blob_id: Count
     offset: Count = 0
+    end_offset: Count = 2**62
 
 
 class AddRequest(Command, frozen=True):

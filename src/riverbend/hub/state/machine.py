@@ -140,7 +140,7 @@ class HubState:
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DropBlob():
-                return self._drop_blob(command.blob_id, command.offset)
+                return self._drop_blob(command.blob_id, command.offset, command.end_offset)
             case commands.DrawChangeNumber():
                 return self.membership.draw_number(command.started_at)
             case commands.SetOwnerMembership():
@@ -419,12 +419,12 @@ class HubState:
         self.receipts.archive_receipts(command.last_receipt_sequence, command.receipt_pages)
         self.blobs.release_references(dict(command.released_counts))
 
-    def _drop_blob(self, blob_id: int, offset: int) -> bool:
-        """Return whether the blob was still referenced past offset."""
-        if not self.blobs.truncate_blob(blob_id, offset):
+    def _drop_blob(self, blob_id: int, offset: int, end_offset: int) -> bool:
+        """Return whether the range was still referenced."""
+        if not self.blobs.erase_range(blob_id, offset, end_offset):
             return False
         self.blobs.advance_generation()
-        self.verdicts.lose_blob(blob_id, offset)
-        for owner in self.receipts.truncate_receipts(blob_id, offset):
+        self.verdicts.lose_blob(blob_id, offset, end_offset)
+        for owner in self.receipts.truncate_receipts(blob_id, offset, end_offset):
             self._end_session(owner)
         return True

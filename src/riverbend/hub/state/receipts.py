@@ -71,14 +71,14 @@ class ReceiptTable:
             [(owner, sequence, encode(page)) for owner, sequence, page in pages],
         )
 
-    def truncate_receipts(self, blob_id: int, offset: int) -> list[str]:
-        """Delete each owner's receipts from its first in a lost tail, and return those owners."""
+    def truncate_receipts(self, blob_id: int, offset: int, end_offset: int) -> list[str]:
+        """Delete each owner's receipts from its first in a lost range, and return the owners."""
         owners: set[str] = set()
         for table in _TABLE_NAMES:
             query = f"SELECT owner, sequence, item FROM {table} ORDER BY sequence"
             for owner, sequence, encoded in self._store.execute(query).fetchall():
                 item = decode_union(encoded, Item)
-                if owner in owners or is_in_tail(item, blob_id, offset):
+                if owner in owners or is_in_tail(item, blob_id, offset, end_offset):
                     owners.add(owner)
                     self._blobs.release_items([item])
                     query = f"DELETE FROM {table} WHERE owner = ? AND sequence = ?"

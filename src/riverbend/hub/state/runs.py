@@ -227,9 +227,16 @@ class RunTable:
             self._store.execute("DELETE FROM answer_batches")
             self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
 
-    def list_archived_run_ids(self, blob_id: int, offset: int) -> list[str]:
-        """Return the ids of the runs in one archive from offset on. It scans all runs."""
+    def list_archived_run_ids(self, blob_id: int, offset: int, end_offset: int) -> list[str]:
+        """Return the ids of the runs with an item in a range of an archive. It scans all runs."""
         query = (
-            "SELECT id FROM final_runs JOIN runs USING (sequence) WHERE blob_id = ? AND offset >= ?"
+            "SELECT id, offset, length FROM final_runs JOIN runs USING (sequence)"
+            " WHERE blob_id = ? AND offset >= ? ORDER BY offset"
         )
-        return [run_id for (run_id,) in self._store.execute(query, (blob_id, offset))]
+        run_ids = []
+        for run_id, *location in self._store.execute(query, (blob_id, offset)).fetchall():
+            run_ids.append(run_id)
+            # A run's record follows its partials.
+            if Extent(blob_id, *location).end_offset >= end_offset:
+                break
+        return run_ids

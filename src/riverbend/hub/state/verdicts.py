@@ -453,12 +453,12 @@ class VerdictRule:
             self._save_lost_verdict(answer.run_id, owner, may_be_released)
         return Outcome.UNKNOWN_RUN if may_be_released else Outcome.REFUSED
 
-    def lose_blob(self, blob_id: int, offset: int) -> None:
-        """Lose the runs that have a partial in a blob from offset on, which no machine has."""
+    def lose_blob(self, blob_id: int, offset: int, end_offset: int) -> None:
+        """Lose the runs that have a partial in a range of a blob, which no machine has."""
         for run in (*self._runs.unfinished.values(), *self._runs.iterate_archivable_runs()):
-            if any(is_in_tail(item, blob_id, offset) for item in run.partials):
+            if any(is_in_tail(item, blob_id, offset, end_offset) for item in run.partials):
                 self._lose_run(run)
-        for run_id in self._runs.list_archived_run_ids(blob_id, offset):
+        for run_id in self._runs.list_archived_run_ids(blob_id, offset, end_offset):
             self._mark_lost(run_id)
 
     def _lose_run(self, run: Run) -> None:
