@@ -12,6 +12,9 @@ An admission takes effect only once another member has committed it. A restored 
 and by then knows whether it stayed removed. Waiting for the removed hospital itself was rejected: one that has left for good would hide its requests
 after every later power loss.
 
+A model tester broke the first version with a second removal, which hid the admission between the two. Any admission since the backup's removal now
+makes the hub wait for the hospital.
+
 Cost: an admission needs one other reachable hospital.
 
 ## Tests

@@ -18,6 +18,9 @@ longer destroys that run's result, which a second model tester had shown.
 The first version declared the run lost at the removal. The network simulation showed that a plain power loss then destroyed other hospitals' paid
 partials, in 5 of 300 seeds, so the run now waits instead.
 
+A model tester then got the refund by repeating the key and restoring again: the witnesses of the second admission testified against the debit of the
+first. They no longer name a hospital that was never offered the run. It also worked with a backup of release 0.2, which lacked that information.
+
 Cost: after a reboot of the whole hub, the earlier runs of a hospital that never returns stay provisional. Two histories leave equal disks at the hub and
 every other hospital: the absent one delivered and the result was read, or it never answered. No final result is right for both. If a hospital is
 restored at the same time, a run can be lost and charged although nothing was read.

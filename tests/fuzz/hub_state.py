@@ -179,6 +179,7 @@ def generate_input(rng, state):
         (commands.StartSession(owner, rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
         (commands.ShareDeadlines(STORE, is_set, 1, [(1, 1000)]), 1),
+        (commands.EndGracePeriod(STORE), 1),
         (commands.DrawChangeNumber(rng.randrange(3)), 1),
         (commands.SetOwnerMembership(owner, rng.random() < 0.3, is_set, change_number), 1),
         (commands.FinishRemoval(owner, change_number), 1),

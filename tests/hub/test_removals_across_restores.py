@@ -4,7 +4,7 @@ import pytest
 
 from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.hub.state import commands
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import Answer, Outcome
 from riverbend.protocol.ledger import OutcomeEntry
 from tests.hub.harness import HubHarness
 from tests.hub.test_lost_history import build_query
@@ -196,3 +196,52 @@ def test_a_returning_hospital_destroys_no_result_from_after_the_restore(is_settl
         "b", **{"verdicts": {run.id: True}} if is_settled else {"answers": build_query(run)}
     )
     assert hub.get_run(run).partials == [b"value", None]
+
+
+@pytest.mark.parametrize("is_removal_lost", [False, True])
+def test_a_second_removal_does_not_hide_a_lost_admission(is_removal_lost):
+    hub = HubHarness()
+    hub.decide("b", "approve")
+    hub.set_membership("b", is_removed=True)
+    hub.restore(hub.create_backup())
+    outcomes = [OutcomeEntry("b/2", "hospital_admitted")]
+    if is_removal_lost:
+        outcomes.append(OutcomeEntry("b/3", "hospital_removed"))
+    else:
+        hub.set_membership("b", is_removed=True)
+    hub.reconnect("a", outcomes=outcomes)
+    assert hub.decide("a", "approve") is None
+    hub.reconnect("b", outcomes=[OutcomeEntry(hub.request_id, "rejected")])
+    assert hub.get_request_state() == "rejected"
+
+
+@pytest.mark.parametrize("is_backup_legacy", [False, True])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_the_witness_of_a_repeated_run_refunds_no_earlier_partial(is_removed, is_backup_legacy):
+    hub = HubHarness().integrate()
+    if is_backup_legacy:
+        hub.state.store.set_setting("rules_version", 0)
+    backup = hub.create_backup()
+    hub.restore(backup)
+    hub.reconnect("a")
+    hub.set_membership("b", is_removed)
+    hub.answer("a", run := hub.admit_run(is_key_new=True), partial=b"value")
+    hub.close_run(run)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup)
+    hub.reconnect("a", outcomes=outcomes)
+    hub.reconnect("b", answers=build_query(run))
+    assert hub.report("b", answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
+
+
+@pytest.mark.parametrize("expected", ["deadline", "budget_exhausted"])
+def test_a_later_removal_changes_no_reason(expected):
+    hub = HubHarness().integrate()
+    hub.answer("a", run := hub.admit_run(), partial=b"value")
+    hub.restore(hub.create_backup())
+    hub.set_membership("b", is_removed=True)
+    hub.reconnect("b", answers=[Answer(run.id, expected)] * (expected != "deadline"))
+    hub.reconnect(
+        "a", outcomes=[OutcomeEntry(run.id, "expired", ("b",))] * (expected == "deadline")
+    )
+    assert hub.get_run(run).answers == ["delivered", expected]

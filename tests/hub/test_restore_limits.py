@@ -5,7 +5,7 @@ import pytest
 from riverbend import ConflictError
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import Outcome
-from tests.hub.harness import HubHarness
+from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
 
 
@@ -52,6 +52,23 @@ def test_an_excluded_hospital_is_not_charged(witness):
         hub.reconnect("a")
     hub.reconnect("b", answers=build_query(run))
     assert hub.report("b", answers=build_query(run)) == [Outcome.REFUSED]
+
+
+@mark_known_issue("a run with a witness of its own waits only 20 s for an outside one")
+def test_a_result_stays_although_its_only_witness_reconnects_late():
+    hub = HubHarness().integrate()
+    hub.reconnect("c")
+    hub.answer("a", run := hub.admit_run(), partial=b"value")
+    backup = hub.create_backup()
+    hub.close_run(run)
+    outcomes = hub.record_outcomes("c")
+    hub.restore(backup)
+    hub.reconnect("a")
+    hub.reconnect("b", answers=build_query(run))
+    hub.apply(commands.EndGracePeriod(STORE))
+    hub.close_run(run)
+    hub.reconnect("c", outcomes=outcomes)
+    assert hub.get_run(run).answers == ["delivered", "deadline"]
 
 
 @mark_known_issue("no ledger has a trace of a run that no hospital answered or witnessed")
@@ -112,6 +129,7 @@ def test_an_unanswered_run_does_not_wait_for_an_absent_outside_witness():
     run = hub.admit_run(datasets=("b/visits",))
     hub.restore(hub.create_backup())
     hub.reconnect("b", answers=build_query(run))
+    hub.apply(commands.EndGracePeriod(STORE))
     hub.close_run(run)
     assert hub.get_run(run).state != "running"
 

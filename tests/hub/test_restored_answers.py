@@ -7,7 +7,7 @@ from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
 from riverbend.protocol.ledger import OutcomeEntry
-from tests.hub.harness import HubHarness
+from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
 
 
@@ -119,7 +119,7 @@ def test_a_hospital_of_release_0_1_may_have_been_upgraded_in_a_lost_history():
     assert type(hub.admit_run()) is UnavailableError
 
 
-def test_a_run_with_its_own_witness_does_not_wait_for_another_hospital():
+def test_a_run_with_its_own_witness_waits_for_another_hospital_only_in_the_grace_period():
     hub = HubHarness().integrate()
     hub.reconnect("c")
     run = hub.admit_run()
@@ -128,6 +128,9 @@ def test_a_run_with_its_own_witness_does_not_wait_for_another_hospital():
     hub.close_run(run)
     hub.reconnect("a")
     hub.reconnect("b", answers=build_query(run))
+    hub.close_run(run)
+    assert hub.get_run(run).state == "running"
+    hub.apply(commands.EndGracePeriod(STORE))
     hub.close_run(run)
     assert hub.get_run(run).answers == ["delivered", "accepted"]
 

@@ -69,7 +69,7 @@ class PromiseChecker:
         # (run id, owner) of each acceptance. A removal can still refuse its delivery.
         self._accepted_keys = set()
         self._unfinished_ids = {}
-        self.lost_run_ids = set()
+        self.lost_run_ids, self._refused_keys = set(), set()
         self._receipted_hashes = set()
         self._sent_commitments = set()
         # By (owner, session, report number).
@@ -197,9 +197,14 @@ class PromiseChecker:
             is_valueless = answer.decline_reason == "restored" and answer.may_have_left
             last_sequence = state.store.get_setting("last_inherited_sequence")
             is_inherited = state.runs.find_entry(run_id).sequence <= last_sequence
-            assert is_valueless and is_inherited, "a run was lost without a cause"
+            assert is_valueless and is_inherited, (
+                "a debit would be settled without the hub's acceptance"
+            )
             self.lost_run_ids.add(run_id)
             del self._unfinished_ids[run_id]
+        if outcome == hub_calls.Outcome.REFUSED:
+            # An inherited run records a decline only once its witnesses are synced.
+            self._refused_keys.add((run_id, owner))
         if is_charged:
             self._accepted_keys.add((run_id, owner))
         elif run_id in self.lost_run_ids and outcome == hub_calls.Outcome.REFUSED:
@@ -262,6 +267,7 @@ class PromiseChecker:
                 seconds = now - self.first_submission_times[run.id]
                 assert seconds * 1000 >= run.deadline_milliseconds, "a run closed early"
             if answer in _ACCEPTED_ANSWERS:
+                assert (run.id, owner) not in self._refused_keys, "a refused claim was accepted"
                 self._accepted_pairs.add((run.id, owner))
                 self._accepted_keys.add((run.id, owner))
                 self.on_transition(owner)
@@ -451,7 +457,10 @@ class PromiseChecker:
     def _check_settlement(self, owner, settlement):
         model = self.ledgers[owner]
         for run_id in settlement.voided:
-            is_refused = self.answers[run_id][owner] not in ("pending", *_ACCEPTED_ANSWERS)
+            answer = self.answers[run_id][owner]
+            is_refused = answer not in _ACCEPTED_ANSWERS and (
+                answer != "pending" or (run_id, owner) in self._refused_keys
+            )
             assert is_refused, "a debit was voided without the hub's refusal"
             mode = "escrow" if model.debits[run_id].hold.is_escrow else "strict"
             self._path_counts[f"{mode} debit voided"] += 1

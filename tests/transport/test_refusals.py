@@ -7,7 +7,7 @@ import pytest
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
 from riverbend.hub.state.run import build_loss_error
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.hub_calls import SubmitRun
+from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, SubmitRun
 from tests.transport.test_group_client import identities, start_group  # noqa: F401
 
 NOT_FOUND, UNKNOWN = NotFoundError("no request"), UnavailableError("no commit")
@@ -21,6 +21,7 @@ SUBMISSION = SubmitRun(Signed(b"", b"", b""), is_key_new=True)
         ([NOT_FOUND, UNKNOWN], UnavailableError),
         ([UNKNOWN, PermissionDeniedError("revoked")], UnavailableError),
         ([UNKNOWN, build_loss_error("id")], UnavailableError),
+        ([UNKNOWN, ConflictError(f"{MAX_RUNS_MESSAGE}, 1")], UnavailableError),
         ([NOT_FOUND, NOT_FOUND], NotFoundError),
         ([UNKNOWN, ConflictError("the request is rejected")], ConflictError),
     ],

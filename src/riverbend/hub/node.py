@@ -1,6 +1,7 @@
 """One hub machine's main process: the replica, and the supervisor of its children."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import socket
@@ -18,7 +19,7 @@ from riverbend.hub.maintenance_api import MaintenanceApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
-from riverbend.hub.state.commands import OpenStore
+from riverbend.hub.state.commands import EndGracePeriod, OpenStore
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Run
 from riverbend.node.base import Node, get_unix_milliseconds
@@ -43,6 +44,8 @@ _MAX_DEFAULT_GATEWAY_COUNT = 8
 _OPENING_RETRY_SECONDS = 0.05
 # Gateways refuse calls once the replica has known no leader for longer than an election takes.
 _OUTAGE_SECONDS = 0.5
+# For this long after an epoch begins, its inherited runs wait for all of their possible witnesses.
+_GRACE_PERIOD_SECONDS = 20.0
 
 
 class HubNode(Node):
@@ -78,6 +81,7 @@ class HubNode(Node):
         request_api.register_calls(self.service)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
+        self._is_timing_grace_period = False
         self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")
         state.on_run_change = self._handle_run_change
         state.on_request_change = request_api.waiters.notify_key
@@ -104,6 +108,9 @@ class HubNode(Node):
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
         self._admission.record_answers()
+        if self.state.verdicts.is_in_grace_period and not self._is_timing_grace_period:
+            self._is_timing_grace_period = True
+            self.start_task(self._time_grace_period())
         self._publish_settings()
         self._feed.publish_changes()
 
@@ -176,6 +183,15 @@ class HubNode(Node):
         is_opening = self._opening and not self._opening.done()
         if not incarnation and not is_opening and self.replica.is_active:
             self._opening = self.start_task(self._open_store())
+
+    async def _time_grace_period(self) -> None:
+        while self.state.verdicts.is_in_grace_period:
+            # A later epoch replaces the session, and so gets a whole period.
+            command = EndGracePeriod(self._proposer.session)
+            await asyncio.sleep(_GRACE_PERIOD_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self.commit_command(command)
+        self._is_timing_grace_period = False
 
     async def _open_store(self) -> None:
         while self.replica.is_active and not self._proposer.get_incarnation():

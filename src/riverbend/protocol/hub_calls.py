@@ -38,6 +38,7 @@ ANSWERED_REASON = "already_answered"
 STALE_MEMBERSHIP_MESSAGE = "an equal change, or a restart of the hub, overtook this one"
 # The start of the ConflictError for a run that was admitted, and whose result is gone.
 LOST_RESULT_MESSAGE = "the hub lost the result"
+MAX_RUNS_MESSAGE = "the request has used all of its max_runs"
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -206,6 +207,7 @@ class SubmitRun(Call[RunStatus], frozen=True):
     def is_refusal_final(self, error: BaseException) -> bool:
         # A restore of the hub, or the caller's revocation, can follow another copy's admission.
         is_lost = self.is_key_new and str(error).startswith(LOST_RESULT_MESSAGE)
+        is_lost = is_lost or str(error).startswith(MAX_RUNS_MESSAGE)
         return not (is_lost or isinstance(error, NotFoundError | PermissionDeniedError))
 
 

@@ -123,6 +123,12 @@ class ShareDeadlines(Command, frozen=True):
     remaining_milliseconds: list[tuple[Count, Count]]
 
 
+class EndGracePeriod(Command, frozen=True):
+    """Stop waiting for the outside witnesses of inherited runs that have other witnesses."""
+
+    store: StoreSession
+
+
 class ArchivedRun(_Record, frozen=True):
     """The location of an encoded Run, and the owners whose claims it refuses."""
 
@@ -202,6 +208,7 @@ HubCommand = (
     ApplyBatch
     | OpenStore
     | ShareDeadlines
+    | EndGracePeriod
     | CommitArchive
     | DropBlob
     | AddRequest

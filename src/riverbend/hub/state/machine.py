@@ -137,6 +137,9 @@ class HubState:
             case commands.ShareDeadlines():
                 self.blobs.check_session(command.store)
                 self.on_deadlines(command)
+            case commands.EndGracePeriod():
+                self.blobs.check_session(command.store)
+                self.verdicts.end_grace_period()
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DropBlob():
@@ -160,11 +163,12 @@ class HubState:
         return None
 
     def _open_store(self, command: commands.OpenStore) -> None:
-        if self.rules.adopt_version(command.rules_version) and any(
-            record.is_upgraded for record in self.owners.records.values()
-        ):
-            # Release 0.2 did not record whether it has had an epoch.
-            self.owners.doubt_upgrades()
+        if self.rules.adopt_version(command.rules_version):
+            self.owners.withhold_later_runs(self.runs.last_sequence)
+            self.verdicts.start_grace_period()
+            if any(record.is_upgraded for record in self.owners.records.values()):
+                # Release 0.2 did not record whether it has had an epoch.
+                self.owners.doubt_upgrades()
         self.blobs.open_store(command)
 
     def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:

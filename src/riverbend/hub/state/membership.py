@@ -114,7 +114,12 @@ class MembershipTable:
             change.is_known_to_owner = is_removed and previous.is_known_to_owner
             self._announce_change(owner, change)
         if is_removed or not self._has_other_member(owner):
-            self._owners.set_removed(owner, is_removed)
+            self._set_removed(owner, is_removed, number)
+
+    def _set_removed(self, owner: str, is_removed: bool, number: int) -> None:
+        if is_removed and owner not in self._owners.removed_names:
+            self._store.set_setting(f"removed_since/{owner}", number)
+        self._owners.set_removed(owner, is_removed)
 
     def _announce_change(self, owner: str, change: MembershipChange) -> None:
         self._notices.delete_notices(self.get_change(owner).build_entry(owner).subject_id)
@@ -137,6 +142,10 @@ class MembershipTable:
     def _apply_entry(self, witness: str, owner: str, reported: MembershipChange) -> None:
         change, removed_names = self.get_change(owner), self._owners.removed_names
         key = (reported.number, reported.is_removed)
+        is_return = reported.number > self._store.get_setting(f"removed_since/{owner}")
+        if is_return and not reported.is_removed:
+            # Even if a later removal has replaced this admission, owner took part in between.
+            self._owners.await_removed_owner(owner)
         is_own_admission = witness == owner and owner in removed_names and not reported.is_removed
         if is_own_admission and self._has_other_member(owner):
             return
@@ -156,5 +165,5 @@ class MembershipTable:
         change.is_known_to_owner |= witness == owner and change.is_removed
         self._save_change(owner, change)
         if is_lost or change.is_witnessed:
-            self._owners.set_removed(owner, change.is_removed)
+            self._set_removed(owner, change.is_removed, change.number)
         self._on_change(owner, is_lost)

@@ -79,6 +79,18 @@ class OwnerTable:
             return self.is_synced(owner)
         return owner in self.records and self.records[owner].is_synced
 
+    def withhold_later_runs(self, last_run_sequence: int) -> None:
+        """Note what begin_epoch would have, for the owners that release 0.2 has left unsynced."""
+        for name, record in sorted(self.records.items()):
+            if not record.is_synced:
+                self._store.set_setting(f"first_withheld_run/{name}", last_run_sequence + 1)
+
+    def await_removed_owner(self, owner: str) -> None:
+        """Note that owner, if it is removed and unsynced, was a member in a lost history."""
+        if owner in self.removed_names and (record := self.records.get(owner)):
+            record.is_removed_unsynced = not record.is_synced
+            self.unsaved_names.add(owner)
+
     def mark_synced(self, owner: str) -> None:
         """Note that owner has sent a complete report."""
         self.records[owner].is_synced = True

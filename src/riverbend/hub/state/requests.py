@@ -25,7 +25,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import RequestState
+from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, RequestState
 from riverbend.protocol.ledger import OutcomeEntry, RequestOutcome
 from riverbend.system.errors import (
     ConflictError,
@@ -102,7 +102,7 @@ class RunQuota:
                 f"the request is {self.state}, and only an integrated request can run"
             )
         if self.run_count >= self.max_runs:
-            raise ConflictError(f"the request has used all of its max_runs, {self.max_runs}")
+            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}")
         self.run_count += 1
 
 
@@ -186,6 +186,10 @@ class RequestTable:
         """Return whether a request stays pending because no hospital can witness its withdrawal."""
         return (
             self.find_tentative_outcome(request_id) == "withdrawn"
+            # A status would omit these decisions.
+            and not self._store.fetch_value(
+                "SELECT 1 FROM deferred_reports WHERE request_id = ?", request_id
+            )
             and self._are_all_removed(request_id)
             and not (self._is_removal_recorded(request_id) and self._owners.has_members())
         )

@@ -84,7 +84,20 @@ class VerdictRule:
         store.execute(_DEFERRED_DECLINES_TABLE)
         store.execute(_DEFERRED_CLAIMS_TABLE)
         self._last_inherited_sequence = store.get_setting("last_inherited_sequence")
+        self.is_in_grace_period = bool(store.get_setting("is_in_grace_period"))
         self._has_lost_runs = bool(store.execute("SELECT 1 FROM lost_runs LIMIT 1").fetchone())
+
+    def start_grace_period(self) -> None:
+        """Make every inherited run wait for its outside witnesses too."""
+        if self._runs.unfinished and not self._rules.is_legacy:
+            self.is_in_grace_period = True
+            self._store.set_setting("is_in_grace_period", True)
+
+    def end_grace_period(self) -> None:
+        """Apply EndGracePeriod."""
+        self.is_in_grace_period = False
+        self._store.set_setting("is_in_grace_period", False)
+        self.resume_inherited_runs()
 
     def inherit_runs(self) -> None:
         """Count every existing run as one of an earlier epoch."""
@@ -94,6 +107,7 @@ class VerdictRule:
     def begin_epoch(self) -> None:
         """Inherit the runs. A backup can hold an uncommitted expiry that its history replaced."""
         self.inherit_runs()
+        self.start_grace_period()
         self._store.execute("DELETE FROM deferred_claims")
         for run in (
             self._runs.running if self._rules.is_legacy else self._runs.unfinished
@@ -204,6 +218,9 @@ class VerdictRule:
 
     def _must_defer_answer(self, run: Run, owner: str) -> bool:
         """Return whether another hospital may yet report that an inherited run excluded owner."""
+        if self.is_in_grace_period:
+            names = {*run.owners, *self.list_outside_witnesses(run.owners)} - {owner}
+            return not all(map(self._owners.is_synced, names))
         if others := set(run.owners) - self._owners.removed_names - {owner}:
             return not all(map(self._owners.is_synced, others))
         witnesses = self.list_outside_witnesses(run.owners)
@@ -254,13 +271,20 @@ class VerdictRule:
 
     def _exclude_removed_owner(self, run: Run, owner: str, reason: str) -> None:
         is_uncertain = owner in run.doubtful_owners or not self._owners.has_reported(owner)
+        is_uncertain = is_uncertain or (
+            run.get_answer(owner) == PENDING and self._must_defer_answer(run, owner)
+        )
         if not (is_uncertain and self.may_have_ended(run)):
             self._runs.record_answer(run, owner, reason)
             self.announce_removal(run, owner)
         elif run.get_answer(owner) == ACCEPTED:
             if run.state == "delivering" and run.stage != Stage.SUSPENDED:
                 self._runs.suspend_run(run)
-        elif self._owners.has_reported(owner) and self._are_witnesses_synced(run):
+        elif (
+            owner in run.doubtful_owners
+            and self._owners.has_reported(owner)
+            and self._are_witnesses_synced(run)
+        ):
             self._runs.record_answer(run, owner, ACCEPTED)
 
     def suspend_runs(self) -> None:
@@ -271,10 +295,18 @@ class VerdictRule:
                 if run.state == "running" and removed_names.issuperset(run.list_owners(PENDING)):
                     self._runs.suspend_run(run)
 
+    def _list_refutable_owners(self, run: Run, owners: list[str]) -> tuple[str, ...]:
+        """Omit the owners whose debit can only be of an earlier admission, and so must stay."""
+        return tuple(
+            name for name in owners if not self._owners.is_run_withheld(name, run.sequence)
+        )
+
     def announce_removal(self, run: Run, owner: str) -> None:
         """Ask the witnesses of run to commit that it excludes a removed owner."""
         if not self._rules.is_legacy:
-            entry = OutcomeEntry(f"{run.id}/{owner}", "owner_excluded", (owner,))
+            entry = OutcomeEntry(
+                f"{run.id}/{owner}", "owner_excluded", self._list_refutable_owners(run, [owner])
+            )
             self._notices.add_notices(self._choose_witnesses(run), entry)
 
     def resume_inherited_runs(self) -> None:
@@ -321,6 +353,7 @@ class VerdictRule:
         """An owner with an accepted claim was a witness. A decline may be newer than the epoch."""
         candidates = set(run.owners) - set(run.doubtful_owners) - self._owners.removed_names
         has_own_witness = not self._rules.is_legacy and any(map(run.is_charged, candidates))
+        has_own_witness &= not self.is_in_grace_period
         outside_witnesses = [] if has_own_witness else self.list_outside_witnesses(run.owners)
         return all(map(self._owners.is_synced, run.owners + outside_witnesses))
 
@@ -352,7 +385,9 @@ class VerdictRule:
                 self._runs.record_answer(run, owner, ACCEPTED)
         excluded_owners, witnesses = self._list_pending_members(run), self._choose_witnesses(run)
         if excluded_owners and witnesses:
-            entry = OutcomeEntry(run.id, "expired", tuple(excluded_owners))
+            entry = OutcomeEntry(
+                run.id, "expired", self._list_refutable_owners(run, excluded_owners)
+            )
             self._notices.add_notices(witnesses, entry)
         else:
             self.close_run(run_id)
@@ -377,12 +412,14 @@ class VerdictRule:
         if is_removal and (run := self._runs.unfinished.get(run_id)):
             if not self._owners.has_reported(witness):
                 awaited_owners = {*run.list_owners(PENDING), *run.list_owners(ACCEPTED)}
-                for owner in sorted(awaited_owners.intersection(entry.excluded_owners)):
+                for owner in sorted(awaited_owners & {entry.subject_id.partition("/")[2]}):
                     self._runs.record_answer(run, owner, "removed")
         elif run := self._runs.unfinished.get(run_id):
             if run.stage == Stage.ANNOUNCED or not self._owners.has_reported(witness):
                 for owner in sorted(set(entry.excluded_owners) & set(run.list_owners(PENDING))):
                     self._exclude_late_owner(run, owner)
+            if not self._rules.is_legacy:
+                self.close_run(run_id)
         elif self.is_lost(run_id) or not self._runs.find_entry(run_id):
             self._mark_lost(run_id)
             for owner in entry.excluded_owners:
