@@ -5,7 +5,8 @@ Found by independent model testers of histories and of storage.
 **Symptom.** The next year opened, stayed open after the clocks were corrected, and epsilon 20 was released on one day.
 
 **Fix.** Each hold carries the year of the hub's or the leader's clock, whichever is later. While that precedes the open year,
-the spending of all years since counts against one budget and one set of caps.
+the spending of all years since counts against one budget, one set of caps and one escrow allowance. The first fix added only
+the charges, and a further model tester got a loss of 11.8 by changing to zCDP. The filter now adds the years' epsilon and rho too.
 
 **Cost.** Those runs are charged to the year that opened early, so that year has less left, and `get_budget` shows more than runs can take.
 

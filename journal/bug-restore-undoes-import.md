@@ -9,9 +9,9 @@ was published again, and stayed so after the documented import.
 
 **Fix.** Receipts carry each import with its schema, and with the id encrypted under a key from the noise secret. The recovery
 publishes that snapshot again, so open runs also keep their partials. If the backup lacks the secret, the dataset declines runs as
-`restored` until it is imported.
+`restored` until it is imported. The first session after the upgrade publishes the imports of 0.1 and 0.2 again, for their receipts.
 
-**What remains.** An import does not wait for the hub. One that no receipt has is still undone by a restore: every disk is then as
-it would be had the import never been made.
+**Still open.** An import is acknowledged without its receipt, so a restore before the hub is reached undoes it. Waiting for the
+receipt would fix that. It was not attempted, since the restore procedure and its tests import while the hub is unreachable.
 
 **Test.** `test_an_import_survives_a_restore_and_the_hub_cannot_read_its_snapshot_id` in `tests/owner/test_repeated_restores.py`.

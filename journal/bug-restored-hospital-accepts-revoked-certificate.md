@@ -7,8 +7,12 @@ set a budget of 1,000. The recovery kept it, and epsilon 20 was released.
 
 **Cause.** The ledger did not record which certificate made a change, and the hub's list arrived only after the recovery.
 
-**Fix.** A session first stores the hub's list. It then undoes each policy change, listing, import and approval of a revoked
-certificate that no receipt has carried, and the work of any data owner whom it listed. Acknowledged changes stand.
+**Fix.** The first session after a reboot or restore stores the hub's list. It then withdraws what a revoked certificate granted
+in records that no receipt has carried: higher limits, listings, approvals, the work of any data owner whom it listed, and a new
+dataset's budget above the default. After its import the dataset answers nothing until it is imported again.
+
+**Wrong guess.** The first fix put back the earlier state, in every session. A further model tester showed that revoking an honest
+operator then listed a data owner again whom she had removed, and brought back replaced rows. An undo must never grant.
 
 **Rejected.** Refusing every change until the hub answers would also stop a lower budget or a removal after each power loss.
 

@@ -95,6 +95,7 @@ def generate_command(rng, state):
         (settle, 4),
         (commands.DebitBatch(settle, [hold, hold]), 3),
         (commands.UpgradeRules(NOW), 2),
+        (commands.RepublishDatasets(NOW), 1),
         (commands.UndoRevokedChanges(NOW, rng.randint(0, position)), 1),
         (commands.PrepareSession(rng.randbytes(32)), 1),
         (commands.RecordOutcomes(NOW, fence, rng.sample(entries, 2)), 2),

@@ -57,7 +57,7 @@ class OwnerHarness:
         self.database = database or sqlite3.connect(":memory:")
         self.state = OwnerState()
         self.state.open(self.database)
-        self.clock, self.inputs_id = 1000, "inputs"
+        self.clock, self.inputs_id, self.clock_year = 1000, "inputs", 0
         if database is None:
             if is_upgraded:
                 self.apply(commands.UpgradeRules)
@@ -106,9 +106,8 @@ class OwnerHarness:
     def hold(self, run_id, epsilon=UNIT // 10, allows_strict=True, researcher="rika", partial=b"p"):
         terms = commands.RunTerms(run_id, self.request_id, DATASET, researcher, epsilon, True)
         candidate = commands.Candidate("1", b"plaintext-" + partial, b"hash-" + partial, partial)
-        return self.apply(
-            commands.Hold, terms, {}, "a", candidate, allows_strict, SENDER, self.inputs_id
-        )
+        fields = (allows_strict, SENDER, self.inputs_id, self.clock_year)
+        return self.apply(commands.Hold, terms, {}, "a", candidate, *fields)
 
     def list_claims(self):
         return {

@@ -106,6 +106,31 @@ def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant):
     check_audit(owner)
 
 
+def test_an_early_year_has_only_the_rho_that_the_true_year_left():
+    owner = create_harness().owner
+    owner.hold("basic", 5 * UNIT)
+    owner.apply(commands.OpenYear, 2028)
+    owner.set_policy(accountant="zcdp")
+    owner.clock_year = 2027
+    assert count_admitted_runs(owner) == 62
+
+
+def test_a_budget_raised_before_a_recovery_rescales_no_debit_of_release_0_2():
+    harness = create_harness(is_upgraded=False)
+    harness.owner.set_policy(accountant="zcdp")
+    backup = harness.owner.copy()
+    harness.owner.hold("run", UNIT)
+    expected = read_spending(harness.owner).by_researcher
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.apply(commands.UpgradeRules)
+    harness.owner.set_policy(budget=40 * UNIT)
+    harness.run_session()
+    spending = read_spending(harness.owner)
+    assert (spending.budget.limit, spending.by_researcher) == (40, expected)
+    check_audit(harness.owner)
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
     rng, harness = random.Random(seed), create_harness()

@@ -117,6 +117,21 @@ def test_an_import_survives_a_restore_and_the_hub_cannot_read_its_snapshot_id(ha
     assert b"hash-of-the-new-rows" not in encode(harness.receipts)
 
 
+@pytest.mark.parametrize("release", ["0.1", "0.2"])
+def test_an_import_from_before_the_upgrade_survives_a_restore(release):
+    harness = RestoreHarness(is_upgraded=False)
+    backup = harness.owner.copy()
+    (harness.owner.publish_dataset if release == "0.1" else harness.import_snapshot)("new")
+    for owner in (harness.owner, backup):
+        harness.restore_hospital(owner)
+        harness.owner.apply(commands.UpgradeRules)
+        harness.run_session()
+        harness.owner.apply(commands.RepublishDatasets)
+        harness.run_session()
+        assert harness.owner.state.governance.datasets[DATASET].snapshot_id == "new"
+        assert harness.owner.state.governance.list_unreported_datasets() == []
+
+
 def test_replaced_rows_are_not_used_if_the_new_snapshot_id_is_unknown():
     harness = RestoreHarness(noise_secret=b"")
     backup = harness.owner.copy()

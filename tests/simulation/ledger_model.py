@@ -148,6 +148,19 @@ class LedgerModel:
         debit_count = sum(item.hold.request_id == hold.request_id for item in self.debits.values())
         assert debit_count <= draft.max_runs, "a hold exceeds max_runs"
 
+    def _compute_charge(self, hold, policy):
+        """Under zcdp, a run's share of the remaining rho is its share of the remaining budget."""
+        if policy.accountant == "basic":
+            return hold.epsilon
+        holds = [debit.hold for debit in self.debits.values() if debit.state != "voided"]
+        holds = [item for item in holds if item.year == hold.year and item is not hold]
+        epsilon = sum(item.epsilon for item in holds if not compute_rho(item))
+        if (move := policy.zcdp_move) and policy.budget < move.spent + move.remaining:
+            epsilon = max(epsilon, move.spent)
+        remaining_rho = compute_rho_cap(policy.budget - epsilon) - sum(map(compute_rho, holds))
+        remaining = policy.budget - sum(map(get_charge, holds))
+        return math.ceil(Fraction(compute_rho(hold) * remaining, remaining_rho))
+
     def _check_budget(self, hold):
         assert hold.year == self.year, f"a hold charges {hold.year} in {self.year}"
         policy = self.get_policy(hold.year)
@@ -155,6 +168,7 @@ class LedgerModel:
             policy, hold.epsilon, self._releases[hold.request_id]
         ), "a hold has a wrong cost"
         assert self.is_covered(hold.year, policy.budget), "the debits exceed the budget"
+        assert get_charge(hold) == self._compute_charge(hold, policy), "a hold has a wrong charge"
         for field, cap in (
             ("request_id", policy.request_cap),
             ("researcher", policy.researcher_cap),

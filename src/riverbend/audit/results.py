@@ -147,7 +147,7 @@ class ResultVerification:
         counts = combine_cutoff_counts(request.release, values, run.epsilon)
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
-        interval_notes = self._verify_rows(table)
+        interval_notes = self._verify_rows(table, request.draft.statistic.is_before_version_3)
         notices = list_cutoff_notices(counts, request.draft.statistic.is_version_1)
         notices = [*notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
@@ -184,12 +184,13 @@ class ResultVerification:
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 
-    def _verify_rows(self, table: CombinedTable) -> list[str]:
+    def _verify_rows(self, table: CombinedTable, is_earlier_request: bool) -> list[str]:
         """Return a note if the export has intervals that an earlier release computed otherwise."""
         outdated_count = 0
         for number, expected in enumerate(map(_write_row, table.rows, table.intervals), 1):
             line = self._read_line(f"row {number}", "row")
-            if self._version < FORMAT_VERSION:
+            # The header is not signed, but the request is.
+            if is_earlier_request and self._version < FORMAT_VERSION:
                 outdated_count += not _is_close(line["intervals"], expected["intervals"])
                 line["intervals"] = expected["intervals"]
             require_condition(
@@ -201,7 +202,7 @@ class ResultVerification:
             raise ViolationError("the line was added after the result's last row")
         note = (
             f"The values are verified, but the intervals of {format_count(outdated_count, 'row')} "
-            f"are not: exports of version {self._version} had another method. Use the intervals "
-            "of this report."
+            f"are not: they were edited, or computed as in version {self._version}. Use the "
+            "intervals of this report."
         )
         return [note] if outdated_count else []

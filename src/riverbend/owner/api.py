@@ -68,7 +68,7 @@ class OwnerApi:
         return self._list_own_datasets(caller, dataset)
 
     def _list_own_datasets(self, caller: Identity, dataset: str | None = None) -> list[str]:
-        self._state.check_serial_number(caller.serial_number)
+        self._state.check_certificate(caller.serial_number, caller.public_key)
         governance = self._state.governance
         names: tuple[str, ...] = ()
         if caller.role == "data_owner":
@@ -249,6 +249,6 @@ class OwnerApi:
         await self._set_data_owner(caller, call.nonce, entry)
 
     async def _set_data_owner(self, caller: Identity, nonce: bytes, entry: DataOwnerEntry) -> None:
-        fields = (nonce, entry, caller.serial_number)
+        fields = (nonce, entry, caller.serial_number, caller.public_key)
         await record_command(self._replica, commands.SetDataOwner, *fields)
         await self._wait_for_receipt(nonce)

@@ -78,7 +78,7 @@ class DatasetApi:
         entry = SaltedDatasetEntry(
             caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
         )
-        fields = (call.nonce, entry, call.budget, caller.serial_number)
+        fields = (call.nonce, entry, call.budget, caller.serial_number, caller.public_key)
         await record_command(self._replica, commands.PublishDataset, *fields)
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:

@@ -145,6 +145,20 @@ def add_charge(
     )
 
 
+def add_earlier_years(budget: BudgetStatus, earlier: Iterable[BudgetStatus]) -> BudgetStatus:
+    """Return budget with the spending, voided escrow and privacy loss of earlier years added."""
+    for other in earlier:
+        assert budget.privacy_loss and other.privacy_loss
+        epsilon = budget.privacy_loss.epsilon + other.privacy_loss.epsilon
+        budget = replace(
+            budget,
+            spent=budget.spent + other.spent,
+            escrow_voided=budget.escrow_voided + other.escrow_voided,
+            privacy_loss=PrivacyLoss(epsilon, budget.privacy_loss.rho + other.privacy_loss.rho),
+        )
+    return budget
+
+
 def convert_budget(
     budget: BudgetStatus, debits: Iterable[tuple[HoldEntry, str]]
 ) -> tuple[BudgetStatus, list[Charge]]:

@@ -45,9 +45,9 @@ class Recovery:
             inputs_ids = receipt.inputs_ids or []
         if position is None:
             position = await self._recover_records(session)
-        if self._restoration.list_revoked_positions(position):
-            await record_command(self._replica, UndoRevokedChanges, position)
         if epoch > self._restoration.confirmed_epoch:
+            if self._restoration.list_revoked_positions(position):
+                await record_command(self._replica, UndoRevokedChanges, position)
             open_runs = EarlierRunsEntry(session.open_run_ids, inputs_ids)
             await record_command(self._replica, ConfirmLedger, epoch, open_runs, position)
         return position, inputs_ids

@@ -72,6 +72,8 @@ class HubSession:
             session = await link.call_hub(hub_calls.OpenSession(os.urandom(16)))
         except PermissionDeniedError:
             if epoch > state.restoration.confirmed_epoch:
+                # The hub's replicas send their list when a connection opens.
+                await self._store_revocations(self._credentials.revocations.encoded)
                 await recovery.confirm_without_session(epoch)
             await self._settle_without_session()
             raise
@@ -82,6 +84,8 @@ class HubSession:
         self._fence, self._opened_at = state.outcome_fence, link.get_time()
         await self._store_revocations(session.revocation_list)
         position, inputs_ids = await recovery.confirm_ledger(session, epoch)
+        if state.governance.list_unreported_datasets():
+            await record_command(self._replica, commands.RepublishDatasets)
         receipts = ReceiptBuilder(state, self._credentials.sign, position, inputs_ids)
         run_ids = session.undelivered_run_ids
         if session.needs_sync:

@@ -44,20 +44,26 @@ class Changes:
 
     def __post_init__(self) -> None:
         self._store.execute(
-            "CREATE TABLE IF NOT EXISTS callers (nonce BLOB PRIMARY KEY, serial_number TEXT)"
-            " WITHOUT ROWID"
+            "CREATE TABLE IF NOT EXISTS certificates"
+            " (nonce BLOB PRIMARY KEY, serial_number TEXT, public_key BLOB) WITHOUT ROWID"
         )
         self._store.execute("CREATE INDEX IF NOT EXISTS nonces_by_position ON nonces (position)")
 
-    def save_caller(self, nonce: bytes, serial_number: str) -> None:
+    def save_caller(self, nonce: bytes, command: commands.Change | commands.Decide) -> None:
         """Note the certificate that made a change or a decision."""
-        self._store.execute("REPLACE INTO callers VALUES (?, ?)", (nonce, serial_number))
+        row = (nonce, command.serial_number, command.public_key)
+        self._store.execute("REPLACE INTO certificates VALUES (?, ?, ?)", row)
+
+    def is_revoked(self, serial_number: str, public_key: bytes) -> bool:
+        """Tell whether the stored list revokes a certificate or its key."""
+        revocations = self._store.revocations
+        return serial_number in revocations.serial_numbers or public_key in revocations.public_keys
 
     def list_revoked_positions(self, after_position: int) -> set[int]:
         """Return the positions of the later changes and decisions of revoked certificates."""
-        query = "SELECT position, serial_number FROM nonces JOIN callers USING (nonce)"
-        rows = self._store.execute(f"{query} WHERE position > ?", (after_position,))
-        return {row[0] for row in rows if row[1] in self._store.revocations.serial_numbers}
+        query = "SELECT position, serial_number, public_key FROM nonces JOIN certificates"
+        rows = self._store.execute(f"{query} USING (nonce) WHERE position > ?", (after_position,))
+        return {position for position, *certificate in rows if self.is_revoked(*certificate)}
 
     def start_change(self, command: commands.StartChange) -> bytes:
         """Apply StartChange, and return the nonce."""
@@ -76,7 +82,7 @@ class Changes:
             self.save_outcome(command.nonce, 0, str(error))
             raise
         self.mark_changed(subject)
-        self.save_caller(command.nonce, command.serial_number)
+        self.save_caller(command.nonce, command)
         self.save_outcome(command.nonce, self._ledger.position)
 
     def find_position(self, nonce: bytes) -> int:

@@ -1,7 +1,7 @@
 """The commands in an owner's log. The proposing replica has checked the caller and signatures.
 
-recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number is that
-of the caller's certificate, whose revocation the proposer may not have applied yet.
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number and
+public_key are those of the caller's certificate, whose revocation the proposer may not yet know.
 """
 
 from typing import Annotated
@@ -47,6 +47,7 @@ class SetDataOwner(RecordedCommand, frozen=True):
     nonce: Nonce
     entry: ledger.DataOwnerEntry
     serial_number: str = ""
+    public_key: bytes = b""
 
 
 class PublishDataset(RecordedCommand, frozen=True):
@@ -56,6 +57,7 @@ class PublishDataset(RecordedCommand, frozen=True):
     entry: ledger.DatasetEntry | ledger.SaltedDatasetEntry
     budget: Count
     serial_number: str = ""
+    public_key: bytes = b""
 
 
 class SetPolicy(RecordedCommand, frozen=True):
@@ -200,6 +202,10 @@ class RestorePartial(Command, frozen=True):
     partial: Annotated[bytes, msgspec.Meta(min_length=1)]
 
 
+class RepublishDatasets(RecordedCommand, frozen=True):
+    """Publish the imports of releases 0.1 and 0.2 again, so that receipts carry them."""
+
+
 class UndoRevokedChanges(RecordedCommand, frozen=True):
     """Undo the changes and approvals of revoked certificates that no receipt has carried."""
 
@@ -220,5 +226,10 @@ _GovernanceCommand = StartChange | Change | OpenYear | Decide | Integrate | Stor
 _RunCommand = Hold | Settle | DebitBatch | RecordOutcomes | RaiseSlot
 _SessionCommand = PrepareSession | RecoverRecords | FinishRecovery | RestorePartial | ConfirmLedger
 OwnerCommand = (
-    _GovernanceCommand | _RunCommand | _SessionCommand | UpgradeRules | UndoRevokedChanges
+    _GovernanceCommand
+    | _RunCommand
+    | _SessionCommand
+    | UpgradeRules
+    | UndoRevokedChanges
+    | RepublishDatasets
 )

@@ -39,5 +39,5 @@ class DecisionAttempts:
                 raise
             self._changes.save_outcome(nonce, position)
             if position > last_position:
-                self._changes.save_caller(nonce, command.serial_number)
+                self._changes.save_caller(nonce, command)
         return position

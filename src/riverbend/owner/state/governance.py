@@ -1,6 +1,9 @@
 """A hospital's data owners and datasets, its decisions on requests, and their integration."""
 
+import hmac
 from typing import NamedTuple
+
+from msgspec.structs import asdict
 
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
@@ -103,6 +106,24 @@ class Governance:
         self.outdated_datasets.pop(entry.dataset, None)
         if self._ledger.is_upgraded and isinstance(entry, SaltedDatasetEntry):
             self._ledger.append_entry(encrypt_publication(entry, self.read_noise_secret()))
+
+    def list_unreported_datasets(self) -> list[DatasetEntry]:
+        """Return the current imports that have no PublicationEntry, and are not outdated."""
+        rows = self._store.execute("SELECT name, position FROM datasets ORDER BY name").fetchall()
+        return [
+            self.datasets[name]
+            for name, position in rows
+            if position < self._ledger.upgrade_position and name not in self.outdated_datasets
+        ]
+
+    def republish_datasets(self) -> None:
+        """Apply RepublishDatasets."""
+        for entry in self.list_unreported_datasets():
+            if not isinstance(entry, SaltedDatasetEntry):
+                message = b"riverbend/3/salt" + self._ledger.record_hash
+                salt = hmac.digest(self.read_noise_secret(), message, "sha256")[:16]
+                entry = SaltedDatasetEntry(**asdict(entry), salt=salt)
+            self.publish_dataset(entry, budget=0)
 
     def recover_publication(self, entry: PublicationEntry) -> None:
         """Repeat an import of a lost history, and append entry. Its replaced rows are not used."""

@@ -28,6 +28,7 @@ class Ledger:
         self.is_recovering = False
         # False while the commands of releases 0.1 and 0.2 replay as they first applied.
         self.is_upgraded = bool(store.get_setting("is_upgraded"))
+        self.upgrade_position = store.get_setting("upgrade_position")
         query = "SELECT position, record FROM ledger ORDER BY position DESC LIMIT 1"
         row = store.execute(query).fetchone()
         self.position: int = row[0] if row else 0
@@ -37,7 +38,8 @@ class Ledger:
         """Append the UpgradeEntry."""
         self.is_upgraded = True
         self._store.set_setting("is_upgraded", 1)
-        self.append_entry(UpgradeEntry(3))
+        self.upgrade_position = self.append_entry(UpgradeEntry(3))
+        self._store.set_setting("upgrade_position", self.upgrade_position)
 
     def append_entry(self, entry: LedgerEntry, needs_receipt: bool = True) -> int:
         """Append entry, and return its position."""

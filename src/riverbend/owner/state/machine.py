@@ -58,9 +58,9 @@ class OwnerState:
         """No outcome or verdict of a hub's lost history follows the next session's start."""
         return self.store.get_setting("outcome_fence")
 
-    def check_serial_number(self, serial_number: str) -> None:
+    def check_certificate(self, serial_number: str, public_key: bytes) -> None:
         """Raise PermissionDeniedError if the stored list revokes that certificate."""
-        if serial_number in self.store.revocations.serial_numbers:
+        if self.changes.is_revoked(serial_number, public_key):
             raise PermissionDeniedError(f"certificate {serial_number} was revoked")
 
     def flush(self) -> None:
@@ -80,7 +80,7 @@ class OwnerState:
         if isinstance(command, commands.RecordedCommand):
             self.ledger.recorded_at = command.recorded_at
         if isinstance(command, commands.Decide | commands.Change):
-            self.check_serial_number(command.serial_number)
+            self.check_certificate(command.serial_number, command.public_key)
         match command:
             case commands.Hold():
                 return self.release.hold_debit(command, self.store.revocations.serial_numbers)
@@ -116,6 +116,8 @@ class OwnerState:
                 self.restoration.finish_recovery(command)
             case commands.UndoRevokedChanges():
                 self.restoration.undo_revoked_changes(command.resume_position)
+            case commands.RepublishDatasets():
+                self.governance.republish_datasets()
             case commands.UpgradeRules():
                 if not self.ledger.is_upgraded:
                     self.ledger.record_upgrade()

@@ -116,10 +116,7 @@ class ReleaseRule:
         """earlier are further years whose spending counts against the open year's limits."""
         budget = self._budgets.get_budget(run.dataset)
         policy, charge = budget.policy, self.compute_charge(budget, run)
-        total = charges.add_charge(budget, charge, spent=1)
-        total = msgspec.structs.replace(
-            total, spent=total.spent + sum(item.spent for item in earlier)
-        )
+        total = charges.add_earlier_years(charges.add_charge(budget, charge, spent=1), earlier)
         if not charges.is_within_budget(total):
             return "budget_exhausted"
         for scope, key, cap in (
@@ -135,23 +132,23 @@ class ReleaseRule:
                     return f"{scope}_cap"
         return None
 
-    def _find_limit_of_calendar_year(self, run: RunTerms, clock_year: int) -> str | None:
+    def _list_unfinished_years(self, dataset: str, clock_year: int) -> list[BudgetStatus]:
         """A year that a clock jump has opened early renews nothing until the clocks reach it."""
-        if not 0 < clock_year < self._budgets.year:
-            return None
-        earlier = [
+        if not (self._ledger.is_upgraded and 0 < clock_year < self._budgets.year):
+            return []
+        return [
             budget
-            for (dataset, year), budget in self._budgets.statuses.items()
-            if dataset == run.dataset and clock_year <= year < self._budgets.year
+            for (name, year), budget in self._budgets.statuses.items()
+            if name == dataset and clock_year <= year < self._budgets.year
         ]
-        return self._find_exceeded_limit(run, earlier)
 
     def hold_debit(self, hold: Hold, revoked_serial_numbers: Container[str]) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
         run = hold.terms
         if obstacle := self.find_obstacle(run):
             return obstacle
-        if limit := self._find_limit_of_calendar_year(run, hold.clock_year):
+        earlier = self._list_unfinished_years(run.dataset, hold.clock_year)
+        if earlier and (limit := self._find_exceeded_limit(run, earlier)):
             return limit
         if hold.candidate.signer_serial_number in revoked_serial_numbers:
             return "invalid_run"
@@ -160,7 +157,7 @@ class ReleaseRule:
         budget = self._budgets.get_budget(run.dataset)
         cost = self.compute_cost(budget.policy, run)
         charge = charges.compute_charge(budget, cost).epsilon
-        mode = choose_mode(budget, charge)
+        mode = choose_mode(charges.add_earlier_years(budget, earlier), charge)
         if mode == "wait" and not hold.allows_strict:
             return ESCROW_FULL
         entry = ledger.HoldEntry(

@@ -1,6 +1,6 @@
 """The end of a recovery: the changes that no receipt carries are made again, or undone."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -17,6 +17,16 @@ from riverbend.system.errors import RiverbendError
 ChangeList = list[tuple[entries.LedgerRecord, bytes]]
 
 
+def _is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
+    """Tell whether setting a field of policy to value lowers a limit, or keeps it."""
+    limit = policy.get_field(name)
+    if name == "escrow_allowance":
+        limit = policy.get_escrow_allowance()
+    elif name.startswith(entries.NAMED_CAP_PREFIX):
+        limit = policy.get_researcher_cap(name.removeprefix(entries.NAMED_CAP_PREFIX))
+    return isinstance(value, int) and (not isinstance(limit, int) or value <= limit)
+
+
 @dataclass
 class ChangeRepeater:
     """A change is made again as a whole and with all of its checks, or else it is refused."""
@@ -27,6 +37,8 @@ class ChangeRepeater:
     _changes: Changes
     # Whether a recovered record of a subject follows a position.
     _is_recovered_after: Callable[[str, int], bool]
+    # The changes of revoked certificates, which stand only as far as they restrict.
+    _revoked_positions: Container[int]
 
     def repeat_changes(self, valid_changes: ChangeList, stale_changes: ChangeList) -> None:
         """Put valid_changes on top of the recovered records, and refuse stale_changes."""
@@ -46,25 +58,49 @@ class ChangeRepeater:
             position = self._repeat_change(record)
             self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
 
-    def reinstate_entries(self, records: list[entries.LedgerRecord]) -> list[str]:
-        """Undo the listings and imports among records, and return their subjects."""
-        entry_types = (entries.DataOwnerEntry, entries.PublicationEntry)
-        undone, last_records = {}, {}
+    def withdraw_grants(self, records: list[entries.LedgerRecord]) -> list[str]:
+        """Undo the listings and imports of revoked certificates, and return their subjects.
+
+        A certificate may have been valid when it replaced a key or rows, so those do not return.
+        """
+        subjects = []
         for record in records:
-            if isinstance(record.entry, entry_types):
+            entry = record.entry
+            if record.position in self._revoked_positions and isinstance(
+                entry, entries.DataOwnerEntry | entries.PublicationEntry
+            ):
                 self._ledger.exclude_from_receipts(record.position)
-                undone[get_subject(record.entry)] = record.entry
-        for record in self._ledger.list_records(entry_types, 0) if undone else ():
-            if isinstance(record.entry, entry_types) and self._ledger.is_reported(record.position):
-                last_records[get_subject(record.entry)] = record
-        for subject, entry in undone.items():
-            if subject in last_records:
-                self._repeat_change(last_records[subject])
-            elif isinstance(entry, entries.DataOwnerEntry):
-                self._governance.set_data_owner(replace(entry, operator="recovery", public_key=b""))
-            else:
-                self._governance.outdated_datasets[entry.dataset] = entry.publication_id
-        return list(undone)
+                subjects.append(get_subject(entry))
+                if isinstance(entry, entries.DataOwnerEntry):
+                    self._governance.set_data_owner(
+                        replace(entry, operator="recovery", public_key=b"")
+                    )
+                else:
+                    entry = replace(
+                        entry, operator="recovery", publication_id="revoked", ciphertext=b""
+                    )
+                    self._governance.recover_publication(entry)
+        return subjects
+
+    def limit_first_budgets(self, records: list[entries.LedgerRecord]) -> None:
+        """Lower to the default the budget that a revoked certificate gave a new dataset."""
+        imports = {
+            (record.entry.dataset, record.recorded_at)
+            for record in records
+            if record.position in self._revoked_positions
+            and isinstance(record.entry, entries.PublicationEntry)
+        }
+        for record in records:
+            entry = record.entry
+            if (
+                isinstance(entry, entries.PolicyEntry)
+                and (entry.dataset, record.recorded_at) in imports
+            ):
+                budget = self._budgets.get_budget(entry.dataset).policy.budget
+                if budget == entry.policy.budget > entries.DEFAULT_BUDGET:
+                    entry = replace(entry, author="recovery", policy=entries.Policy())
+                    with self._ledger.append_as_recovered(self._ledger.recorded_at):
+                        self._budgets.repeat_change(replace(entry, changed_fields=("budget",)))
 
     def _reinstate_policies(self, dataset: str, position: int) -> None:
         """Give each year the policy that it would have without the changes from position on."""
@@ -112,6 +148,15 @@ class ChangeRepeater:
                     return self._budgets.repeat_change(entry)
                 case entries.PolicyEntry():
                     changes = {name: entry.policy.get_field(name) for name in entry.changed_fields}
+                    if record.position in self._revoked_positions:
+                        policy = self._budgets.get_budget(entry.dataset).policy
+                        changes = {
+                            name: value
+                            for name, value in changes.items()
+                            if _is_restriction(policy, name, value)
+                        }
+                        if not changes:
+                            return 0
                     try:
                         self._budgets.change_policy(entry.author, entry.dataset, changes, True)
                     except RiverbendError:

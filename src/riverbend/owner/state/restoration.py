@@ -182,14 +182,15 @@ class Restoration:
             for record in self._ledger.list_records(entry_types, after_position)
             if self._ledger.is_reported(record.position) and not self._receipted.has_origin(record)
         ]
-        revoked_records = [record for record in records if record.position in positions]
-        for subject in self._create_repeater().reinstate_entries(revoked_records):
+        repeater = self._create_repeater(positions)
+        for subject in repeater.withdraw_grants(records):
             self._mark_recovered(subject)
         self._reconcile_records(records, positions)
+        repeater.limit_first_budgets(records)
 
-    def _create_repeater(self) -> ChangeRepeater:
+    def _create_repeater(self, revoked_positions: Container[int]) -> ChangeRepeater:
         parts = (self._ledger, self._governance, self._budgets, self._changes)
-        return ChangeRepeater(*parts, self._is_recovered_after)
+        return ChangeRepeater(*parts, self._is_recovered_after, revoked_positions)
 
     def _cancel_refunds(self, keeps_recoverable: bool = False) -> None:
         """The lost history may have refunded these envelopes already, and used the room again."""
@@ -228,7 +229,8 @@ class Restoration:
                     self._governance.annul_approval(entry, position)
             elif nonce := self._changes.find_nonce(position):
                 is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
-                is_stale |= position in revoked_positions
+                if position in revoked_positions:
+                    is_stale |= not isinstance(entry, entries.PolicyEntry)
                 (stale_changes if is_stale else valid_changes).append((record, nonce))
                 # Its policy has the backup's values in the fields that it did not set.
                 self._ledger.exclude_from_receipts(position)
@@ -239,7 +241,7 @@ class Restoration:
             ):
                 # An import has set the first policy of a dataset that the backup lacked.
                 self._ledger.exclude_from_receipts(position)
-        self._create_repeater().repeat_changes(valid_changes, stale_changes)
+        self._create_repeater(revoked_positions).repeat_changes(valid_changes, stale_changes)
 
     def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
         """Tell whether a recovered record changed the listing of its author, or followed its start.
@@ -342,6 +344,13 @@ class Restoration:
         elif current.zcdp_move or compute_cost(current, hold.epsilon) != hold.cost:
             accountant = "basic" if hold.cost == hold.epsilon else "zcdp"
             policy = replace(current.clear_move(), accountant=accountant)
+        if self._ledger.is_upgraded and self._store.get_setting(f"reset_at/{subject}") < changed_at:
+            # The budget decides the charge of a zcdp debit from release 0.1 or 0.2.
+            self._store.set_setting(f"reset_at/{subject}", changed_at)
+            for record in self._ledger.list_records((entries.PolicyEntry,), 0):
+                assert isinstance(record.entry, entries.PolicyEntry)
+                if record.entry.dataset == hold.dataset and self._receipted.has_origin(record):
+                    policy = replace(policy, budget=record.entry.policy.budget)
         if policy != current:
             entry = entries.PolicyEntry("recovery", hold.dataset, hold.year, policy)
             self._ledger.exclude_from_receipts(self._budgets.record_policy(entry))
