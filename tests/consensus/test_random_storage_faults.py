@@ -15,7 +15,7 @@ from unittest import mock
 import apsw
 import pytest
 
-from riverbend.consensus import database, log_storage
+from riverbend.consensus import database, log_storage, state_storage
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import Entry, Position, SnapshotInfo, WriteBatch
 from tests.consensus.test_consensus_storage import HARD_STATE, create_storage
@@ -23,6 +23,7 @@ from tests.consensus.test_consensus_storage import HARD_STATE, create_storage
 SEED_COUNT, STEP_COUNT = 150, 25
 DISK_CALLS = [
     *((os, name) for name in ("open", "pread", "pwrite", "fsync", "fdatasync", "unlink")),
+    (state_storage, "_copy_wal_into_file"),
     (database._DatabaseFile, "_read_verified"),
     (database._WalFile, "_read_verified"),
     (database._WalFile, "_record_write"),
@@ -107,7 +108,7 @@ class StorageHistory:
         # A process that exits does not close its database, which would run a checkpoint.
         directory = self.root / "consensus"
         contents = {path: path.read_bytes() for path in directory.iterdir()}
-        with contextlib.suppress(DamagedStorageError):
+        with contextlib.suppress(Exception):
             self.storage.close()
         restarted_directory = self.root / "restarted" / "consensus"
         restarted_directory.mkdir(parents=True)

@@ -417,3 +417,25 @@ def test_kills_during_checkpoints_leave_every_disk_current(group):
         restarted.call("shrink_limits")
         writer.read_reply()
     check_agreement(group, 800)
+
+
+def test_rebooted_disks_from_before_a_growth_do_not_refound_the_group(group):
+    first, second, third = group.sort_by_role()
+    group.stop()
+    backup_directory = first.back_up_disk()
+    for replica in (first, second):
+        replica.start()
+    joiner, member = group.start_joining_replica()
+    assert joiner.get_role() == "joining"
+    first.call("add_member", member)
+    first.call("put_value", "key", 1)
+    wait_until(lambda: len(list(group.directory.glob("keys/*.membership"))) == 3)
+    group.stop()
+    first.replace_disk(backup_directory)
+    second.replace_disk()
+    for replica in (first, second, third):
+        replica.delete_witness()
+        replica.start()
+    wait_until(lambda: "old, empty or damaged" in third.call("get_status")["detail"])
+    joiner.start()
+    check_agreement(group, 1)

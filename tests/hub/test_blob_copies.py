@@ -87,33 +87,23 @@ def apply_loss_reports(machine):
 
     async def apply_loss(call):
         if isinstance(call, messages.ReportLostBlob):
-            return machine.table.truncate_blob(call.blob_id, call.offset)
+            return machine.table.erase_range(call.blob_id, call.offset, call.end_offset)
         return await answer_call(call)
 
     machine.call = apply_loss
 
 
-async def damage_second_item_everywhere(machines):
+async def test_only_the_item_that_no_machine_has_is_dropped(machines):
     await append_chunks(machines, 0, 1, 2)
     for machine in machines:
         machine.path.write_bytes(
             CONTENT[: OFFSETS[1]].ljust(OFFSETS[2], b"\0") + CONTENT[OFFSETS[2] :]
         )
     apply_loss_reports(machines[0])
-    await machines[0].run_passes(8)
-
-
-async def test_intact_item_after_a_lost_one_is_kept(machines):
-    await damage_second_item_everywhere(machines)
-    assert machines[0].files.read_item(EXTENTS[2]) == b"third"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the state can drop only a blob's tail"
-)
-async def test_store_becomes_healthy_after_the_loss_of_an_inner_item(machines):
-    await damage_second_item_everywhere(machines)
-    assert machines[0].missing_count == 0
+    for machine in machines:
+        await machine.run_passes(8)
+        assert list(map(machine.files.read_item, EXTENTS)) == [b"first", None, b"third"]
+        assert machine.missing_count == 0
 
 
 @pytest.mark.parametrize("reporter_index", [0, 1])

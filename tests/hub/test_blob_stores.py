@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from riverbend import PermissionDeniedError
+from riverbend import ConflictError, PermissionDeniedError
 from tests.deploy.waiting import wait_until
 from tests.hub.test_skipped_work import REQUEST
 
@@ -84,3 +84,17 @@ def test_a_damaged_blob_is_read_from_a_peer_and_replaced(cluster, results):
     cluster.start("hub-2")
     assert_results_are_served(cluster, "hub-2", results)
     wait_until(lambda: read_blobs(cluster, "hub-2") == read_blobs(cluster, "hub-1"))
+
+
+def test_an_archived_item_that_is_damaged_everywhere_loses_only_its_run(cluster, results):
+    cluster.stop(*HUB_NODES)
+    for name in HUB_NODES:
+        paths = cluster.load_node_config(name).blob_directory.iterdir()
+        with max(paths, key=lambda path: path.stat().st_size).open("r+b") as archive:
+            archive.write(bytes(100))
+    for name in HUB_NODES:
+        cluster.start(name)
+    with cluster.connect("rika") as rika, pytest.raises(ConflictError):
+        rika.wait_for_result(results[0].run.id)
+    cluster.wait_until_ready(HUB_NODES)
+    assert_results_are_served(cluster, "hub-2", results[1:])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import os
 import random
@@ -15,6 +16,7 @@ import apsw
 
 from riverbend.consensus import messages
 from riverbend.consensus.log_writer import LogWriter
+from riverbend.consensus.membership_witness import read_membership_index, write_membership_index
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import (
     CONTACT_DELAY_SECONDS,
@@ -76,6 +78,8 @@ class Replica:
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
         self._storage = Storage(config.consensus_directory, witness)
+        self._membership_path = Path(config.certificate).with_suffix(".membership")
+        self._recorded_membership_index = read_membership_index(self._membership_path)
         handlers = PeerHandlers(
             self._handle_message,
             self._handle_peer_connected,
@@ -87,6 +91,7 @@ class Replica:
         self._network = PeerNetwork(config, credentials, handlers)
         self._tasks: set[asyncio.Task[None]] = set()
         self._checkpoint_task: asyncio.Task[None] | None = None
+        self._membership_task: asyncio.Task[None] | None = None
         self._fetch_task: asyncio.Task[None] | None = None
         self._timer = Timer(self._handle_timer)
         self._timer_time: float | None = None
@@ -101,6 +106,9 @@ class Replica:
         config = self._config
         try:
             stored = await asyncio.to_thread(self._storage.load)
+            last_index = max(stored.log.last_index, stored.snapshot.position.index)
+            if stored.matches_witness is None and last_index < self._recorded_membership_index:
+                stored = dataclasses.replace(stored, matches_witness=False)
             self._node = ConsensusNode(
                 config.name,
                 () if config.joining else tuple(config.members),
@@ -382,6 +390,7 @@ class Replica:
                 has_more = has_more or self._snapshots.has_backlog() or node.has_blocked_requests()
             self._network.check_links(node.clock.now)
             self._start_checkpoint_if_due()
+            self._record_membership_if_due()
         except Exception as error:
             self._exit_process(error)
         self._report_role()
@@ -418,6 +427,18 @@ class Replica:
         is_idle = not self._checkpoint_task or self._checkpoint_task.done()
         if is_idle and self._snapshots.is_checkpoint_due(self._node.clock.monotonic_time):
             self._checkpoint_task = self._start_task(self._snapshots.write_checkpoint())
+
+    def _record_membership_if_due(self) -> None:
+        core = self._node.core
+        index = core.log.memberships[-1].index
+        if index == self._recorded_membership_index or core.disk_status is not DiskStatus.ACTIVE:
+            return
+        is_idle = not self._membership_task or self._membership_task.done()
+        if is_idle and index <= min(core.commit_index, core.synced_index):
+            self._recorded_membership_index = index
+            self._membership_task = self._start_task(
+                asyncio.to_thread(write_membership_index, self._membership_path, index)
+            )
 
     async def _fetch_snapshot(self, source: str) -> None:
         if await self._snapshots.fetch_snapshot(self._network, source):

@@ -71,7 +71,9 @@ class MaintenanceApi:
         self.missing_count = call.missing_count
 
     async def _drop_blob(self, _caller: Identity, call: messages.ReportLostBlob) -> None:
-        if await self._commit_command(commands.DropBlob(call.blob_id, call.offset)):
+        if await self._commit_command(
+            commands.DropBlob(call.blob_id, call.offset, call.end_offset)
+        ):
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
     def _is_archive_due(self) -> bool:

@@ -12,7 +12,13 @@ import logging
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.archives import write_archive
-from riverbend.hub.blobs.format import MAX_OFFSET, Extent, find_intact_item, measure_intact_prefix
+from riverbend.hub.blobs.format import (
+    ITEM_HEADER,
+    Extent,
+    find_intact_item,
+    measure_intact_prefix,
+    restore_headers,
+)
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -42,8 +48,8 @@ class StoreMaintenance:
         self._registered_ids: set[int] = set()
         # By blob id and referenced size: the consecutive passes in which the file was longer.
         self._orphan_pass_counts: dict[tuple[int, int], int] = {}
-        # The size of the longest copy of each blob that no machine had whole at the last attempt.
-        self._surviving_sizes: dict[int, int] = {}
+        # By blob id: the first range that no machine had at the last attempt.
+        self._losses: dict[int, messages.ReportLostBlob] = {}
         self._damaged_ids: set[int] = set()
         self._unverified_ids: list[int] = []
         self._verification_time = 0.0
@@ -166,6 +172,7 @@ class StoreMaintenance:
 
     def _merge_copies(self, blob_id: int, copies: list[bytes]) -> bytes:
         """Return the longest prefix of a blob of which each item is intact in one of copies."""
+        copies = [restore_headers(copy, self._erasures.get(blob_id, ())) for copy in copies]
         prefix, previous_size = b"", -1
         while len(prefix) > previous_size:
             previous_size = len(prefix)
@@ -177,7 +184,7 @@ class StoreMaintenance:
 
     async def _fetch_blob(self, blob_id: int) -> bool:
         """Rebuild a blob from the machines' copies, and return whether that succeeded."""
-        size, last_surviving_size = self._sizes[blob_id], self._surviving_sizes.pop(blob_id, None)
+        size, last_loss = self._sizes[blob_id], self._losses.pop(blob_id, None)
         is_lost = bool(self._store.peers)
         copies, content = [], b""
         for peer in [self._store.peers[name] for name in self._store.list_peer_names(blob_id)]:
@@ -197,14 +204,15 @@ class StoreMaintenance:
             await self._store_copy(blob_id, content)
             self._damaged_ids.discard(blob_id)
             return True
-        # The state can drop only a blob's whole tail, and items that can be read must stay.
-        if is_lost and all(
-            find_intact_item(blob_id, copy, len(content)) == MAX_OFFSET for copy in copies
-        ):
-            self._surviving_sizes[blob_id] = len(content)
+        if is_lost:
+            next_offset = len(content) + ITEM_HEADER.size
+            end_offset = min(find_intact_item(blob_id, copy, next_offset) for copy in copies)
+            loss = self._losses[blob_id] = messages.ReportLostBlob(
+                blob_id, len(content), end_offset
+            )
             # A copy can move between two peers during one round, so the loss takes two.
-            if len(content) == last_surviving_size:
-                await self._link.call(messages.ReportLostBlob(blob_id, len(content)))
+            if loss == last_loss:
+                await self._link.call(loss)
         return False
 
     async def _store_copy(self, blob_id: int, content: bytes) -> None:
