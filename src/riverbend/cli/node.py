@@ -91,7 +91,7 @@ backup_argument = click.argument(
     "worker_count",
     type=click.IntRange(min=0),
     default=0,
-    help="Workers or gateways. 0 is one per core.",
+    help="0 is a worker per core, or at the hub a gateway per core but one, from 1 to 8.",
 )
 @click.option(
     "--witness-directory",
@@ -204,7 +204,10 @@ def back_up_node(config_path: Path, backup_path: Path) -> None:
 @config_argument
 @backup_argument
 def restore_node(config_path: Path, backup_path: Path) -> None:
-    """Replace a stopped node's log and state with a backup. No spent budget returns."""
+    """Replace a stopped node's log and state with a backup.
+
+    A hospital then recovers its spending from the receipts that the hub still has.
+    """
     with show_progress("Verifying and restoring"):
         backup, replaced_path = restore_backup(load_config(config_path, NodeConfig), backup_path)
     print_text(f"Restored {backup.name} to {format_value(backup.created_at)}.")
