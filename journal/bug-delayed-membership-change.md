@@ -1,11 +1,18 @@
-# A paused replica undid a later `group add` or `group remove`
+# A paused hub replica undid an acknowledged removal or admission
 
-**Found by** an independent model tester of the core. A removed replica was a voter again once a paused follower
-resumed.
+An independent model tester of histories found it, by script and twice in a random load.
 
-**Cause.** The follower still had a hedged copy of the call, and stamped it with its current membership.
+## Cause
 
-**Fix.** The call carries the commit index that the client saw first. The leader refuses it if the members have changed
-since, unless it is already satisfied. Cost: of two concurrent changes, one must be repeated.
+The call had no identity. A hedged copy waited in the paused replica, which committed it after the opposite change.
 
-**Tests.** `test_delayed_addition_does_not_undo_a_later_removal`.
+## Fix
+
+The client first draws a number from the log, and a change applies only over a lower number and within its epoch. A change that the opposite one overtakes
+gets `ConflictError`. At first the client repeated it, and in simulation two admins then undid each other five times.
+
+Cost: one more commit. Removing an unreachable hospital takes 2 s.
+
+## Tests
+
+`tests/hub/test_removals_across_restores.py`.
