@@ -213,6 +213,24 @@ def test_vouching_for_older_disks_elects_the_newest_running_one(member_count, st
     scenario.wait_until(lambda: has_key(others[0], key))
 
 
+def test_leader_that_restarts_right_after_a_vouch_is_elected_again():
+    scenario = create_unchecked_scenario()
+    newest, second, third = scenario.replicas
+    backups = copy_disks([second]) | {third: None}
+    key = scenario.commit_write(newest)
+    scenario.run_for(0.1)
+    restore_disks(backups, is_rebooted=False)
+    restore_disks(copy_disks([newest]), is_rebooted=True)
+    scenario.run_for(5)
+    scenario.hold_messages(messages.Append | messages.Heartbeat)
+    vouch_for(second)
+    scenario.wait_until(lambda: newest.node.core.leadership)
+    scenario.run_for(0.05)
+    restore_disks(copy_disks([newest]), is_rebooted=True)
+    scenario.stop_holding()
+    scenario.wait_until(lambda: has_key(third, key))
+
+
 @pytest.mark.parametrize("snapshot_interval", [3, 1000])
 def test_vouch_overwrites_no_entry_whose_commit_the_holder_has_not_learned(snapshot_interval):
     scenario = create_unchecked_scenario()

@@ -323,7 +323,10 @@ class RaftCore(RaftState):
         member = next((item for item in self.members if item.name == sender), None)
         is_learner = bool(member and member.is_learner)
         is_election_due = not (has_leader or self._is_vote_unsynced or is_learner)
-        is_preferred = sender in (self.list_preferred_candidates() or [sender])
+        is_preferred = all(
+            request.last_position.compare_to(self.candidacies[name][0]) >= 0
+            for name in self.list_preferred_candidates()
+        )
         is_granted = is_election_due and comparison >= 0 and is_preferred
         # Of two simultaneous pre-candidates one yields, which avoids a split vote.
         if is_granted and (comparison > 0 or sender < self.name):
