@@ -83,6 +83,17 @@ def run_command(arguments: list[str]) -> None:
         sys.exit(next((code for cls, code in _EXIT_CODES.items() if isinstance(error, cls)), 1))
 
 
+def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
+    """Send a signal again if a finalizer has discarded its exception."""
+    import threading
+
+    if unraisable.exc_type in (KeyboardInterrupt, SystemExit):
+        number = signal.SIGINT if unraisable.exc_type is KeyboardInterrupt else signal.SIGTERM
+        threading.Timer(0.01, signal.pthread_kill, (threading.get_ident(), number)).start()
+    else:
+        sys.__unraisablehook__(unraisable)
+
+
 def main() -> None:
     """Run the process's command line."""
     # Without a stderr, print would send notes to stdout.
@@ -91,6 +102,7 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     # An exception lets a command delete its temporary files and stop what it has started.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    sys.unraisablehook = _handle_unraisable
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
