@@ -1,5 +1,8 @@
 """Scripted clock jumps, reboots, removals and restores of one hospital."""
 
+import asyncio
+import functools
+
 import pytest
 
 from riverbend import PermissionDeniedError, UnavailableError
@@ -138,6 +141,22 @@ def test_a_removed_data_owner_reads_nothing_after_a_restore(scenario):
     scenario.is_lost = lambda _: False
     scenario.simulation.run_for(15)
     assert call_hospital(scenario, DEPUTY, owner_calls.ReadLedger(1, 100)) is PermissionDeniedError
+
+
+def test_an_envelope_is_settled_although_each_reply_takes_3_seconds(scenario):
+    async def call_slowly(call_hub, call, timeout_seconds, *arguments):
+        reply = await call_hub(call, timeout_seconds, *arguments)
+        if has_envelope(encode(call)):
+            await asyncio.sleep(min(timeout_seconds, 3))
+            if timeout_seconds < 3:
+                raise UnavailableError("no reply")
+        return reply
+
+    for node in scenario.deployment.list_nodes(OWNER):
+        node.hub.call = functools.partial(call_slowly, node.hub.call)
+    assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+    scenario.simulation.run_for(15)
+    assert scenario.deployment.checker.has_no_held_debit()
 
 
 @mark_known_issue("while most clocks are a year ahead, runs use the next year's budget")

@@ -19,7 +19,7 @@ from riverbend.system.errors import UnavailableError
 _MAX_PARTIAL_BYTES = 2 * 2**20
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
-# A report's envelopes are repeated for this long at most. Then their runs are checked again.
+# A report's first attempt repeats its envelopes for this long. Then their runs are checked again.
 _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # A report also waits for the hub's disks, so its window is about twice that of pulls. A reply that
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
@@ -169,6 +169,11 @@ class ReportStream:
         call = replace(report, answers=[*report.answers, *claims.values()])
         timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if sent_positions else CALL_TIMEOUT_SECONDS
         sent_at = self._link.get_time()
+        if sent_positions and self._has_failed[report.number]:
+            # A slow hub may need longer for every attempt. Hedges still end with the first run.
+            run_ids = [claims[position].run_id for position in sent_positions]
+            open_seconds = min(self._link.expiry_times[run_id] for run_id in run_ids) - sent_at
+            timeout_seconds = min(max(timeout_seconds, open_seconds), CALL_TIMEOUT_SECONDS)
         outcomes = await self._link.client.call(call, timeout_seconds)
         self._link.record_answer(sent_at)
         is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
