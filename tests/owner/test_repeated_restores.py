@@ -296,3 +296,23 @@ def test_a_removed_data_owner_revokes_nothing_before_the_recovery(harness):
     harness.owner.decide(harness.owner.request_id, "revoke", ("deputy", b"key"))
     harness.run_session()
     assert harness.owner.hold("run") == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 left it out of its receipts")
+@pytest.mark.parametrize("subject", ["refund", "charge"])
+def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject):
+    harness = RestoreHarness(is_upgraded=False)
+    harness.owner.set_policy(accountant="zcdp", escrow_allowance=0)
+    harness.owner.hold("run", UNIT)
+    harness.answer_claim("run", Outcome.ACCEPTED)
+    backup, amounts = harness.owner.copy(), set()
+    if subject == "refund":
+        harness.answer_claim("run", Outcome.REFUSED, is_unsent=True)
+    else:
+        harness.owner.set_policy(budget=20 * UNIT)
+    for owner in (harness.owner, backup):
+        harness.restore_hospital(owner)
+        harness.owner.apply(commands.UpgradeRules)
+        harness.run_session()
+        amounts.add(harness.owner.get_budget().spent)
+    assert len(amounts) == 1
