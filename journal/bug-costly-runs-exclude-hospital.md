@@ -11,6 +11,9 @@ duration, whatever its deadline.
 **Fix.** Equal runs that are queued when a long scan ends get their partials from its exact values, each with its own noise. A
 long job waits for cores only while twice its duration remains. [Noise no longer inflates](bug-inflated-padding.md) the padding.
 
+If the default deadline is too short even at an idle hospital, a request's warnings state the one that it needs
+(`tests/privacy/test_needed_deadline.py`).
+
 **Cost.** A long scan's reply also carries its exact values.
 
 **What remains.** Runs with distinct parameters each hold a worker for 12 s, on a quarter of the workers. Six workers answer 2 of

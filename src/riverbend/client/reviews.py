@@ -13,7 +13,7 @@ from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain, Statistic
-from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
 from riverbend.query.release_equality import has_same_release
@@ -83,10 +83,17 @@ def review_plan(
     plan: Plan, schema: Schema, parameters: Mapping[str, ParameterDomain] | None = None
 ) -> Review:
     """Return the review of a compiled statistic."""
+    from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
     from riverbend.query.analysis.warnings import list_warnings
 
     release, cohorts = _derive_labels(plan, schema)
-    return Review(describe_release(release, cohorts), list_warnings(plan, schema, parameters))
+    warnings = list_warnings(plan, schema, parameters)
+    if (seconds := compute_min_deadline_seconds(plan.patient_seconds)) > DEFAULT_DEADLINE_SECONDS:
+        warnings.append(
+            f"Each run of this SQL is padded, so it needs a deadline of at least {seconds:,} s. "
+            f"With the default of {DEFAULT_DEADLINE_SECONDS} s it is likely to fail, uncharged."
+        )
+    return Review(describe_release(release, cohorts), warnings)
 
 
 def label_tables(request: RequestDocument, schema: Schema | None) -> Sequence[CellTable]:

@@ -53,6 +53,8 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 _LARGEST_PATIENT_SCAN_SECONDS = 0.0004
 # Her time is covered up to this. Three workers then need 14 s for a burst of 500 runs.
 _MAX_LARGEST_PATIENT_SECONDS = 0.002
+# An idle hospital pads a run to this many times the estimate, and needs this much time besides.
+_MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
 _SLIDING_DISTINCT_TIME = 300
@@ -105,6 +107,11 @@ def estimate_patient_seconds(
         _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2,
         min(largest_seconds, _MAX_LARGEST_PATIENT_SECONDS),
     )
+
+
+def compute_min_deadline_seconds(patient_seconds: float) -> int:
+    """Return the deadline that a run needs at an idle hospital, before any overrun of its slot."""
+    return math.ceil(_MIN_PADDING_RATIO * patient_seconds + _RUN_OVERHEAD_SECONDS)
 
 
 class _PatientTime:
