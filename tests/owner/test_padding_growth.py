@@ -69,3 +69,16 @@ def test_hedge_that_times_out_first_does_not_prevent_the_overrun():
         hospital.scheduler.finish_attempt(attempt, outcome, hospital.now)
     hospital.run_for(1)
     assert slot.overrun_count == 1
+
+
+def test_equal_queued_run_does_not_show_whether_a_scan_finished_by_its_deadline():
+    def measure_wait(excess_seconds):
+        hospital, slot = HospitalModel(), create_slot(10.0)
+        seconds = 11 + excess_seconds
+        hospital.submit_run(slot, seconds, timeout_seconds=11.25, parameters=b"equal")
+        hospital.run_for(1)
+        work = hospital.submit_run(slot, seconds, timeout_seconds=1000, parameters=b"equal")
+        hospital.run_for(1000)
+        return hospital.get_wait(work)
+
+    assert 1000 > measure_wait(-1e-9) == pytest.approx(measure_wait(1e-9))

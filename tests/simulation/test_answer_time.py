@@ -43,7 +43,7 @@ LEAKS = {
         "overrun",
         Scheduler,
         "_record_scan",
-        "return slot.is_measured and ",
+        "return not may_be_interrupted and ",
         "return ",
     ),
 }

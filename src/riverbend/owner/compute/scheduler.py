@@ -289,13 +289,14 @@ class Scheduler:
     def _record_scan(self, job: Job, slot: Slot, outcome: tasks.Computed) -> bool:
         """Account for a scan's overrun and delay, and tell whether its result counts.
 
-        It does not if its padded time exceeds the CPU limit, whether or not it was interrupted.
+        It does not if its padded time passes the CPU limit or the timeout, interrupted or not.
         """
         assert job.first_finished
         batch, (_, worker, task, start_time) = job.batch, job.first_finished
         assert isinstance(task, tasks.ComputePartials)
         is_within_limit = job.padded_seconds <= task.max_cpu_seconds
-        if not is_within_limit or job.padded_seconds >= task.timeout_seconds:
+        may_be_interrupted = not is_within_limit or job.padded_seconds >= task.timeout_seconds
+        if may_be_interrupted:
             slot.plan_generation += 1
         if seconds := job.padded_seconds - batch.job_seconds:
             # A patient is in only one part, so the parts of a batch count as one overrun.
@@ -315,7 +316,7 @@ class Scheduler:
         seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
         self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
         slot.is_measured = is_within_limit
-        return slot.is_measured and bool(outcome.candidates or outcome.exact_values)
+        return not may_be_interrupted and bool(outcome.candidates or outcome.exact_values)
 
     def _take_works(self, batch: Batch) -> list[Work]:
         """End a batch, so that none of its other parts starts or counts."""
