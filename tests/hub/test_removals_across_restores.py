@@ -245,3 +245,14 @@ def test_a_later_removal_changes_no_reason(expected):
         "a", outcomes=[OutcomeEntry(run.id, "expired", ("b",))] * (expected == "deadline")
     )
     assert hub.get_run(run).answers == ["delivered", expected]
+
+
+def test_a_key_is_refused_if_all_hospitals_but_a_removed_one_have_revoked():
+    hub = HubHarness().integrate()
+    hub.reconnect("c")
+    hub.decide("a", "revoke")
+    hub.restore(hub.create_backup())
+    for owner in "ac":
+        hub.reconnect(owner)
+    hub.set_membership("b", is_removed=True)
+    assert type(hub.admit_run()) is UnavailableError

@@ -67,8 +67,8 @@ class HubLossChecker(PromiseChecker):
         self._lost_outcome_ids = set()
         # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
         self._contributions, self._late_pairs = {}, {}
-        # The owners that the admin has removed before they were synced.
-        self._dismissed_witnesses = set()
+        # The late pairs whose debit was open while all of their witnesses were removed unsynced.
+        self._unwitnessed_pairs = set()
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
         self._admission_counts = collections.Counter()
@@ -84,10 +84,7 @@ class HubLossChecker(PromiseChecker):
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
-        records = state.owners.records
-        self._dismissed_witnesses.update(
-            name for name in records if records[name].is_removed_unsynced
-        )
+        self._observe_removed_witnesses(state.owners.records)
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
                 self._path_counts[f"verdict {outcome.name}"] += 1
@@ -98,6 +95,14 @@ class HubLossChecker(PromiseChecker):
             for request_id in self.shown_outcomes:
                 if state.requests.find_state(request_id) in (None, "pending"):
                     self._lost_outcome_ids.add(request_id)
+
+    def _observe_removed_witnesses(self, records):
+        removed_names = {name for name, record in records.items() if record.is_removed_unsynced}
+        for (run_id, owner), witnesses in self._late_pairs.items() if removed_names else ():
+            debit = self.ledgers[owner].debits.get(run_id)
+            are_gone = all(name in removed_names or self.restore_counts[name] for name in witnesses)
+            if are_gone and (not debit or debit.state == "held"):
+                self._unwitnessed_pairs.add((run_id, owner))
 
     def observe_restore(self, owner):
         super().observe_restore(owner)
@@ -197,7 +202,9 @@ class HubLossChecker(PromiseChecker):
             # Only the wall clock tells a restored hub that a run's deadline has passed.
             is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
             intact_witnesses = {name for name in witnesses if not self.restore_counts[name]}
-            is_exempt = is_exempt or intact_witnesses <= self._dismissed_witnesses
+            is_exempt = (
+                is_exempt or not intact_witnesses or (run_id, owner) in self._unwitnessed_pairs
+            )
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def are_members_synced(self):

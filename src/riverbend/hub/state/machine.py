@@ -208,7 +208,7 @@ class HubState:
         if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
             raise doubt
         if not are_all_synced or self.owners.removed_names:
-            self._check_owners_synced(admission)
+            self._check_owners_synced(admission, quota.revoked_owners)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()
@@ -218,7 +218,7 @@ class HubState:
             self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
-    def _check_owners_synced(self, admission: commands.Admission) -> None:
+    def _check_owners_synced(self, admission: commands.Admission, revoked_owners: set[str]) -> None:
         """Raise UnavailableError if an unsynced owner may know of an earlier result of the run."""
         names = [
             owner
@@ -226,19 +226,19 @@ class HubState:
             if not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
         ]
         if not (names or admission.is_key_new or self.rules.is_legacy):
-            names = self._list_absent_witnesses(admission.owners)
+            names = self._list_absent_witnesses(admission.owners, revoked_owners)
         if names and (names == admission.owners or not admission.is_key_new):
             raise UnavailableError(
                 f"{names[0]} has not connected since the whole hub restarted, and its ledger may "
                 "show that the run's idempotency_key has had a result"
             )
 
-    def _list_absent_witnesses(self, run_owners: list[str]) -> list[str]:
+    def _list_absent_witnesses(self, run_owners: list[str], revoked_owners: set[str]) -> list[str]:
         """Return the hospitals that may have the only record of a lost run of run_owners."""
         names = list(filter(self.owners.may_know_outcomes, run_owners))
         witnesses = self.verdicts.list_outside_witnesses(run_owners)
-        # They would know of a run that excluded the other owners, so a removed one is not awaited.
-        if witnesses and names != run_owners:
+        # Any other owner has answered or been excluded before them, so no removed one is awaited.
+        if witnesses and set(run_owners) - self.owners.removed_names - revoked_owners:
             names = [name for name in run_owners + witnesses if not self.owners.is_synced(name)]
         return list(filter(self.owners.may_be_upgraded, names))
 
