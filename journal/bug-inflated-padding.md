@@ -28,6 +28,7 @@ of 7 scales, 1.5% overran.
 **Cost.** A costly plan's first real overrun now doubles its margin, where it added a quarter.
 
 **What remains.** Any noise that hides a patient overruns with some probability. Sorted pairs pass 30 s at the second overrun, after about
-100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year.
+100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. A scan over
+sorted pairs that really takes over about 12 s, as on 30 million rows, also needs a longer deadline from then on.
 
 **Test.** `tests/owner/test_padding_growth.py`. `tests/simulation/test_answer_time.py` checks the bound.

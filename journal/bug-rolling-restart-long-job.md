@@ -6,7 +6,7 @@ Found by independent model testers of histories and of operations.
 
 **Cause.** A leader that got SIGTERM dropped its padded jobs, and the next one started from zero.
 
-**Fix.** It starts no further long job, and finishes the started ones before it transfers the leadership. Short jobs continue
+**Fix.** It starts no long job that would end later, and finishes the started ones before it transfers the leadership. Short jobs continue
 meanwhile.
 
 **Cost.** Stopping a leader takes up to 61 s, so `cluster stop` waits 70 s before it kills a node. A job with over a minute left

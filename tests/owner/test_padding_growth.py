@@ -82,3 +82,20 @@ def test_equal_queued_run_does_not_show_whether_a_scan_finished_by_its_deadline(
         return hospital.get_wait(work)
 
     assert 1000 > measure_wait(-1e-9) == pytest.approx(measure_wait(1e-9))
+
+
+def test_bursts_complete_with_a_cheap_slot_of_an_earlier_release():
+    hospital, slot = HospitalModel(), Slot(0.0006, 64, earlier_overrun_count=30)
+    for _ in range(3):
+        works = [hospital.submit_run(slot, 0.001) for _ in range(500)]
+        hospital.run_for(30)
+        assert max(map(hospital.get_wait, works)) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin adds to the real time")
+def test_lone_runs_over_sorted_pairs_meet_the_default_deadline_on_an_average_dataset():
+    hospital, slot = HospitalModel(), create_slot(11.6)
+    for _ in range(3):
+        work = hospital.submit_run(slot, 22)
+        hospital.run_for(60)
+    assert hospital.get_wait(work) < 30

@@ -7,6 +7,8 @@ import pytest
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Work
 from riverbend.owner.compute.slots import Slot
+from tests.engine.cases import load_case
+from tests.examples import EXAMPLES_DIRECTORY
 from tests.owner.test_scheduler import list_count_waits
 from tests.simulation.hospital_model import SNAPSHOT_ID, HospitalModel, create_slot
 from tests.simulation.timing_campaign import COVERED_CASES, _estimate_patient_seconds
@@ -76,6 +78,34 @@ def test_runs_that_arrive_during_an_equal_long_scan_share_it(margin_seconds, sec
     assert max(map(hospital.get_wait, works)) < hospital.get_wait(works[0]) + 0.1 < 30
     scans = [item.task for item in hospital.attempts if not item.task.exact_parts]
     assert other.task.runs in [task.runs for task in scans]
+
+
+def test_sealing_of_runs_that_share_a_scan_counts_toward_the_fair_share():
+    hospital, slot = HospitalModel(), create_slot(2.5)
+    slot.max_run_count = 1
+    for _ in range(600):
+        work = hospital.submit_run(slot, 0.001, timeout_seconds=600, parameters=b"equal")
+        hospital.other_seconds[work] = 0.3
+    hospital.run_for(15)
+    assert max(list_count_waits(hospital)) < 0.5
+
+
+def test_draining_leader_starts_only_the_long_jobs_that_end_before_the_running_ones():
+    hospital = HospitalModel(worker_count=4)
+    hospital.submit_run(create_slot(31), 0.01, timeout_seconds=60)
+    hospital.run_for(1)
+    hospital.scheduler.is_draining = True
+    works = [hospital.submit_run(create_slot(n), 0.01, timeout_seconds=90) for n in (3, 40)]
+    hospital.run_for(90)
+    assert [hospital.get_wait(work) < math.inf for work in works] == [True, False]
+
+
+def test_three_workers_finish_a_burst_of_an_example_on_an_average_dataset():
+    plan, _ = load_case(EXAMPLES_DIRECTORY / "patient_level/multimorbidity.toml")
+    hospital, slot = HospitalModel(), Slot(plan.patient_seconds, tasks.MAX_BATCH_COUNT)
+    works = [hospital.submit_run(slot, 0.03 + 0.01 * (index % 8)) for index in range(500)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30
 
 
 def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():

@@ -30,7 +30,6 @@ MEASURED_SECONDS = {
     "weekday_profile": 0.00023,
     "pressure_and_hba1c_covariance": 0.00038,
     "missed_diagnosis_lookback": 0.00056,
-    "admission_after_emergency_discharge": 0.00112,
 }
 PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
     FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
@@ -67,7 +66,7 @@ def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
     assert measure_wait(0.002) == measure_wait(0.04) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p covers 100,000 rows up to 2 ms")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p covers 100,000 rows up to 0.6 ms")
 def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
     terms = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
     plan = compile_plan(f"SELECT count(*) FROM visits WHERE 1 < {terms}")

@@ -120,7 +120,7 @@ class ComputeDriver:
                 self._timer.schedule_soon()
 
     async def drain_long_jobs(self, timeout_seconds: float) -> bool:
-        """Start no further long job, and wait for the started ones. Tell whether there were any."""
+        """Wait for the started long jobs, and start no longer one. Tell whether there were any."""
         deadline, has_waited = self._loop.time() + timeout_seconds, False
         self._scheduler.is_draining = True
         while (works := self._scheduler.list_long_works()) and self._loop.time() < deadline:

@@ -50,6 +50,8 @@ class Batch:
     accepts_runs: bool = True
     # Whether a scan of long jobs has started for its runs.
     is_long: bool = False
+    # Whether its parts are those of a scan that was started for other runs.
+    is_shared: bool = False
     # The replies of the finished parts. A batch without a slot adds those of an earlier one.
     parts: list[tasks.Computed] = field(default_factory=list)
     # See ComputePartials.

@@ -65,7 +65,7 @@ class Scheduler:
         self.wake_time = math.inf
         # In order of preference, with the snapshots that each can read. The caller sets this.
         self.workers: Mapping[WorkerId, frozenset[str]] = {}
-        # Once the caller sets this, no further long batch starts.
+        # Once the caller sets this, a long batch starts only if a running job would outlast it.
         self.is_draining = False
         self._generator = generator
         self._now = 0.0
@@ -257,7 +257,8 @@ class Scheduler:
         if job.first_finished:
             self._progress_time = self._now
             # The time outside the scan, as for noise and sealing, can be most of the job.
-            self._charge_researchers(job, job.base_time - job.first_finished.start_time)
+            time = job.base_time if batch.slot else self._now
+            self._charge_researchers(job, time - job.first_finished.start_time)
         if not isinstance(outcome, tasks.Computed):
             if len(batch.works) > 1:
                 # One of the runs may be the cause of the error.
@@ -283,7 +284,8 @@ class Scheduler:
             for other in self._queue:
                 index = indexes.get(other.works[0].parameters)
                 if other.slot is batch.slot and not other.started_part_count and index is not None:
-                    other.slot, other.parts, other.is_long = None, parts, True
+                    other.slot, other.parts = None, parts
+                    other.is_long = other.is_shared = True
                     other.skipped_run_counts = index, len(batch.works) - index - 1
 
     def _record_scan(self, job: Job, slot: Slot, outcome: tasks.Computed) -> bool:
@@ -370,7 +372,7 @@ class Scheduler:
     def _get_virtual_start_time(self, batch: Batch) -> float:
         """A batch with several distinct runs is short, so it keeps its position once started."""
         work = batch.works[0]
-        if batch.distinct_run_count > 1 or (batch.parts and not batch.slot):
+        if batch.distinct_run_count > 1 or (batch.parts and not batch.slot and not batch.is_shared):
             return work.arrival_time
         return max(work.arrival_time, self._virtual_clocks.get(work.researcher, 0.0))
 
@@ -457,7 +459,10 @@ class Scheduler:
         if seconds <= _LONG_JOB_SECONDS:
             return False
         if self.is_draining and not batch.started_part_count:
-            return True
+            jobs = (job for job in self._jobs if job.attempts and job.batch.is_needed())
+            end_times = (job.attempts[0].start_time + job.batch.job_seconds for job in jobs)
+            if self._now + seconds > max(end_times, default=0.0):
+                return True
         for min_seconds, share in _LONG_JOB_SHARES.items():
             count = sum(item.single_job_seconds > min_seconds for item in batches)
             if seconds > min_seconds and count >= self._count_workers(share):

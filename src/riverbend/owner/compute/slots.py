@@ -38,15 +38,6 @@ def _weigh_runs(run_count: int) -> float:
     return max(math.pow(run_count, _BATCH_EXPONENT), _MIN_RUN_SHARE * run_count)
 
 
-def _get_level(level: int, patient_seconds: float) -> tuple[float, int]:
-    """Return the scale and the margin of a noise level."""
-    if patient_seconds <= _COSTLY_PATIENT_SECONDS:
-        return _SCALE_STEP * (_FIRST_LEVEL + level), min(_MIN_MARGIN_SCALES + level, _MARGIN_SCALES)
-    if level < len(_FIRST_COSTLY_LEVELS):
-        return _FIRST_COSTLY_LEVELS[level]
-    return _COSTLY_SCALE_STEP * (level + 0.5), _MARGIN_SCALES
-
-
 @dataclass(slots=True, eq=False)
 class Slot:
     """What the scheduler knows of one statistic's cost. run_count counts distinct parameters."""
@@ -67,16 +58,26 @@ class Slot:
     # The year's overruns under releases before 0.3, which had other noise levels.
     earlier_overrun_count: int = 0
 
+    def _get_level(self, due_batch_count: int) -> tuple[float, int]:
+        """Return the scale and the margin of the next noise level."""
+        level = self.overrun_count + due_batch_count
+        if self.patient_seconds <= _COSTLY_PATIENT_SECONDS and not self.earlier_overrun_count:
+            scale_count = min(_MIN_MARGIN_SCALES + level, _MARGIN_SCALES)
+            return _SCALE_STEP * (_FIRST_LEVEL + level), scale_count
+        if level < len(_FIRST_COSTLY_LEVELS):
+            return _FIRST_COSTLY_LEVELS[level]
+        return _COSTLY_SCALE_STEP * (level + 0.5), _MARGIN_SCALES
+
     def get_noise_scale(self, run_count: int, due_batch_count: int = 0) -> float:
         """Return the scale for a batch. Each other due batch may still overrun, so it counts."""
-        scale, _ = _get_level(self.overrun_count + due_batch_count, self.patient_seconds)
+        scale, _ = self._get_level(due_batch_count)
         # This fits the whole series into what the earlier overruns have left of its sum.
         scale *= math.sqrt(1 + self.earlier_overrun_count / (_FIRST_LEVEL - 0.5))
         return scale * self.patient_seconds * run_count
 
     def get_margin_seconds(self, run_count: int, due_batch_count: int = 0) -> float:
         """Return the margin of each part of a batch. One part holds all of a patient's rows."""
-        _, scale_count = _get_level(self.overrun_count + due_batch_count, self.patient_seconds)
+        _, scale_count = self._get_level(due_batch_count)
         return scale_count * self.get_noise_scale(run_count, due_batch_count)
 
     def get_scan_seconds(self, run_count: int) -> float:

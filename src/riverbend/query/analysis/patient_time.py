@@ -51,8 +51,8 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 }
 # The largest patient whom an import admits takes this long to read, filter, aggregate and verify.
 _LARGEST_PATIENT_SCAN_SECONDS = 0.0004
-# Her time is covered up to this. Three workers then need 14 s for a burst of 500 runs.
-_MAX_LARGEST_PATIENT_SECONDS = 0.002
+# Her time is covered up to this. With 2 ms, three workers missed deadlines in a burst of 500 runs.
+_MAX_LARGEST_PATIENT_SECONDS = 0.0006
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
