@@ -11,6 +11,13 @@ terms. The list is gone. The same doubling was in two more places: nested row fu
 each selection, and DuckDB's `partial_aggregate_pushdown` inlines projections above a join, so the DuckDB executor
 disables it. That one showed when DuckDB, as the oracle of a new test, took 114 GiB.
 
+A second model tester showed that DuckDB's filter pushdown inlines such steps too. A projection that reads projected
+columns more than once now ends in `OFFSET 0`, below which DuckDB pushes nothing.
+
+That tester also found that the 50,000 terms changed the release of a request that 0.2 had approved (13 such steps
+above a join), so that its runs were declined. Statistics before version 3 now give up only past 2,000,000 terms,
+and compile as slowly as in 0.2 up to there.
+
 **Cost.** A nested connective is evaluated on all rows of its input, and not only under a mask.
 
 **Tests.** `tests/engine/test_repeated_subexpressions.py`.

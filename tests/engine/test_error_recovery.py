@@ -171,3 +171,21 @@ def test_a_release_without_a_join_count_reports_a_left_out_patient(snapshot, mon
     record_duckdb_patients(monkeypatch, failing_patient=17)
     (values,) = execute_with_recovery(statistic, [{}])
     assert values.sum() == snapshot.patient_count
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        r"\pL{400}",
+        r"(a\p{L}{9}){9}",
+        r"[]\pL)]{1,99}",
+        r"\pL(?i)\Q\E{99}",
+        r"[[:alpha:]\PN]{99,}",
+        r"(\pL\)\Q)\E){99}",
+    ],
+)
+def test_a_pattern_that_is_slow_to_compile_is_refused(pattern):
+    sql = "SELECT count(*) FROM visits WHERE regexp_matches(diagnosis_code, '{}')"
+    assert compile_sql(sql.format("|".join(rf"E{index}\.[0-9]{{1,3}}" for index in range(200))))
+    with pytest.raises(InvalidRequestError, match="repetitions expanded"):
+        compile_sql(sql.format(pattern))

@@ -1,15 +1,21 @@
 """The work is linear in CTEs that each read a value twice, and in an index's partitions."""
 
+import functools
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.reference import executor as reference
+from riverbend.model.expressions import walk_expression
 from riverbend.model.schema import Column, Index, Schema
+from riverbend.protocol.schema import load_default_schema
 from riverbend.query import builders
 from riverbend.query.compiler import compile_statistic
+from riverbend.query.limits import MAX_EXPRESSION_NODES
+from riverbend.query.rewriting import list_expressions
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.query.generator import build_batch, generate_rows, write_rows
@@ -80,13 +86,53 @@ def test_compiler_steps(source, snapshot, monkeypatch):
     assert count == count_with_duckdb(sql, snapshot) > 0
 
 
-def test_duckdb_does_not_inline_the_steps(snapshot):
+def compile_score_with_version_2():
+    source = "visits a JOIN visits b ON a.patient_id = b.patient_id AND b.admit_date > a.admit_date"
     step = "CASE WHEN stay = {0} THEN x + 1 ELSE x END AS x"
-    last, source = (
-        "count(DISTINCT patient_id) FILTER (x > 9)",
-        "visits a JOIN visits USING (patient_id)",
-    )
-    plan = compile_sql(create_sql("a.age AS x", step, last, source, 15))
+    last = "count(DISTINCT patient_id) FILTER (x >= 2)"
+    statistic = make_statistic(create_sql("a.age // 40 AS x", step, last, source, 13))
+    return compile_statistic(replace(statistic, version=2), load_default_schema())
+
+
+def test_a_large_expression_of_version_2_keeps_its_table_of_cut_off_counts():
+    assert len(compile_score_with_version_2().release.tables) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its release depends on the inlining")
+def test_version_2_does_not_inline_a_large_expression():
+    roots = list_expressions(compile_score_with_version_2().aggregations[0])
+    assert sum(1 for root in roots for _ in walk_expression(root)) <= MAX_EXPRESSION_NODES
+
+
+def nest_expression(template, innermost, depth):
+    return functools.reduce(lambda sql, _: template.format(sql), range(depth), innermost)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        create_sql(
+            "a.age AS x",
+            "CASE WHEN stay = {0} THEN x + 1 ELSE x END AS x",
+            "count(DISTINCT patient_id) FILTER (x > 9)",
+            "visits a JOIN visits USING (patient_id)",
+            15,
+        ),
+        create_sql(
+            "sex = 'F' AS x",
+            "(x AND age > {0}) OR (NOT x AND stay > {0}) AS x",
+            "count_if(x)",
+            step_count=14,
+        ),
+        "SELECT count(*) FROM visits WHERE '' = "
+        + nest_expression("coalesce(lpad('', 1, {}), '')", "left(sex, age % 2)", 12),
+        "SELECT count(*) FROM visits WHERE -1 = "
+        + nest_expression("coalesce(sqrt({}), -1)", "age - 50", 12),
+    ],
+    ids=["aggregate pushdown", "filter pushdown", "nested text errors", "nested numeric errors"],
+)
+def test_the_work_of_duckdb_does_not_double_with_each_step(sql, snapshot):
+    plan = compile_sql(sql)
     start_time = time.process_time()
     values = reference.prepare_statistic(plan, snapshot).execute({})
     assert time.process_time() - start_time < MAX_CPU_SECONDS

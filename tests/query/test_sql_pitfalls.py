@@ -81,7 +81,7 @@ def test_null_is_skipped_in_both_the_sum_and_the_count(write_visits):
         *("1 / (age - 50)", "1 // (age - 50)", "1 % (age - 50)", "0e0 / (age - 50)"),
         *("ln(50 - age)", "sqrt(49 - age)", "exp((age - 49) * 1200)", "pow(age - 50, -1)"),
         "(51 - abs(age - 50) * 51) * 9223372036854775807",
-        "(CASE WHEN age = 50 THEN 'NaN' ELSE '1' END)::DOUBLE",
+        "(CASE WHEN age = 50 THEN 'NaN' ELSE total_cost::VARCHAR END)::DOUBLE",
         "(CASE WHEN age = 50 THEN sex ELSE '1' END)::INTEGER",
         "year(admit_date + (50 - age + 1) * 2000000000 * (age // 50))",
         "year(make_date(2020, age - 37, 1))",

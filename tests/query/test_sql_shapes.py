@@ -124,6 +124,11 @@ def test_a_clamped_aggregate_across_patients_cannot_overflow(function, snapshot)
         ("strftime(admit_date, '%' || 'H') = '00'", "time of day"),
         ("(SELECT sum(a.age) FROM visits b WHERE b.patient_id = a.patient_id) > 9", "outer query"),
         ("(total_cost / (hba1c * 0.00001))::BIGINT * 100000000 > 1", "overflows"),
+        ("total_cost < 1e999", "finite"),
+        (
+            "admit_date < ANY (SELECT x::DATE FROM unnest(['2020-01-01', 'infinity']) t(x))",
+            "finite",
+        ),
     ],
 )
 def test_sql_that_would_differ_from_duckdb_is_refused(condition, reason):

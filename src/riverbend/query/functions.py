@@ -9,6 +9,8 @@ MAX_TABLE_SIZE = 2**17
 MAX_JOINT_TABLE_SIZE = 2**16
 # The size that stands for the secret size of a stored dictionary.
 NOMINAL_DICTIONARY_SIZE = 2**11
+# The operators that can have a value although an argument is NULL.
+NULL_SKIPPING_OPERATORS = ("and", "or", "is_null", "case", "coalesce", "least", "greatest")
 
 
 class Signature(NamedTuple):

@@ -14,6 +14,9 @@ MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
 MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
+# 0.2 inlined projections above a join without a limit, and approved releases depend on that. It
+# took about a minute to compile an expression of this size.
+MAX_INLINED_NODES_BEFORE_VERSION_3 = 2_000_000
 MAX_INFERENCE_STEPS = 300_000
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
@@ -41,3 +44,5 @@ MAX_PATIENT_ROW_COUNT = 100_000
 MAX_OUTPUT_ROWS = 250_000
 # Regular expressions and formats, counting each value of a parameter.
 MAX_PATTERNS = 500
+# The bytes of one regular expression, with its counted repetitions expanded.
+MAX_REGEXP_SIZE = 20_000

@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from riverbend.model.expressions import BOOLEAN, INTEGER, Constant, Expression
+from riverbend.model.expressions import BOOLEAN, INTEGER, Constant, Expression, walk_expression
 from riverbend.model.relations import (
     Aggregate,
     Filter,
@@ -24,6 +24,7 @@ from riverbend.model.relations import (
     Window,
     WindowFunction,
     get_columns,
+    walk_relation,
 )
 from riverbend.query.render.evaluation import evaluate_constants, render_total_expression
 from riverbend.query.render.expression_sql import (
@@ -59,7 +60,7 @@ class RelationRenderer:
                 return self._render_join(relation)
             case UnionAll():
                 return self._render_union(relation)
-        source = self.render_relation(relation.input)
+        source, suffix = self.render_relation(relation.input), ""
         match relation:
             case Group():
                 return self._render_group(relation, source)
@@ -68,9 +69,12 @@ class RelationRenderer:
                 return source._replace(sql=f"SELECT * FROM ({source.sql}) WHERE {condition}")
             case Project():
                 items = [self._name(item.expression, item.output) for item in relation.definitions]
+                if _grows_when_inlined(relation):
+                    # DuckDB pushes nothing below OFFSET, and so does not inline the definitions.
+                    suffix = " OFFSET 0"
             case Window():
                 items = [self._render_window(relation, item, source) for item in relation.functions]
-        return source._replace(sql=f"SELECT *, {_join(items)} FROM ({source.sql})")
+        return source._replace(sql=f"SELECT *, {_join(items)} FROM ({source.sql}){suffix}")
 
     def _render(self, expression: Expression) -> str:
         return render_total_expression(expression, self._parameters)
@@ -228,6 +232,16 @@ class RelationRenderer:
                 direction = "PRECEDING" if distance < 0 else "FOLLOWING" if distance else side
                 bounds.append(f"{abs(distance)} {direction}")
         return f"{frame.unit} BETWEEN {bounds[0]} AND {bounds[1]}"
+
+
+def _grows_when_inlined(project: Project) -> bool:
+    """Return whether a definition of `project` reads projected columns more than once."""
+    below = (node for node in walk_relation(project.input) if isinstance(node, Project))
+    columns = {item.output for node in below for item in node.definitions}
+    return any(
+        sum(node in columns for node in walk_expression(item.expression)) > 1
+        for item in project.definitions
+    )
 
 
 def _has_distance(frame: Frame) -> bool:

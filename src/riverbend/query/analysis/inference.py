@@ -41,7 +41,7 @@ from riverbend.query.analysis.domains import (
     unite_domains,
 )
 from riverbend.query.builders import is_operation, make_is_true, make_not, split_connective
-from riverbend.query.functions import SIGNATURES
+from riverbend.query.functions import NULL_SKIPPING_OPERATORS, SIGNATURES
 from riverbend.query.refusals import RefusalError
 
 _MIRRORED_COMPARISONS = {
@@ -52,7 +52,6 @@ _MIRRORED_COMPARISONS = {
     "greater": "less",
     "greater_equal": "less_equal",
 }
-_NULL_SKIPPING_OPERATORS = ("and", "or", "is_null", "case", "coalesce", "least", "greatest")
 
 
 @dataclass
@@ -380,7 +379,7 @@ def is_rejecting_null(condition: Expression, target: Expression) -> bool:
 def _is_propagating_null(expression: Expression, target: Expression) -> bool:
     if expression == target:
         return True
-    if isinstance(expression, Operation) and expression.operator in _NULL_SKIPPING_OPERATORS:
+    if isinstance(expression, Operation) and expression.operator in NULL_SKIPPING_OPERATORS:
         return False
     arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
     return any(_is_propagating_null(argument, target) for argument in arguments)

@@ -1,6 +1,7 @@
 """Checks that no pattern or format can fail, or take unbounded time, on any data."""
 
 import itertools
+import re
 from collections.abc import Iterable
 
 from riverbend.model.expressions import (
@@ -21,6 +22,16 @@ from riverbend.system.text import quote_value
 
 # The binder itself supplies the public arguments of these.
 _TRUSTED_FUNCTIONS = ("date_part", "date_trunc", "date_sub", "decimal_to_text")
+# The tokens of RE2's syntax. One that is `skipped` does not change what a repetition applies to.
+_REGEXP_TOKEN_PATTERN = re.compile(
+    r"\{(?P<counts>[0-9]{1,9}(?:,[0-9]{0,9})?)\}"
+    r"|(?P<skipped>[*+?]|\(\?[a-zA-Z-]*\)|\\Q\\E)"
+    r"|\\Q.*?(?:\\E|\Z)|\\[pPx]\{[^}]*\}|\\[pP]?."
+    r"|\[\^?+\]?+(?:\[:\^?[a-z]+:\]|\\.|[^\]])*+\]?|.",
+    re.DOTALL,
+)
+# A class such as \pL compiles to about as many instructions as this many bytes of a pattern.
+_UNICODE_CLASS_SIZE = 1500
 
 
 class PatternCheck:
@@ -46,6 +57,8 @@ class PatternCheck:
         if expression.function in ("like_escape", "ilike_escape"):
             _check_like_patterns(options[1])
             _check_escapes(options[1], options[2], expression.function == "ilike_escape")
+        if expression.function.startswith("regexp"):
+            _check_regexp_sizes(options[1])
         rows = itertools.islice(itertools.product(*options), limits.MAX_PATTERNS + 1)
         calls = dict.fromkeys(_make_sample_call(expression, row) for row in rows)
         new_calls = [call for call in calls if call not in self._checked_calls]
@@ -86,6 +99,34 @@ def _check_like_patterns(patterns: Iterable[Value]) -> None:
                 f"the pattern {quote_value(pattern)} has more than {limits.MAX_LIKE_WILDCARDS} "
                 "% wildcards; use regexp_matches"
             )
+
+
+def _check_regexp_sizes(patterns: Iterable[Value]) -> None:
+    """Bound the time to compile each pattern, which an executor spends only if it has a row."""
+    for pattern in patterns:
+        if _measure_regexp(str(pattern)) > limits.MAX_REGEXP_SIZE:
+            raise RefusalError(
+                f"with its repetitions expanded, the pattern {quote_value(pattern)} is over the "
+                f"limit of {limits.MAX_REGEXP_SIZE} bytes; write + or * in place of {{n}}"
+            )
+
+
+def _measure_regexp(pattern: str) -> int:
+    """Return the bytes of `pattern` after each counted repetition is expanded."""
+    # For each open group, the size of each of its items.
+    groups = [[0]]
+    for token in _REGEXP_TOKEN_PATTERN.finditer(pattern):
+        if token["counts"]:
+            groups[-1][-1] *= max(1, *map(int, filter(None, token["counts"].split(","))))
+        elif token[0] == "(":
+            groups.append([1])
+        elif token[0] == ")" and groups[1:]:
+            size = sum(groups.pop())
+            groups[-1].append(size)
+        elif not token["skipped"]:
+            class_count = token[0].lower().count("\\p")
+            groups[-1].append(len(token[0].encode()) + _UNICODE_CLASS_SIZE * class_count)
+    return sum(map(sum, groups))
 
 
 def _check_escapes(patterns: Iterable[Value], escapes: Iterable[Value], is_folded: bool) -> None:

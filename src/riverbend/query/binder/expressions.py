@@ -14,6 +14,7 @@ from riverbend.model.expressions import (
     Call,
     Constant,
     Expression,
+    Operation,
     Operator,
     ValueType,
 )
@@ -44,6 +45,8 @@ _CAST_TYPES = {
     "BOOLEAN": BOOLEAN,
 }
 _MAX_LITERAL_LENGTH = 60
+_NON_FINITE_TEXTS = ("inf", "infinity", "nan")
+_FINITE_ADVICE = "all values must be finite; for an open end, write '9999-12-31' or 1e300"
 
 
 def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
@@ -55,18 +58,22 @@ def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
             block.compilation.checks.overflow.check_expression(expression, block.relation)
         date_binder.check_time_texts(block, node, expression)
         if not block.is_before_version_3:
-            _check_finite_literal(expression)
+            _check_finite_texts(block, expression)
     return expression
 
 
-def _check_finite_literal(expression: Expression) -> None:
-    """Refuse the cast of a literal that is an infinity or NaN in DuckDB, and would be NULL here."""
-    match expression:
-        case Call("text_to_date" | "text_to_double", (Constant(str(text)),)):
-            if text.strip().lstrip("+-").lower() in ("inf", "infinity", "nan"):
-                raise RefusalError(
-                    "all values are finite; for an open end, write DATE '9999-12-31' or 1e300"
-                )
+def _check_finite_texts(block: QueryBlock, expression: Expression) -> None:
+    """Refuse the cast of a public text that is an infinity or NaN in DuckDB, and NULL here."""
+    compilation = block.compilation
+    if not isinstance(expression, Operation | Call) or expression in compilation.finite_nodes:
+        return
+    compilation.finite_nodes.add(expression)
+    for argument in expression.arguments:
+        _check_finite_texts(block, argument)
+    if isinstance(expression, Call) and expression.function in ("text_to_date", "text_to_double"):
+        texts = compilation.inference.infer_domain(expression.arguments[0], block.relation).values
+        if any(str(text).strip().lstrip("+-").lower() in _NON_FINITE_TEXTS for text in texts or ()):
+            raise RefusalError(_FINITE_ADVICE)
 
 
 def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
@@ -82,7 +89,10 @@ def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
         case exp.PositionalColumn() if 1 <= int(node.name) <= len(block.fields):
             return block.fields[int(node.name) - 1].expression
         case exp.Literal() | exp.Boolean() | exp.Null():
-            return _bind_literal(node)
+            literal = _bind_literal(node)
+            if literal == Constant(None, DOUBLE) and not block.is_before_version_3:
+                raise RefusalError(_FINITE_ADVICE)
+            return literal
         case exp.Placeholder():
             return _bind_parameter(block, node)
         case exp.And() | exp.Or():

@@ -32,7 +32,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
-from riverbend.query.limits import MAX_EXPRESSION_NODES
+from riverbend.query.limits import MAX_EXPRESSION_NODES, MAX_INLINED_NODES_BEFORE_VERSION_3
 from riverbend.query.optimizer.match_aggregates import (
     IDEMPOTENT_AGGREGATES,
     MatchAggregates,
@@ -70,6 +70,9 @@ class PairRewriter:
         is_before_version_3: bool,
     ) -> None:
         self._is_before_version_3 = is_before_version_3
+        self._max_inlined_nodes = (
+            MAX_INLINED_NODES_BEFORE_VERSION_3 if is_before_version_3 else MAX_EXPRESSION_NODES
+        )
         self._cardinalities = cardinalities
         self._inference = inference
         self._numbers = itertools.count()
@@ -187,7 +190,7 @@ class PairRewriter:
             )
             # Each projection that reads a column twice doubles the size.
             nodes = (node for root in list_expressions(consumer) for node in walk_expression(root))
-            if any(itertools.islice(nodes, MAX_EXPRESSION_NODES, None)):
+            if any(itertools.islice(nodes, self._max_inlined_nodes, None)):
                 return
         for join in joins:
             yield consumer, MatchAggregates(join, self._inference, self._numbers)

@@ -3,6 +3,7 @@
 Integers, decimals (in their scaled representation) and identifiers are BIGINT.
 """
 
+import functools
 from collections.abc import Mapping
 from decimal import Decimal
 
@@ -18,8 +19,9 @@ from riverbend.model.expressions import (
     ValueType,
     decode_value,
     encode_value,
+    get_column_names,
 )
-from riverbend.query.functions import SIGNATURES
+from riverbend.query.functions import NULL_SKIPPING_OPERATORS, SIGNATURES
 
 Parameters = Mapping[str, PythonValue | tuple[PythonValue, ...]]
 
@@ -37,6 +39,7 @@ EPOCH_SQL = "DATE '1970-01-01'"
 # Longer SQL is bound to a lambda variable instead of being repeated, so that nested checks do not
 # grow exponentially.
 _MAX_REPEATED_LENGTH = 300
+_MAX_ABSORBING_LEVELS = 2
 
 _INFIX_OPERATORS = {
     "and": "AND",
@@ -102,6 +105,37 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
             encoded_items = (encode_value(item, expression.type) for item in items)
             return ", ".join(render_value(item, expression.type) for item in encoded_items)
     arguments = [render_expression(argument, parameters) for argument in expression.arguments]
+    fields = []
+    for index, argument in enumerate(() if _absorbs_null(expression) else expression.arguments):
+        # After an error, TRY evaluates its whole argument again. If that can raise errors of its
+        # own and still give a value, each level doubles the work, so it is computed outside TRY.
+        if _count_absorbing_levels(argument) > _MAX_ABSORBING_LEVELS and get_column_names(argument):
+            fields.append(f"argument_{index} := {arguments[index]}")
+            arguments[index] = f"_row.argument_{index}"
+    sql = _render_function(expression, arguments)
+    if not fields:
+        return sql
+    return f"list_transform([struct_pack({', '.join(fields)})], lambda _row: {sql})[1]"
+
+
+def _absorbs_null(expression: Expression) -> bool:
+    return isinstance(expression, Operation) and expression.operator in NULL_SKIPPING_OPERATORS
+
+
+@functools.lru_cache(maxsize=1024)
+def _count_absorbing_levels(expression: Expression) -> int:
+    """Return how often, on one path, a computed NULL can become a value again."""
+    if not isinstance(expression, Operation | Call):
+        return 0
+    levels = (
+        _count_absorbing_levels(item) + (_absorbs_null(expression) and not _absorbs_null(item))
+        for item in expression.arguments
+        if isinstance(item, Operation | Call)
+    )
+    return max(levels, default=0)
+
+
+def _render_function(expression: Operation | Call, arguments: list[str]) -> str:
     if isinstance(expression, Call):
         if expression.function == "decimal_to_text":
             return _render_decimal_text(expression, arguments)
