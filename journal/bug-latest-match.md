@@ -23,3 +23,6 @@ return the same codes, and `tests/engine/neighbours.py` checks that they add up.
 **Cost.** Orderings and groups by `visit_id` need a sort or a table, and short ranges a search.
 
 **Tests.** `tests/engine/test_patient_isolation.py`: the first two tests.
+
+**Regression.** The public range of an identifier first covered one table's rows, although ranks span all tables. A
+model tester got 40,000 for a patient's 60,000 distinct identifiers. The range is now the sum over the tables.

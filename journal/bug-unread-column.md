@@ -11,6 +11,9 @@ name could also make that identifier no patient key.
 Version 3 stores the renumbered release. Only the tables that the SQL names decide whether an identifier belongs to a
 patient.
 
+A second model tester found that a schema of one table could still not gain another: `columns_read` then qualifies
+each name and adds the privacy unit. The comparison now accepts either form for a request that reads one table.
+
 **Cost.** One pass over the output plan per compilation.
 
 **Tests.** `tests/query/test_unread_columns.py`.

@@ -5,15 +5,20 @@ import itertools
 from unittest.mock import Mock
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from riverbend.engine import executor
 from riverbend.engine.operators import components, scans
+from riverbend.model.schema import Column, Schema
 from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 from tests.engine.neighbours import observe_run
 from tests.engine.test_engine_differential import assert_same_values
 from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql, load_plain_database
+from tests.query.harness import compile_sql, load_plain_database, make_statistic
 from tests.query.test_sql_properties import measure_changes
 
 LATEST_MATCH = """SELECT count(*) FROM visits a WHERE 'inpatient' = (
@@ -106,3 +111,19 @@ def test_the_bound_holds_if_an_operator_understates_its_rows(aggregate, neighbou
     sql = f"SELECT day(admit_date), {aggregate} FROM visits GROUP BY 1"
     plan = compile_sql(sql, 1, bounds={"age": [0, 1]} if "age" in aggregate else {})
     assert_within_sensitivity(plan, neighbours[1])
+
+
+def test_the_range_of_an_identifier_covers_the_rows_of_all_tables(tmp_path):
+    names, row_count = ("visits", "labs"), 60_000
+    columns = (Column("patient_id", "identifier"), Column("event_id", "identifier"))
+    tables = tuple(Schema(name, "patient_id", columns) for name in names)
+    schema = Schema("clinic", "patient_id", (), tables=tables)
+    batches = {
+        name: [pa.record_batch({"patient_id": [1] * row_count, "event_id": event_ids})]
+        for name, event_ids in zip(names, np.arange(2 * row_count).reshape(2, -1), strict=True)
+    }
+    snapshot = open_snapshot(tmp_path / write_snapshot(batches, schema, tmp_path))
+    sql = f"""SELECT count(*) FROM (SELECT patient_id FROM labs GROUP BY patient_id
+        HAVING count(DISTINCT event_id) = {row_count})"""
+    plan = compile_statistic(make_statistic(sql), schema)
+    assert assert_same_values(plan, snapshot, {}, sql)[0] == 1

@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend.model.request_file import load_request_draft
-from riverbend.model.schema import Column, load_schema
+from riverbend.model.schema import Column, Schema, load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.release_equality import has_same_release
 from tests.examples import EXAMPLE_PATHS, OMOP_EXAMPLE_PATHS
-from tests.query.harness import compile_sql
+from tests.query.harness import compile_sql, make_statistic
 
 ADDED_COLUMN = Column("added", "integer", maximum=99)
 
@@ -43,3 +43,29 @@ def test_any_other_difference_is_another_release(old, new):
         FROM visits WHERE age > 5 AND sex <> 'F' GROUP BY sex) ORDER BY a"""
     approved, plan = compile_sql(sql), compile_sql(sql.replace(old, new))
     assert not has_same_release(plan, approved.release, approved.columns_read)
+
+
+def list_schemas_with_and_without_a_second_table():
+    visits = load_schema("visits")
+    added_table = Schema("added", "patient_id", (Column("patient_id", "identifier"),))
+    return visits, Schema("clinic", "patient_id", (), tables=(added_table, visits))
+
+
+@pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_second_table_may_be_added_or_removed(path, version):
+    statistic = replace(load_request_draft(path).statistic, version=version)
+    schemas = list_schemas_with_and_without_a_second_table()
+    first, second = (compile_statistic(statistic, schema) for schema in schemas)
+    assert has_same_release(first, second.release, second.columns_read)
+    assert has_same_release(second, first.release, first.columns_read)
+
+
+@pytest.mark.parametrize(
+    "columns_read", [(), ("age",), ("visits.age", "visits.patient_id"), ("visits.age", "added.sex")]
+)
+def test_a_request_cannot_omit_a_column_that_it_reads(columns_read):
+    statistic = make_statistic("SELECT count(*) FROM visits WHERE age > 5 AND sex = 'F'")
+    for schema in list_schemas_with_and_without_a_second_table():
+        plan = compile_statistic(statistic, schema)
+        assert not has_same_release(plan, plan.release, columns_read)

@@ -6,14 +6,29 @@ from typing import Any
 import msgspec
 
 from riverbend.model.expressions import Column
+from riverbend.model.relations import list_scans
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.query.plan import Plan
 
 
 def has_same_release(plan: Plan, release: ReleaseSpec, columns_read: Iterable[str]) -> bool:
     """Return whether `plan` reads `columns_read`, in any order, and releases `release`."""
-    has_same_columns = sorted(plan.columns_read) == sorted(columns_read)
+    has_same_columns = _reads_columns(plan, set(columns_read))
     return has_same_columns and renumber_columns(plan.release) == renumber_columns(release)
+
+
+def _reads_columns(plan: Plan, columns_read: set[str]) -> bool:
+    plan_tables, approved_tables = (
+        {name.partition(".")[0] for name in names if "." in name}
+        for names in (plan.columns_read, columns_read)
+    )
+    if len(plan_tables) + len(approved_tables) != 1:
+        return set(plan.columns_read) == columns_read
+    # Only one of the schemas has several tables. Its list is qualified, and adds the privacy unit.
+    scans = list_scans(*(aggregation.input for aggregation in plan.aggregations))
+    sources = {name for scan in scans for name in scan.sources}
+    approved_names = {name.rpartition(".")[2] for name in columns_read}
+    return sources <= approved_names and len(approved_names - sources) <= len(approved_tables)
 
 
 def renumber_columns(release: ReleaseSpec) -> ReleaseSpec:

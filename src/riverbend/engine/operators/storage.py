@@ -217,7 +217,8 @@ class Storage:
         }
         self._identifier_names = list_ranked_identifiers(snapshot.schema)
         # The stored value_count of an identifier depends on the data, and this bound does not.
-        self._identifier_count = MAX_PATIENT_ROW_COUNT * max(
+        # A patient's identifiers are ranked across all tables, and the row limit is per table.
+        self._identifier_count = MAX_PATIENT_ROW_COUNT * sum(
             len(list_ranked_identifiers(table)) for table in dataset.schema.list_tables()
         )
         indexes = {index.column: index for index in snapshot.schema.indexes}
