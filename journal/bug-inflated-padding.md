@@ -25,7 +25,8 @@ of 7 scales, 1.5% overran.
 | Noise of bounded range | An observer who sets a scan's cost to the edge of the range learns an exact bit |
 | The costly series for all plans | Real overruns on large datasets would widen margins 2.5 times as fast, and prevent batches |
 
-**Cost.** A costly plan's first real overrun now doubles its margin, where it added a quarter.
+**Cost.** A costly plan's first real overrun now doubles its margin, where it added a quarter. An independent model tester
+found that sorted pairs therefore pass the default deadline after a first run of over 16 s, where it was 27 s. That is not fixed.
 
 **What remains.** Any noise that hides a patient overruns with some probability. Sorted pairs pass 30 s at the second overrun, after about
 100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. A scan over
