@@ -31,6 +31,11 @@ MEASURED_SECONDS = {
     "pressure_and_hba1c_covariance": 0.00038,
     "missed_diagnosis_lookback": 0.00056,
 }
+UNCOVERED_CASE = pytest.param(
+    "admission_after_emergency_discharge",
+    0.00112,
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="p is limited to 0.6 ms"),
+)
 PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
     FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
 ) WHERE m > 1"""
@@ -48,11 +53,11 @@ def write_patient(directory, row_count):
     return directory / write_snapshot(table.to_batches(), SCHEMA, directory)
 
 
-@pytest.mark.parametrize("name", MEASURED_SECONDS)
-def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name):
+@pytest.mark.parametrize(("name", "seconds"), [*MEASURED_SECONDS.items(), UNCOVERED_CASE])
+def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name, seconds):
     [path] = ROOT.glob(f"benchmarks/*/*/{name}.toml")
     plan = compile_statistic(load_request_draft(path).statistic, SCHEMA)
-    assert plan.patient_seconds >= MEASURED_SECONDS[name]
+    assert plan.patient_seconds >= seconds
 
 
 def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
