@@ -142,3 +142,15 @@ def test_a_hospital_of_release_0_1_blocks_no_pending_request_until_an_epoch():
     hub.state.owners.end_session("b")
     assert hub.get_request_state() == "pending"
     assert hub.decide("a", "reject") == "rejected"
+
+
+@pytest.mark.parametrize("expected", ["restored", "removed"])
+def test_a_voided_debit_does_not_turn_its_reason_into_the_deadline(expected):
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    hub.restore(hub.create_backup())
+    hub.reconnect("b", answers=[Answer(run.id, "restored")] * (expected == "restored"))
+    hub.report("b", verdicts={run.id: False})
+    exclusion = OutcomeEntry(f"{run.id}/b", "owner_excluded", ("b",))
+    hub.reconnect("a", outcomes=[exclusion] * (expected == "removed"))
+    assert hub.get_run(run).answers == ["pending", expected]

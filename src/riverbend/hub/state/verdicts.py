@@ -199,8 +199,7 @@ class VerdictRule:
         if previous == ACCEPTED:
             return None
         if reason and self._must_defer_answer(run, owner):
-            query = "INSERT INTO deferred_declines VALUES (?, ?, ?)"
-            self._store.execute(query, (run.id, owner, reason))
+            self._defer_decline(run, owner, reason)
             return Outcome.REFUSED
         if not reason and (owner in self._owners.removed_names or run.stage == Stage.SUSPENDED):
             return Outcome.UNDECIDED
@@ -225,6 +224,10 @@ class VerdictRule:
             return not all(map(self._owners.is_synced, others))
         witnesses = self.list_outside_witnesses(run.owners)
         return bool(witnesses) and not any(map(self._owners.is_synced, witnesses))
+
+    def _defer_decline(self, run: Run, owner: str, reason: str) -> None:
+        query = "INSERT OR IGNORE INTO deferred_declines VALUES (?, ?, ?)"
+        self._store.execute(query, (run.id, owner, reason))
 
     def _get_deferred_declines(self, run: Run) -> dict[str, str]:
         query = "SELECT owner, reason FROM deferred_declines WHERE run_id = ? ORDER BY owner"
@@ -466,7 +469,10 @@ class VerdictRule:
             if self._is_final_without(run, owner):
                 return
             if answer == PENDING and not is_accepted:
-                self._exclude_late_owner(run, owner)
+                if self.may_have_ended(run) and self._must_defer_answer(run, owner):
+                    self._defer_decline(run, owner, "deadline")
+                else:
+                    self._exclude_late_owner(run, owner)
                 return
             # A strict debit that was settled before its owner's removal may stay charged.
             may_differ = answer == "removed" and not self._owners.is_run_withheld(
