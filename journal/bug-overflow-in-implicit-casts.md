@@ -11,8 +11,10 @@ constant tables. Functions have their true magnitudes, and a decimal divisor cou
 can change a release, so it applies from [version 3](statistic-version-3.md).
 
 **What remains.** A value without a public range still overflows to NULL: a patient's sum over more than 4,096 rows at
-the end of their range, a number parsed from text, and a quotient by a double. Refusing all of them would refuse a
-patient's mean of any OMOP measurement. A fix needs 128-bit kernels or a cut-off count of overflows, and neither was
+the end of their range, a number parsed from text, and a quotient by a double. A second attempt took the last two from
+domain inference. That covers text with known values and a divisor whose range excludes 0, and no more. Refusing
+all the rest would refuse a patient's mean of any OMOP measurement.
+A full fix needs 128-bit kernels or a cut-off count of overflows, and neither was
 attempted.
 
 **Cost.** More SQL is refused, with the advice to cast to `DOUBLE`.

@@ -34,9 +34,9 @@ def assert_same_patients(condition, snapshot):
     "condition",
     [
         "sum(total_cost * 2000000) > 0",
-        "max((age || '0000000000000000')::BIGINT * 9.5) > 0",
+        "max((total_cost::INT || '0000000000')::BIGINT * 9.5) > 0",
         "max((total_cost / (hba1c / 1e6))::BIGINT * 1000000.5) > 0",
-        "sum((age || 'e18')::DOUBLE) > 0",
+        "sum((total_cost || 'e18')::DOUBLE) > 0",
     ],
 )
 def test_an_overflow_without_a_public_range(condition, snapshot):
@@ -49,12 +49,31 @@ def test_an_overflow_without_a_public_range(condition, snapshot):
     [
         "median(hba1c) > 6.4",
         "max((total_cost + 0.01)::FLOAT) > 10000000",
-        "max(procedure_code::DECIMAL(5, 2)) > 1",
-        "var_pop(hba1c / 7e3 + 1000) BETWEEN 5e-11 AND 5.2e-11",
+        "max(('90071992547409' || procedure_code)::DECIMAL(18, 3)) % 1 = 0.005",
+        "var_pop(hba1c / 7e3 + age * 20) BETWEEN 5e-11 AND 5.2e-11",
     ],
 )
 def test_the_precision_of_a_type(condition, snapshot):
     assert_same_patients(condition, snapshot)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "max(procedure_code::DECIMAL(5, 2)) > 1",
+        "max(('-' || procedure_code)::DECIMAL(5, 2)) < -1",
+        "var_pop(hba1c / 7e3 + 1000) BETWEEN 5e-11 AND 5.2e-11",
+    ],
+)
+def test_a_former_difference_in_precision(condition, snapshot):
+    assert_same_patients(condition, snapshot)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares the exact form of avg")
+def test_a_quotient_beside_an_equal_mean_keeps_its_rounding_error(tmp_path):
+    rows = [generate_rows(0)[0] | {"hba1c": Decimal("6.4")}] * 3
+    condition = "avg(hba1c) > 6 AND sum(hba1c) / count(hba1c) < 6.4"
+    assert_same_patients(condition, write_rows(rows, tmp_path))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its approved release has the error")

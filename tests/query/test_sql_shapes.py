@@ -71,6 +71,21 @@ def test_rounding_to_a_parameter_keeps_the_type(places, snapshot):
     assert_equals_duckdb(sql, plan, snapshot, {"places": places})
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "lead(age, 1, age + 0.7) OVER (PARTITION BY patient_id ORDER BY age) % 1 = 0",
+        "(age || '.' || length_of_stay % 10 || '05')::DECIMAL(9, 2) * 100 % 10 = 1",
+        "(age || '.004999999999')::DECIMAL(9, 2) = age",
+        "sum((age || 'e18')::DOUBLE) OVER (PARTITION BY patient_id) > 0",
+        "round(age, -400) = 0",
+    ],
+)
+def test_conversions_between_types(value, snapshot):
+    sql = f"SELECT count_if(x) FROM (SELECT {value} AS x FROM visits)"
+    assert_equals_duckdb(sql, compile_sql(sql, 100), snapshot)
+
+
 def test_an_interpolated_quantile_of_equal_decimals_is_that_decimal(snapshot):
     levels = (f"count_if(q{index} = 6.4)" for index in range(1, 10))
     quantiles = (f"quantile_cont(hba1c, 0.{index}3) AS q{index}" for index in range(1, 10))
@@ -124,6 +139,8 @@ def test_a_clamped_aggregate_across_patients_cannot_overflow(function, snapshot)
         ("strftime(admit_date, '%' || 'H') = '00'", "time of day"),
         ("(SELECT sum(a.age) FROM visits b WHERE b.patient_id = a.patient_id) > 9", "outer query"),
         ("(total_cost / (hba1c * 0.00001))::BIGINT * 100000000 > 1", "overflows"),
+        ("(age || '0000000000000000')::BIGINT * 9.5 > 0", "overflows"),
+        ("(total_cost / ((hba1c + 1) / 1e6))::BIGINT * 1000000.5 > 0", "overflows"),
         ("total_cost < 1e999", "finite"),
         (
             "admit_date < ANY (SELECT x::DATE FROM unnest(['2020-01-01', 'infinity']) t(x))",

@@ -58,6 +58,8 @@ class OverflowCheck:
 
     def check_expression(self, expression: Expression, relation: Relation) -> None:
         """Check the outermost operation of `expression`, and the implicit casts of its operands."""
+        if not self._is_before_version_3:
+            self._infer_magnitude(expression, relation)
         if not isinstance(expression, Operation):
             return
         self._define_columns(relation)
@@ -74,6 +76,21 @@ class OverflowCheck:
         ]
         for node in (*casts, expression):
             self._check_operation(node, relation)
+
+    def _infer_magnitude(self, expression: Expression, relation: Relation) -> None:
+        """Record the magnitude of `expression` if those of its operands do not bound it."""
+        match expression:
+            case Call("text_to_integer" | "text_to_double"):
+                domain = self._inference.infer_domain(expression, relation)
+                magnitude = _get_magnitude(domain)
+            case Operation("divide", (dividend, Operation() | Column() as divisor)):
+                domain = self._inference.infer_domain(divisor, relation)
+                if (least_divisor := max(domain.low, -domain.high)) <= 0:
+                    return
+                magnitude = min(self.find_magnitude(dividend, relation) / least_divisor, 1e100)
+            case _:
+                return
+        self._magnitudes[expression] = max(self.find_magnitude(expression, relation), magnitude)
 
     def check_operator_casts(self, root: Relation) -> None:
         """Check the implicit casts of joins, unions and constant tables, which have no syntax."""

@@ -258,10 +258,21 @@ class AggregateLowering:
 
         inference.known_ranges[result] = infer_range
 
+    def _remove_offset(self, value: Expression, condition: Expression | None) -> Expression:
+        """Shift a double whose range is narrow beside its magnitude to 0, to avoid cancellation."""
+        block = self._block
+        if value.type != DOUBLE or block.level != "patient" or block.is_before_version_3:
+            return value
+        domain = block.compilation.inference.infer_domain(value, block.relation, condition)
+        if not 0 < domain.high - domain.low < min(abs(domain.low), abs(domain.high)):
+            return value
+        return build.make_subtract(value, build.make_constant(float(domain.low)))
+
     def _lower_covariance(
         self, name: str, first: Expression, second: Expression, condition: Expression | None
     ) -> Expression:
         count = self._count_values(first, condition)
+        first, second = (self._remove_offset(value, condition) for value in (first, second))
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
         # Decimals enter it as their integer representations, so that equal values give exactly 0.
         product, block = build.make_multiply(first, second), self._block

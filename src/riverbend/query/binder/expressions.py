@@ -45,6 +45,8 @@ _CAST_TYPES = {
     "BOOLEAN": BOOLEAN,
 }
 _MAX_LITERAL_LENGTH = 60
+# A double preserves 15 digits: those of a decimal, and the 5 of a tie.
+_MAX_TIE_DIGITS = 14
 _NON_FINITE_TEXTS = ("inf", "infinity", "nan")
 _FINITE_ADVICE = "all values must be finite; for an open end, write '9999-12-31' or 1e300"
 
@@ -177,4 +179,14 @@ def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
         time_of_day = unwrap_parentheses(node.this).name[10:]
         if not isinstance(value, Constant) or time_of_day.strip(" T0:."):
             raise RefusalError("the data has dates without a time of day; use a DATE")
+    if value.type == TEXT and target.kind == "decimal" and not block.is_before_version_3:
+        value = _correct_ties(build.make_cast(value, DOUBLE), target.scale)
     return build.make_cast(value, target)
+
+
+def _correct_ties(number: Expression, scale: int) -> Expression:
+    """Enlarge `number` by its parsing error, so that a tie such as '1.005' rounds away from 0."""
+    limit = build.make_constant(10.0 ** (_MAX_TIE_DIGITS - scale))
+    is_small = build.make_comparison("less", build.make_operation("abs", DOUBLE, number), limit)
+    factor = build.make_case(is_small, build.make_constant(1 + 2**-51), build.make_constant(1.0))
+    return build.make_multiply(number, factor)

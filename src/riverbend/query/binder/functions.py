@@ -135,6 +135,9 @@ def _make_typed_round(value: Expression, places: Expression = build.ZERO) -> Exp
     if value.type == DOUBLE:
         return _make_round(value, places)
     if isinstance(places, Constant):
+        if isinstance(places.value, int):
+            # Any 64-bit value rounds to 0 at -20 places, and 10^309 overflows.
+            places = Constant(max(places.value, -20), INTEGER)
         is_whole = isinstance(places.value, int) and places.value < 0
         result = _make_round(value, places)
         return build.make_cast(result, ValueType(value.type.kind)) if is_whole else result
