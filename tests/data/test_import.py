@@ -134,7 +134,7 @@ EQUIVALENT_FILES = {
         date_format: format_dates(date_format)
         for date_format in (
             *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123-08:00", "%Y-%m-%dT08:12:00Z", "%Y%m%d"),
-            *("%d.%m.%Y", "%d/%m/%Y 14:35", "%-m/%-d/%Y 2:35 PM", "%d-%b-%Y", "%B %d, %Y"),
+            *("%d.%m.%Y", "%d/%m/%Y 14:35", "%-m/%-d/%Y 2:30 PM", "%d-%b-%Y", "%B %d, %Y"),
         )
     },
 }

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from riverbend.importing.date_keys import DateKeys, parse_iso_days
 from riverbend.importing.dates import DateParser
 from riverbend.importing.distinct_values import DistinctValues, Problems, has_match, match_texts
 from riverbend.importing.evidence import Evidence, TableEvidence
@@ -36,6 +37,7 @@ _NULL_MARKERS = (
 )
 # R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
 _AMBIGUOUS_NULL_MARKERS = ("NA", "None")
+_NOT_NULLABLE_CAUSE = "is missing, and the column is not nullable"
 
 
 @dataclass
@@ -99,9 +101,15 @@ class ColumnConverter:
         self._ambiguous_declared_values = similar_markers if delimiter and is_default else []
         markers = tuple(marker for marker in markers if fold_text(marker) not in declared_values)
         self._exact_markers = pa.array(["", *markers, *([] if is_default else similar_markers)])
-        self._null_markers = Replacements(dict.fromkeys(["", *markers], ""), separator)
         replacements = {key: str(text) for key, text in mapping.values.get(column.name, {}).items()}
-        self._replacements = Replacements(replacements, separator) if replacements else None
+        keys = [key for key in (*markers, *replacements) if any(map(str.isdigit, key))]
+        self._date_keys = DateKeys(keys, self._dates) if keys and column.type == "date" else None
+        date_keys = self._date_keys.spellings_by_key if self._date_keys else {}
+        self._null_days = parse_iso_days(date_keys.get(marker, "") for marker in markers)
+        self._null_markers = Replacements(dict.fromkeys(["", *markers], ""), separator, date_keys)
+        self._replacements = (
+            Replacements(replacements, separator, date_keys) if replacements else None
+        )
         # A marker such as -1 or 9999-12-31 has the form of a plain value.
         self._may_cast = not any(map(str.isdigit, "".join(markers))) and not replacements
         self._has_text_format = (
@@ -111,7 +119,8 @@ class ColumnConverter:
     def convert_column(self, source: pa.Array) -> ConvertedColumn:
         """Convert source, which holds bytes or values of any type that Arrow can print."""
         if self._column.type == "date" and pa.types.is_timestamp(source.type):
-            source = self._dates.truncate_timestamps(source)
+            key_days = self._date_keys.days if self._date_keys else []
+            source = self._dates.truncate_timestamps(source, key_days)
         if self._may_cast and not (self._has_text_format and _is_text(source)):
             values = convert_plain_values(self._column, source)
             if values is not None:
@@ -161,12 +170,17 @@ class ColumnConverter:
             self._replacements and self._replacements.has_numbers
         ):
             numbers = self._normalize_numbers(chunk._replace(texts=texts))
+        dates = None
+        if self._date_keys:
+            dates = self._date_keys.normalize_values(chunk._replace(texts=texts))
         if self._replacements:
-            replacements = self._replacements.find_replacements(texts, numbers, problems)
+            replacements = self._replacements.find_replacements(texts, numbers, dates, problems)
             unreplaced_texts = pc.if_else(replacements.is_valid(), None, texts)
             texts = pc.coalesce(replacements, texts)
             if numbers is not None:
                 numbers = pc.if_else(replacements.is_valid(), None, numbers)
+            if dates is not None:
+                dates = pc.if_else(replacements.is_valid(), None, dates)
         if self._ambiguous_declared_values:
             problems.reject_texts(
                 texts,
@@ -177,7 +191,7 @@ class ColumnConverter:
             )
         is_missing = pc.is_in(texts, self._exact_markers)
         if not self._has_exact_markers:
-            markers = self._null_markers.find_replacements(texts, numbers, problems)
+            markers = self._null_markers.find_replacements(texts, numbers, dates, problems)
             is_missing = pc.or_(is_missing, markers.is_valid())
         return texts, is_missing
 
@@ -225,7 +239,7 @@ class ColumnConverter:
                 is_ambiguous=True,
             )
         if not self._column.nullable:
-            problems.reject_texts(texts, is_missing, "is missing, and the column is not nullable")
+            problems.reject_texts(texts, is_missing, _NOT_NULLABLE_CAUSE)
         texts = pc.if_else(is_missing, None, texts)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
@@ -270,6 +284,12 @@ class ColumnConverter:
         else:
             parser = self._dates if column.type == "date" else self._numbers
             values = parser.parse_values(chunk, problems)
+        if self._null_days:
+            # time_zone may have moved a timestamp to the date of a marker.
+            is_missing = pc.is_in(values, pa.array(self._null_days))
+            if not column.nullable:
+                problems.reject_texts(values, is_missing, _NOT_NULLABLE_CAUSE)
+            values = pc.if_else(is_missing, None, values)
         is_outside = pc.or_(pc.less(values, column.minimum), pc.greater(values, column.maximum))
         cause = f"is outside the range {column.describe_domain()}"
         return view_stored_values(column, problems.reject_texts(values, is_outside, cause))

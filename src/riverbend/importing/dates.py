@@ -20,6 +20,7 @@ from riverbend.importing.distinct_values import (
 from riverbend.importing.evidence import Evidence
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.times import (
+    MARKER_YEARS,
     MIN_MIDNIGHT_SHARE,
     NO_ZONE_PATTERN,
     SECONDS_PER_DAY,
@@ -27,6 +28,8 @@ from riverbend.importing.times import (
     UTC_PATTERN,
     convert_to_local_seconds,
     has_mostly_midnights,
+    has_mostly_zone_midnights,
+    list_midnight_minutes,
     parse_times,
     parse_utc_minutes,
 )
@@ -43,6 +46,8 @@ _UNAMBIGUOUS_DATE_FORMATS = (
 _FIRST_EASTERN_MIDNIGHT = 600
 # In a file of fewer rows, one time of day may be a coincidence.
 _MIN_CONCLUSIVE_ROW_COUNT = 10
+# A column may have one marker for an unknown date, and one for an open end.
+_MAX_MARKER_COUNT = 2
 
 
 class DateParser:
@@ -58,8 +63,8 @@ class DateParser:
         )
         self._time_zone = mapping.time_zone
 
-    def truncate_timestamps(self, source: pa.Array) -> pa.Array:
-        """Return the dates of a timestamp array, or else source if it may hold local midnights."""
+    def truncate_timestamps(self, source: pa.Array, key_days: list[int]) -> pa.Array:
+        """Return the dates of source, or timestamps if it may hold local midnights or key_days."""
         second = pa.scalar(datetime.timedelta(seconds=1), pa.duration(source.type.unit))
         seconds = source.view(pa.int64()).fill_null(0).to_numpy() // second.value
         # A day count of more than 32 bits would wrap.
@@ -67,8 +72,18 @@ class DateParser:
             return source
         zone = self._time_zone or source.type.tz
         local_seconds = convert_to_local_seconds(seconds, zone) if zone else seconds
+        if np.isin(seconds // SECONDS_PER_DAY, np.add.outer(key_days, (-1, 0, 1))).any():
+            if self._time_zone or not zone:
+                return source
+            # Add the daylight saving time that Arrow omits when it prints a time from 2038 on.
+            printed_times = pc.local_timestamp(pa.array(seconds, pa.timestamp("s", zone)))
+            corrections = local_seconds - printed_times.view(pa.int64()).to_numpy()
+            return pc.add(source, pa.array(corrections, pa.duration("s")))
         if not self._time_zone:
-            times = (seconds % SECONDS_PER_DAY)[local_seconds == seconds]
+            times = seconds % SECONDS_PER_DAY
+            years = seconds.view("datetime64[s]").astype("datetime64[Y]").view(np.int64)
+            is_marker = np.isin(years + EPOCH.year, MARKER_YEARS) & (times % 900 > 0)
+            times = times[(local_seconds == seconds) & ~is_marker]
             if times.any() and (times[times > 0] % 900 == 0).mean() >= MIN_MIDNIGHT_SHARE:
                 return source
         elif not source.type.tz:
@@ -104,6 +119,14 @@ class DateParser:
                 )
         return days
 
+    def normalize_dates(self, values: DistinctValues) -> tuple[pa.Array, pa.Array]:
+        """Return the written dates, in ISO 8601 if unambiguous, and texts that end with times."""
+        dates, timestamps = self._split_texts(values, Problems())
+        if dates.null_count:
+            dates = pc.coalesce(dates, pc.replace_substring_regex(values.texts, TIME_PATTERN, ""))
+        iso_dates = Problems().parse_texts(dates, _normalize_date, pa.string())
+        return pc.coalesce(iso_dates, dates), pc.coalesce(timestamps, values.texts)
+
     def _split_texts(self, values: DistinctValues, problems: Problems) -> tuple[pa.Array, pa.Array]:
         """Return the dates in forms that need no date_format, and texts that end with the times."""
         texts = values.texts
@@ -122,7 +145,28 @@ class DateParser:
 
     def _count_zoneless_times(self, values: DistinctValues) -> Counter[int]:
         _, timestamps = self._split_texts(values, Problems())
-        return parse_times(timestamps, NO_ZONE_PATTERN).count_rows(values.indexes)
+        times = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=bool(self._time_zone))
+        return times.count_rows(values.indexes)
+
+    def _has_contrary_dates(self, is_utc: bool, time_zone: str) -> bool:
+        """Return whether the distinct dates contradict is_utc, which a repeated value can skew."""
+        midnight_minutes = list_midnight_minutes(time_zone)
+
+        def list_dates(values: DistinctValues) -> list[tuple[bool, str]]:
+            dates, timestamps = self._split_texts(values, Problems())
+            minutes = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=True).minutes
+            is_midnight = np.isin(minutes, midnight_minutes)
+            is_other = pc.and_not(match_texts(timestamps, NO_ZONE_PATTERN), is_midnight)
+            return [
+                (has_midnight, date)
+                for has_midnight, mask in ((True, is_midnight & (minutes > 0)), (False, is_other))
+                for date in dates.filter(mask).unique().to_pylist()
+            ]
+
+        counts = Counter(kind for kind, _ in self._evidence.table.count_facts(list_dates))
+        if is_utc:
+            return counts[False] > max(counts[True], _MAX_MARKER_COUNT)
+        return counts[True] >= MIN_MIDNIGHT_SHARE * counts.total()
 
     def _apply_time_zone(
         self, days: pa.Array, timestamps: pa.Array, time_zone: str, problems: Problems
@@ -139,14 +183,19 @@ class DateParser:
         if is_midnight.true_count:
             file_counts = self._evidence.count_facts(self._count_zoneless_times)
             table_counts = self._evidence.table.count_facts(self._count_zoneless_times)
-            is_utc = has_mostly_midnights(table_counts, _FIRST_EASTERN_MIDNIGHT)
+            is_utc = has_mostly_zone_midnights(table_counts, time_zone)
             is_conclusive = is_utc or file_counts.total() >= _MIN_CONCLUSIVE_ROW_COUNT
-            if is_conclusive and is_utc != has_mostly_midnights(
-                file_counts, _FIRST_EASTERN_MIDNIGHT
-            ):
+            if is_conclusive and is_utc != has_mostly_zone_midnights(file_counts, time_zone):
                 cause = (
                     "may be a local time, or a midnight of time_zone stored as UTC, and the files "
                     "disagree; export the column as dates, or with its UTC offsets"
+                )
+                problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
+            elif self._has_contrary_dates(is_utc, time_zone):
+                cause = (
+                    "may be a local time, or a midnight of time_zone stored as UTC, and the other "
+                    "rows do not settle which; list a repeated placeholder in null_values, or "
+                    "export the column as dates, or with its UTC offsets"
                 )
                 problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
             if is_utc:
@@ -160,8 +209,7 @@ class DateParser:
 
     def _parse_text(self, text: str) -> int:
         if not (match := _DAY_MONTH_PATTERN.fullmatch(text)):
-            is_compact = len(text) == 8 and text.isdecimal()
-            return _parse_date(text, ("%Y%m%d",) if is_compact else _UNAMBIGUOUS_DATE_FORMATS)
+            return _parse_date(text, _list_date_formats(text))
         first, separator, second, year = match.groups()
         formats = list(_DAY_MONTH_FORMATS[:1])
         if int(first) != int(second):
@@ -188,6 +236,23 @@ class DateParser:
                         if self._column.minimum <= day <= self._column.maximum:
                             proofs.add((separator, date_format))
         return proofs
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _normalize_date(text: str) -> str:
+    """Return text in ISO 8601 if it has exactly one reading as a date, and otherwise unchanged."""
+    candidates: list[tuple[str, tuple[str, ...]]] = [(text, _list_date_formats(text))]
+    if match := _DAY_MONTH_PATTERN.fullmatch(text):
+        candidates = [(match.expand(r"\1/\3/\4"), (item,)) for item in _DAY_MONTH_FORMATS]
+    days = set()
+    for spelling, formats in candidates:
+        with contextlib.suppress(ValueError):
+            days.add(_parse_date(spelling, formats))
+    return (EPOCH + datetime.timedelta(days.pop())).isoformat() if len(days) == 1 else text
+
+
+def _list_date_formats(text: str) -> tuple[str, ...]:
+    return ("%Y%m%d",) if len(text) == 8 and text.isdecimal() else _UNAMBIGUOUS_DATE_FORMATS
 
 
 @functools.lru_cache(maxsize=1 << 16)

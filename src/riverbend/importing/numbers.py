@@ -36,6 +36,8 @@ _EXACT_CONTEXT = decimal.Context(prec=1000, rounding=decimal.ROUND_HALF_UP)
 _MAX_ROUNDED_SCALE = 19
 # From here on, %g and spreadsheets round a number to 6 digits and an exponent, or even to 3.
 _MIN_ABBREVIATED_NUMBER = 10**6
+# From about 2**53 on, a 64-bit float stands for several integers.
+LARGE_INTEGER_PATTERN = r"-?(9\d{15}|\d{17,})"
 _BOOLEAN_VALUES = {
     **dict.fromkeys(("true", "t", "yes", "y", "1"), 1),
     **dict.fromkeys(("false", "f", "no", "n", "0"), 0),
@@ -70,7 +72,7 @@ class NumberParser:
         decimal_count = _MAX_ROUNDED_SCALE if self._may_round else scale
         if separator != ",":
             pattern += rf"(\.\d{{0,{decimal_count}}}0{{0,{_MAX_ROUNDED_SCALE - decimal_count}}})?"
-        is_plain = pc.and_not(match_texts(texts, pattern), match_texts(texts, r"-?\d{16,}\.0"))
+        is_plain = pc.and_not(match_texts(texts, pattern), match_texts(texts, r"-?\d{16,}\.0+"))
         plain_values = pc.if_else(is_plain, texts, None).cast(pa.decimal128(38, decimal_count))
         plain_values = pc.round(plain_values, scale, "half_towards_infinity")
         other_values = problems.parse_texts(
@@ -148,8 +150,11 @@ class NumberParser:
         _, digits, exponent = number.as_tuple()
         if int(exponent) > 0 and len(digits) >= (3 if is_integer else 6):
             return True
-        is_float = "e" in text.lower() or (is_integer and exponent == -1)
-        return is_float and math.ulp(float(number)) > 10.0**-self._column.scale
+        if math.ulp(float(number)) <= 10.0**-self._column.scale:
+            return False
+        if "e" in text.lower() or (is_integer and exponent == -1):
+            return True
+        return is_integer and int(exponent) < 0 and not has_exact_decimals(self._evidence)
 
     def _parse_number(self, text: str, decimal_separator: str, source_type: pa.DataType) -> int:
         """Round away the error of a binary float, if source_type or the digit count shows one."""
@@ -173,6 +178,18 @@ class NumberParser:
                 raise ValueError(f"{problem}; set round_decimals to round it")
         # The range check refuses either limit, and both fit an int64.
         return max(-(10**MAX_PRECISION), min(int(rounded), 10**MAX_PRECISION))
+
+
+def has_exact_decimals(evidence: Evidence) -> bool:
+    """Return whether the file has a value such as 10811161000119107.00, which no float prints."""
+    return bool(evidence.count_facts(_list_exact_decimal_facts))
+
+
+def _list_exact_decimal_facts(values: DistinctValues) -> list[str]:
+    # A final 0 proves nothing, since spreadsheets round a float to 15 digits.
+    texts = values.texts.filter(match_texts(values.texts, r"-?\d{15,37}[1-9][.,]00+"))
+    integers = (int(text.rstrip("0")[:-1]) for text in texts.to_pylist())
+    return ["exact"] * any(float(integer) != integer for integer in integers)
 
 
 def _parse_decimal(text: str, decimal_separator: str) -> Decimal:

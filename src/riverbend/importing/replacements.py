@@ -1,6 +1,7 @@
 """Finds the source values that a mapping's null_values and [values] name."""
 
 import contextlib
+import re
 from collections.abc import Callable
 
 import pyarrow as pa
@@ -12,26 +13,34 @@ from riverbend.importing.texts import fold_text
 
 
 class Replacements:
-    """A key matches its own spelling, or else that in any case, or else an equal number."""
+    """A key matches its own spelling, or else that in any case, or else an equal number or date."""
 
-    def __init__(self, replacements: dict[str, str], decimal_separator: str) -> None:
+    def __init__(
+        self, replacements: dict[str, str], decimal_separator: str, date_keys: dict[str, str]
+    ) -> None:
+        """date_keys holds the normalized spelling of each key that may be a date."""
         self._exact = _index_keys(replacements, str.strip)
         self._folded = _index_keys(replacements, lambda key: _fold_key(key.strip()))
         self._numeric = _index_keys(
-            replacements, lambda key: normalize_number(key.strip(), decimal_separator + ".,")
+            replacements, lambda key: _normalize_numeric_key(key.strip(), decimal_separator)
+        )
+        self._dates = _index_keys(
+            {key: text for key, text in replacements.items() if key in date_keys},
+            lambda key: date_keys[key],
         )
         self.has_numbers = len(self._numeric[0]) > 0
 
     def find_replacements(
-        self, texts: pa.Array, numbers: pa.Array | None, problems: Problems
+        self, texts: pa.Array, numbers: pa.Array | None, dates: pa.Array | None, problems: Problems
     ) -> pa.Array:
-        """Return each text's replacement or NULL. numbers holds the texts as normalized numbers."""
+        """Return each text's replacement or NULL. numbers and dates hold the normalized texts."""
         found = pa.nulls(len(texts), pa.string())
         is_match = found.is_valid()
         for (keys, replacements), spellings in (
             (self._exact, texts),
             (self._folded, _fold_texts(texts)),
             (self._numeric, numbers),
+            (self._dates, dates),
         ):
             if spellings is not None:
                 indexes = pc.index_in(spellings, keys)
@@ -53,6 +62,12 @@ def _index_keys(
             groups.setdefault(normalize_key(key), set()).add(replacement)
     values = [min(group) if len(group) == 1 else None for group in groups.values()]
     return pa.array(list(groups), pa.string()), pa.array(values, pa.string())
+
+
+def _normalize_numeric_key(key: str, decimal_separator: str) -> str:
+    if re.match(r"[+-]?0\d", key):
+        raise ValueError(f"key {key!r} has a leading zero, so it is a code or a date")
+    return normalize_number(key, decimal_separator + ".,")
 
 
 def _fold_key(text: str) -> str:

@@ -16,6 +16,7 @@ from riverbend.importing.distinct_values import (
     match_texts,
 )
 from riverbend.importing.evidence import Evidence
+from riverbend.importing.numbers import LARGE_INTEGER_PATTERN, has_exact_decimals
 from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, list_code_spellings
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
@@ -76,7 +77,8 @@ class TextParser:
         if is_open and self._is_verbatim:
             return texts
         if is_open or self._has_numeric_codes:
-            texts = self.restore_numeric_codes(_reject_rounded_numbers(texts, problems), problems)
+            texts = _reject_rounded_numbers(texts, self._evidence, problems)
+            texts = self.restore_numeric_codes(texts, problems)
         return self._apply_pattern(texts, problems) if self._column.pattern else texts
 
     def _find_declared_value(self, text: str) -> str:
@@ -161,7 +163,7 @@ def parse_identifiers(texts: pa.Array, evidence: Evidence, problems: Problems) -
     texts = _reject_labels(texts, evidence, problems)
     if not has_match(texts, r"-?\d+([.,]|[eE]\+).*"):
         return texts
-    texts = _reject_rounded_numbers(texts, problems)
+    texts = _reject_rounded_numbers(texts, evidence, problems)
     texts = problems.reject_texts(
         texts,
         match_texts(texts, _THOUSANDS_PATTERN),
@@ -231,10 +233,13 @@ def _sample_identifiers(values: DistinctValues) -> list[tuple[str, str]]:
     ]
 
 
-def _reject_rounded_numbers(texts: pa.Array, problems: Problems) -> pa.Array:
+def _reject_rounded_numbers(texts: pa.Array, evidence: Evidence, problems: Problems) -> pa.Array:
+    float_pattern = f"{LARGE_INTEGER_PATTERN}[.,]0+"
+    if has_match(texts, float_pattern) and has_exact_decimals(evidence):
+        float_pattern = f"{LARGE_INTEGER_PATTERN}[.,]0"
     for pattern, cause in (
         (r"-?\d([.,]\d+)?[eE]\+\d+|-?\d[.,]\d+[eE]\d+", "is in scientific notation"),
-        (r"-?(9\d{15}|\d{17,})\.0", "was exported as a float"),
+        (float_pattern, "was exported as a float"),
     ):
         cause += ", which drops digits and merges values; export it as text"
         texts = problems.reject_texts(texts, match_texts(texts, pattern), cause, is_ambiguous=True)

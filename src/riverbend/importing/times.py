@@ -1,6 +1,7 @@
 """Times of day and time zones, as far as they decide the date of a timestamp."""
 
 import datetime
+import functools
 import zoneinfo
 from collections import Counter
 from typing import NamedTuple
@@ -24,6 +25,11 @@ _QUARTER_HOUR_PATTERN = (
     r"(?i)([^:]*[T \x{202f}]|[^:]*(\d{4}|[a-z]{3}\d\d):)\d\d?:(00|15|30)(:00([.,]0+)?)?"
     r"([^:.,\d].*)?"
 )
+# The years of the usual markers for an unknown date or an open end, such as 9999-12-31 23:59:59.
+MARKER_YEARS = (1, 1753, 1899, 1900, 2099, 2999, 3000, 4000, 4712, 9999)
+_MARKER_PATTERN = rf"([^:]*[^:\d])?({'|'.join(f'{y:04}' for y in MARKER_YEARS)})(\d{{4}})?\D.*"
+# From 10:00 AM to 5:59 PM, without seconds or a zone: the display format of an appointment.
+_DAYTIME_PATTERN = r"(?i)[^:]*[ \x{202f}](1[01]:\d\d\W?AM|(12|0?[1-5]):\d\d\W?PM)"
 SECONDS_PER_DAY = 86_400
 MIN_MIDNIGHT_SHARE = 0.75
 # The key of the times that are no quarter hour.
@@ -36,7 +42,7 @@ _CALENDAR_CYCLE_SECONDS = 146_097 * SECONDS_PER_DAY
 class Times(NamedTuple):
     """The times of day of some texts, as written."""
 
-    # For each text, the minutes from 00:00, _OTHER_TIMES, or 0 if the text is not selected.
+    # For each text, the minutes from 00:00, _OTHER_TIMES, or 0 for a marker or an unselected text.
     minutes: Array
 
     def count_rows(self, indexes: pa.Array) -> Counter[int]:
@@ -46,12 +52,18 @@ class Times(NamedTuple):
         return Counter({int(i) + _OTHER_TIMES: int(counts[i]) for i in np.flatnonzero(counts)})
 
 
-def parse_times(texts: pa.Array, pattern: str) -> Times:
-    """Return the times of the texts that match pattern: UTC_PATTERN or NO_ZONE_PATTERN."""
+def parse_times(texts: pa.Array, pattern: str, *, has_time_zone: bool = False) -> Times:
+    """Return the times of the texts that match pattern: UTC_PATTERN or NO_ZONE_PATTERN.
+
+    Unless has_time_zone, a time such as 2:30 PM is not a possible midnight.
+    """
     is_selected = np.asarray(match_texts(texts, pattern).fill_null(False))
     minutes = np.where(is_selected, _OTHER_TIMES, 0)
     if is_selected.any():
         is_quarter_hour = np.asarray(match_texts(texts, _QUARTER_HOUR_PATTERN).fill_null(False))
+        minutes[np.asarray(match_texts(texts, _MARKER_PATTERN).fill_null(False))] = 0
+        if not has_time_zone:
+            is_selected &= ~np.asarray(match_texts(texts, _DAYTIME_PATTERN).fill_null(False))
         indexes = np.flatnonzero(is_selected & is_quarter_hour)
         minutes[indexes] = parse_utc_minutes(texts.take(indexes)).fill_null(_OTHER_TIMES)
     return Times(minutes)
@@ -63,8 +75,33 @@ def has_mostly_midnights(row_counts: Counter[int], first_minute: int = 1) -> boo
     return max(counts, default=-1) >= MIN_MIDNIGHT_SHARE * row_counts.total()
 
 
+@functools.cache
+def list_midnight_minutes(time_zone: str) -> list[int]:
+    """Return the UTC times of the midnights of time_zone since 1970, unless it is west of UTC."""
+    instants = np.arange(0, _END_OF_ARROW_RULES, 30 * SECONDS_PER_DAY)
+    offsets = np.unique(convert_to_local_seconds(instants, time_zone) - instants)
+    return [-offset % SECONDS_PER_DAY // 60 for offset in offsets.tolist() if offset >= 0]
+
+
+def has_mostly_zone_midnights(row_counts: Counter[int], time_zone: str) -> bool:
+    """Return whether most rows have a time that as UTC is a midnight in time_zone."""
+    midnight_count = sum(row_counts[minute] for minute in list_midnight_minutes(time_zone))
+    return midnight_count >= max(1, MIN_MIDNIGHT_SHARE * row_counts.total())
+
+
+def normalize_times(texts: pa.Array) -> pa.Array:
+    """Return each written time as its seconds from 00:00, in text, or NULL if there is none."""
+    return _parse_written_times(texts)[0].cast(pa.string())
+
+
 def parse_utc_minutes(texts: pa.Array) -> pa.Array:
     """Return the minutes from 00:00 UTC of the written date. A time without a zone is UTC."""
+    seconds, offsets = _parse_written_times(texts)
+    return pc.subtract(pc.divide(seconds, 60), offsets)
+
+
+def _parse_written_times(texts: pa.Array) -> tuple[pa.Array, pa.Array]:
+    """Return the seconds from 00:00, and the UTC offsets in minutes."""
     parts = pc.extract_regex(pc.ascii_upper(texts), TIME_PATTERN)
 
     def get_number(name: str) -> pa.Array:
@@ -78,7 +115,8 @@ def parse_utc_minutes(texts: pa.Array) -> pa.Array:
     hours = pc.add(hours, pc.if_else(pc.and_(is_equal("half", "PM"), pc.less(hours, 12)), 12, 0))
     offsets = pc.add(pc.multiply(get_number("zone_hour"), 60), get_number("zone_minute"))
     offsets = pc.if_else(is_equal("sign", "-"), pc.negate(offsets), offsets)
-    return pc.subtract(pc.add(pc.multiply(hours, 60), get_number("minute")), offsets)
+    minutes = pc.add(pc.multiply(hours, 60), get_number("minute"))
+    return pc.add(pc.multiply(minutes, 60), get_number("second")), offsets
 
 
 def convert_to_local_seconds(utc_seconds: Array, time_zone: str) -> Array:
