@@ -14,7 +14,8 @@ applies no daylight saving time after 2037. The midnight rule matched only one s
 
 **Cost and wrong guesses.** A column in which every time is `11:00 PM` or `2:30:00 PM` now needs `time_zone`, as in
 24-hour form. A first version also refused `2:30 PM`, which 0.2 accepted and a test required. Daytime in that form is
-read as written again, so Tokyo's midnights as `3:00 PM` go undetected without `time_zone`. A first
+read as written again, so Tokyo's midnights as `3:00 PM` go undetected without `time_zone`.
+With it, they are refused, since Auckland's default time `12:00 PM` looks the same. A first
 pattern for times without a zone also matched `+00:00`, which the new test showed. Without `time_zone`, UTC timestamps
 with varied times still keep their UTC date.
 

@@ -1,5 +1,6 @@
 """Markers, default times and zero fractions change no other value of an import."""
 
+import contextlib
 import datetime
 
 import pyarrow as pa
@@ -7,7 +8,7 @@ import pytest
 
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import import_values
-from tests.data.test_import_kinds import DAY, TEXT, create_csv, create_table
+from tests.data.test_import_kinds import COST, DAY, TEXT, create_csv, create_table
 from tests.data.test_import_values import BERLIN, CONCEPT
 
 NULLABLE_DAY = f"{DAY}, nullable = true"
@@ -59,6 +60,12 @@ def test_open_end_marker_does_not_hide_midnights(tmp_path, create_file):
 def test_midnights_are_refused_if_rows_and_dates_disagree(tmp_path, create_file, texts):
     with pytest.raises(InvalidRequestError, match="other rows do not settle"):
         import_values(tmp_path, DAY, create_file(*texts), BERLIN)
+
+
+def test_noon_that_may_be_a_midnight_is_refused(tmp_path):
+    mapping = 'time_zone = "Pacific/Auckland"'
+    with pytest.raises(InvalidRequestError, match="remove time_zone"):
+        import_values(tmp_path, DAY, create_csv("15/07/2024 12:00 PM"), mapping)
 
 
 @pytest.mark.parametrize("create_file", ZONELESS_WRITERS)
@@ -136,3 +143,28 @@ def test_exact_decimals_keep_their_digits(tmp_path, declaration):
 def test_undetected_midnights_require_time_zone(tmp_path, content):
     with pytest.raises(InvalidRequestError, match="set time_zone"):
         import_values(tmp_path, DAY, content)
+
+
+MISREAD_EXPORTS = {
+    "constant local 22:00": (DAY, create_csv("2024-07-15 22:00"), BERLIN, "2024-07-16"),
+    "Parquet integer": (DAY, create_table([20121012]), 'date_format = "%d%m%Y"', "2012-10-12"),
+    "unlisted marker": (DAY, create_csv("01/07/2024", "12/31/2099"), "", "2024-01-07"),
+    "short exponent": (COST, create_csv("1.23E+06"), "", "1230000.00"),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of two readings is stored")
+@pytest.mark.parametrize("name", MISREAD_EXPORTS)
+def test_unproven_reading_is_not_stored(tmp_path, name):
+    *arguments, unproven_value = MISREAD_EXPORTS[name]
+    with contextlib.suppress(InvalidRequestError):
+        assert unproven_value not in import_values(tmp_path, *arguments)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidRequestError,
+    reason="1000.0 is read as 1000, which then counts as a second spelling of the code 100.0",
+)
+def test_laboratory_results_in_open_text_are_accepted(tmp_path):
+    assert len(import_values(tmp_path, TEXT, create_csv("1000.0", "100.0", "2.5"))) == 3

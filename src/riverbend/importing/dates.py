@@ -20,6 +20,7 @@ from riverbend.importing.distinct_values import (
 from riverbend.importing.evidence import Evidence
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.times import (
+    DAYTIME_PATTERN,
     MARKER_YEARS,
     MIN_MIDNIGHT_SHARE,
     NO_ZONE_PATTERN,
@@ -199,6 +200,13 @@ class DateParser:
                 )
                 problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
             if is_utc:
+                problems.reject_texts(
+                    days,
+                    pc.and_(is_midnight, match_texts(timestamps, DAYTIME_PATTERN)),
+                    "may be a local time, or a midnight of time_zone stored as UTC; remove "
+                    "time_zone, or export the column as dates, or with its UTC offsets",
+                    is_ambiguous=True,
+                )
                 is_local = pc.and_not(is_local, is_midnight)
         return pc.if_else(is_local, days, local_days)
 

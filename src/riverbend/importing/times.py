@@ -29,7 +29,7 @@ _QUARTER_HOUR_PATTERN = (
 MARKER_YEARS = (1, 1753, 1899, 1900, 2099, 2999, 3000, 4000, 4712, 9999)
 _MARKER_PATTERN = rf"([^:]*[^:\d])?({'|'.join(f'{y:04}' for y in MARKER_YEARS)})(\d{{4}})?\D.*"
 # From 10:00 AM to 5:59 PM, without seconds or a zone: the display format of an appointment.
-_DAYTIME_PATTERN = r"(?i)[^:]*[ \x{202f}](1[01]:\d\d\W?AM|(12|0?[1-5]):\d\d\W?PM)"
+DAYTIME_PATTERN = r"(?i)[^:]*[ \x{202f}](1[01]:\d\d\W?AM|(12|0?[1-5]):\d\d\W?PM)"
 SECONDS_PER_DAY = 86_400
 MIN_MIDNIGHT_SHARE = 0.75
 # The key of the times that are no quarter hour.
@@ -63,7 +63,7 @@ def parse_times(texts: pa.Array, pattern: str, *, has_time_zone: bool = False) -
         is_quarter_hour = np.asarray(match_texts(texts, _QUARTER_HOUR_PATTERN).fill_null(False))
         minutes[np.asarray(match_texts(texts, _MARKER_PATTERN).fill_null(False))] = 0
         if not has_time_zone:
-            is_selected &= ~np.asarray(match_texts(texts, _DAYTIME_PATTERN).fill_null(False))
+            is_selected &= ~np.asarray(match_texts(texts, DAYTIME_PATTERN).fill_null(False))
         indexes = np.flatnonzero(is_selected & is_quarter_hour)
         minutes[indexes] = parse_utc_minutes(texts.take(indexes)).fill_null(_OTHER_TIMES)
     return Times(minutes)
