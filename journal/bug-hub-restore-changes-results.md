@@ -18,6 +18,8 @@ Independent model testers of histories and of operations found six cases.
 See the table. `docs/hub.md` now lists each acknowledged fact and its record. The log switches to the new rules at an entry, so 400 random logs of
 release 0.2 replay to the state that it had.
 
+At first, two rules took a deferred decline for no answer. In simulation its reason became `deadline`, and then its run was lost.
+
 Cost: after a reboot of the whole hub, an absent hospital also delays earlier runs that it has answered, and keyed runs that it would witness.
 
 What remains has two histories with equal reachable disks. An envelope without a reachable record of its exclusion may have been read, so it is

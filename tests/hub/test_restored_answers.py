@@ -154,3 +154,12 @@ def test_a_voided_debit_does_not_turn_its_reason_into_the_deadline(expected):
     exclusion = OutcomeEntry(f"{run.id}/b", "owner_excluded", ("b",))
     hub.reconnect("a", outcomes=[exclusion] * (expected == "removed"))
     assert hub.get_run(run).answers == ["pending", expected]
+
+
+def test_a_deferred_decline_counts_as_an_answer_that_the_hub_knows():
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    hub.restore(hub.create_backup())
+    hub.reconnect("b", answers=[Answer(run.id, "restored")])
+    hub.answer("b", run, decline_reason="already_answered")
+    assert not hub.state.verdicts.is_lost(run.id)

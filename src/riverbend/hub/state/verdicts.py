@@ -441,7 +441,7 @@ class VerdictRule:
         """Judge an answer that may stem from a lost history. Return None if run is now lost."""
         is_pending = run.get_answer(owner) == PENDING
         if answer.decline_reason == ANSWERED_REASON:
-            is_lost = is_pending
+            is_lost = is_pending and owner not in self._get_deferred_declines(run)
         elif not _may_have_left(answer, partial):
             return run
         else:
