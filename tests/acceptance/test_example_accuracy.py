@@ -9,11 +9,12 @@ import pyarrow
 import pytest
 
 from riverbend.aggregator.combine import combine_partials
-from riverbend.aggregator.cutoffs import combine_cutoff_counts
+from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
+from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
@@ -176,9 +177,20 @@ def test_a_readmission_rate_with_three_stays_per_patient_has_a_notice(shipped_da
     comparison = Comparison(source, *shipped_data)
     assert comparison.find_biased_columns(NOISELESS_EPSILON) == {"index_stays", "readmission_rate"}
     partials = [comparison.values] * OWNER_COUNT
-    count = combine_cutoff_counts(comparison.release, partials, comparison.draft.epsilon)[0]
-    assert count.describe_count().startswith("index_stays, readmission_rate: may be biased. About ")
-    count = combine_cutoff_counts(comparison.release, partials, 2 * comparison.draft.epsilon)[0]
+    release, epsilon = comparison.release, comparison.draft.epsilon
+    counts = combine_cutoff_counts(release, partials, epsilon)
+    expected_count = OWNER_COUNT * comparison.counts[0].patient_count
+    assert 0 < counts[0].low < counts[0].patient_count == expected_count
+    notice = list_cutoff_notices(counts)[0]
+    assert notice.startswith(
+        f"index_stays, readmission_rate: may be biased. About {expected_count:,} patients "
+    )
+    assert "more than 3 rows" in notice and notice.endswith("raise max_rows_per_patient.")
+    # Noise alone reaches this count in over 10 of 10,000 runs, and "biased" allows 1.
+    scale = compute_noise_scales(release, epsilon)[-1][0]
+    noise = np.random.default_rng(0).laplace(0, scale, (10_000, OWNER_COUNT)).sum(axis=1)
+    assert (noise >= expected_count).sum() > 10
+    count = combine_cutoff_counts(release, partials, 2 * epsilon)[0]
     assert count.describe_count().startswith("index_stays, readmission_rate: biased. About ")
 
 

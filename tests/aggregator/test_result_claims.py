@@ -9,6 +9,7 @@ from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_noti
 from tests.aggregator.simulation import simulate_partials
 from tests.aggregator.test_noised_selection import EPSILON, compile_release
 from tests.query.harness import NOISELESS_EPSILON, compile_sql
+from tests.query.test_sql_cutoffs import DIED, run_statistic, write_patients
 
 
 @pytest.mark.parametrize("owner_count", [1, 12])
@@ -62,3 +63,23 @@ def test_rows_cut_off_from_few_patients_are_covered_or_detected():
     low, high = combine_partials(release, [[1_000, 5]], EPSILON, {}).intervals[0]["n"]
     (count,) = combine_cutoff_counts(release, [[1_000, 5]], EPSILON)
     assert count.is_detected or low <= 11_000 <= high
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="max_rows_per_patient samples each count separately"
+)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT count_if({DIED}) AS x, count(*) AS divisor FROM visits",
+        f"""SELECT deaths / stays AS x, 1 AS divisor
+        FROM (SELECT count(*) AS deaths FROM visits WHERE {DIED}),
+             (SELECT count(*) AS stays FROM visits)""",
+    ],
+    ids=["columns", "aggregations"],
+)
+def test_ratio_of_separate_counts_is_unbiased(tmp_path, sql):
+    """Each of 1,000 patients has 30 visits, of which 3 enter the numerator."""
+    snapshot = write_patients([[{"discharge_status": "died"}] * 3 + [{}] * 27] * 1_000, tmp_path)
+    (row,) = run_statistic(snapshot, sql, 3)[0].rows
+    assert row["x"] / row["divisor"] == pytest.approx(0.1, abs=0.015)

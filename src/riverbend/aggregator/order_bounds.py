@@ -58,15 +58,16 @@ class OrderBounds:
         """Return the positions as bounds."""
         return create_bounds(self._lows[:, None] + 0.0, self._highs[:, None] + 0.0)
 
+    def count_overlaps(self, rows: Flags | slice) -> Indexes:
+        """Return, for each row, how many of the given rows may have its position."""
+        started_counts = np.searchsorted(np.sort(self._lows[rows]), self._highs, "right")
+        return started_counts - np.searchsorted(np.sort(self._highs[rows]), self._lows)
+
     def find_overlaps(self) -> Flags:
         """Return whether noise may have changed each row's order relative to another row."""
-
-        def count_overlaps(rows: Flags | slice) -> Indexes:
-            started_counts = np.searchsorted(np.sort(self._lows[rows]), self._highs, "right")
-            return started_counts - np.searchsorted(np.sort(self._highs[rows]), self._lows)
-
         rows = self.is_uncertain[:, 0]
-        return np.where(rows, count_overlaps(slice(None)) > 1, count_overlaps(rows) > 0)[:, None]
+        counts = np.where(rows, self.count_overlaps(slice(None)) - 1, self.count_overlaps(rows))
+        return counts[:, None] > 0
 
     def bound_ranks(
         self, partition_starts: Indexes, is_certain: Flags, is_possible: Flags, is_dense: bool

@@ -15,11 +15,16 @@ from riverbend.aggregator.bounds import (
     Bounds,
     compute_intervals,
     concatenate_bounds,
-    create_unbounded,
     get_centers,
-    select_bounds,
 )
 from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.join_bounds import (
+    JoinResult,
+    aggregate_matches,
+    find_copied_columns,
+    is_grouped_by_left_row,
+    widen_matches,
+)
 from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_unit_margin
 from riverbend.aggregator.measures import (
     bound_totals,
@@ -27,7 +32,7 @@ from riverbend.aggregator.measures import (
     compute_enclosure_factor,
     estimate_measure,
 )
-from riverbend.aggregator.order_bounds import list_certain_keys
+from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
 from riverbend.aggregator.totals import ResultColumn, Totals
 from riverbend.aggregator.windows import (
@@ -51,6 +56,7 @@ from riverbend.model.relations import (
     Project,
     Relation,
     Scan,
+    SortKey,
     UnionAll,
     Values,
     Window,
@@ -62,6 +68,8 @@ from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 from riverbend.system.errors import InvalidRequestError
 
 _TYPE_LIMITS = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
+# In choosing the width of bounds, this many pairs of a join count as one released value.
+_PAIRS_PER_VALUE = 20
 
 
 def execute_output_plan(
@@ -71,25 +79,31 @@ def execute_output_plan(
     # This process may have compiled nothing, and executing a plan recurses as deeply.
     sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
     release = totals.release
-    executor = _Executor(totals, parameters)
+    has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
+    # Only execution gives the size of a join, so the first pass assumes the largest.
+    executor = _Executor(totals, parameters, MAX_OUTPUT_ROWS if has_join else 0)
     with np.errstate(all="ignore"):
         table = executor.execute_relation(release.output)
+        final_executor = _Executor(totals, parameters, executor.max_pair_count)
+        if final_executor.width > executor.width:
+            executor, table = final_executor, final_executor.execute_relation(release.output)
         sort_columns = executor.evaluator.compute_sort_columns(release.order_by, table)
         order = sort_rows(sort_columns, table.row_count)
         return [executor.summarize_column(item.source, table, order) for item in release.columns]
 
 
 class _Executor:
-    def __init__(self, totals: Totals, parameters: Mapping[str, ParameterValue]) -> None:
+    def __init__(
+        self, totals: Totals, parameters: Mapping[str, ParameterValue], expected_pair_count: int
+    ) -> None:
         self.evaluator = Evaluator(parameters, compute_enclosure_factor(totals))
         self._totals = totals
         # The table index and measure of each column that is an unchanged measure.
         self._measures: dict[str, tuple[int, Measure]] = {}
         self._rank_names: set[str] = set()
-        release = totals.release
-        has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
-        pair_count = min(release.value_count**2, MAX_OUTPUT_ROWS) if has_join else 0
-        self._width = choose_width(max(release.value_count, pair_count // 20))
+        value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
+        self.width = choose_width(value_count)
+        self.max_pair_count = 0
 
     def summarize_column(self, column: Column, table: Table, order: Indexes) -> ResultColumn:
         """Return the estimates of column in order and, if they depend on noise, their intervals."""
@@ -144,17 +158,12 @@ class _Executor:
                 branches = list(zip(tables, relation.sources, strict=True))
                 return self._concatenate_branches(relation.columns, branches)
             case Join():
-                return self._join_tables(relation)
+                return self._join_tables(relation, self.execute_relation(relation.left)).table
+            case Group(input=Join() as join) if is_grouped_by_left_row(relation, join):
+                return self._execute_subquery(relation, join)
             case Group():
                 return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
-        table, mask = self._mask_rows(relation)
-        if mask.all():
-            return table
-        return replace(
-            table.take_rows(np.flatnonzero(mask[:, 0])),
-            has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
-            selected_share=table.selected_share * _compute_share(mask),
-        )
+        return _select_rows(*self._mask_rows(relation))
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
         """Return the rows that may pass relation's last filters, and the mask of those filters."""
@@ -176,7 +185,7 @@ class _Executor:
         totals, table_index = self._totals, scan.table_index
         cell_table, scales = totals.release.tables[table_index], totals.scales[table_index]
         components = [
-            bound_totals(totals, span, scale, self._width)
+            bound_totals(totals, span, scale, self.width)
             for span, scale in zip(totals.spans[table_index], scales, strict=True)
         ]
         measures = {measure.name: measure for measure in cell_table.measures}
@@ -197,11 +206,15 @@ class _Executor:
             columns[name] = self.evaluator.evaluate_column(expression, table)
             if column_bounds := self.evaluator.find_bounds(expression, table):
                 bounds[name] = column_bounds
-            if isinstance(expression, Column) and expression.name in self._measures:
-                self._measures[name] = self._measures[expression.name]
-            if isinstance(expression, Column) and expression.name in self._rank_names:
-                self._rank_names.add(name)
+            if isinstance(expression, Column):
+                self._register_alias(name, expression.name)
         return replace(table, columns=columns, bounds=bounds)
+
+    def _register_alias(self, name: str, source: str) -> None:
+        if source in self._measures:
+            self._measures[name] = self._measures[source]
+        if source in self._rank_names:
+            self._rank_names.add(name)
 
     def _concatenate_branches(
         self, outputs: Sequence[Column], branches: Sequence[tuple[Table, Sequence[Expression]]]
@@ -224,34 +237,64 @@ class _Executor:
             min((table.selected_share for table in tables), default=1),
         )
 
-    def _join_tables(self, join: Join) -> Table:
-        left, right = self.execute_relation(join.left), self.execute_relation(join.right)
+    def _execute_subquery(self, group: Group, join: Join) -> Table:
+        left = self.execute_relation(join.left)
+        for name, source in find_copied_columns(group, left).items():
+            self._register_alias(name, source)
+        return aggregate_matches(self.evaluator, group, left, self._join_tables(join, left))
+
+    def _join_tables(self, join: Join, left: Table) -> JoinResult:
+        possible_right, right_mask = self._mask_rows(join.right)
+        right = _select_rows(possible_right, right_mask)
         left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
-        # Whether each left row may have other matches in the noise-free tables.
-        is_uncertain = np.full(left.row_count, right.has_uncertain_rows)
-        for pair in _find_equalities(join.condition, left, right):
-            for key, table in zip(pair, (left, right), strict=True):
-                is_uncertain |= not list_certain_keys(self.evaluator, [key], table)
+        self.max_pair_count = max(self.max_pair_count, len(left_rows))
+        mask = right_mask[right_mask[:, 0]][right_rows]
         if join.condition is not None:
             pairs = _combine_columns(
                 left.select_columns(join.condition).take_rows(left_rows),
                 right.select_columns(join.condition).take_rows(right_rows),
             )
-            mask = self.evaluator.evaluate_mask(join.condition, pairs)
-            is_uncertain[left_rows[find_uncertain_rows(mask)[:, 0]]] = True
-            left = replace(left, selected_share=left.selected_share * _compute_share(mask))
-            left_rows, right_rows = left_rows[mask[:, 0]], right_rows[mask[:, 0]]
+            condition_mask = self.evaluator.evaluate_mask(join.condition, pairs)
+            possible_count = int(self._count_possible_pairs(join.condition, left, right).sum())
+            share = _compute_share(condition_mask, possible_count - len(left_rows))
+            left = replace(left, selected_share=left.selected_share * share)
+            mask = mask & condition_mask
+        possible_counts = self._count_possible_pairs(join.condition, left, possible_right)
+        may_match_other = possible_counts > np.bincount(left_rows, minlength=left.row_count)
+        may_match_other[left_rows[mask.any(axis=1) & ~mask[:, 0]]] = True
+        may_match_other |= possible_right.has_uncertain_rows
+        is_certain = np.asarray(mask[mask[:, 0]].all(axis=1))
+        is_certain &= not possible_right.has_uncertain_rows
+        is_uncertain = bool(may_match_other.any() or find_uncertain_rows(mask).any())
+        left_rows, right_rows = left_rows[mask[:, 0]], right_rows[mask[:, 0]]
         if join.kind == "left":
             unmatched_rows = np.setdiff1d(np.arange(left.row_count), left_rows)
             positions = np.searchsorted(left_rows, unmatched_rows)
             left_rows = np.insert(left_rows, positions, unmatched_rows)
             right_rows = np.insert(right_rows, positions, -1)
-        matches = replace(right.take_rows(right_rows), has_uncertain_rows=bool(is_uncertain.any()))
-        if (may_match := is_uncertain[left_rows] & (right_rows < 0)).any():
-            unbounded = create_unbounded(matches.row_count)
-            for name, bounds in matches.bounds.items():
-                matches.bounds[name] = select_bounds(may_match[:, None], unbounded, bounds)
-        return _combine_columns(left.take_rows(left_rows), matches)
+            is_certain = np.insert(is_certain, positions, ~may_match_other[unmatched_rows])
+        matches = replace(right.take_rows(right_rows), has_uncertain_rows=is_uncertain)
+        if join.kind == "left" and is_uncertain:
+            may_be_null = ~np.isin(left_rows, left_rows[is_certain])[:, None]
+            may_be_other = may_be_null & may_match_other[left_rows, None]
+            matches = widen_matches(matches, possible_right, may_be_null, may_be_other)
+        table = _combine_columns(left.take_rows(left_rows), matches)
+        return JoinResult(table, is_certain[:, None], may_match_other[:, None])
+
+    def _count_possible_pairs(
+        self, condition: Expression | None, left: Table, right: Table
+    ) -> Indexes:
+        """Return, for each left row, how many right rows may meet condition's equalities."""
+        equalities = _find_equalities(condition, left, right)
+        keys = [Column(f"key_{index}", pair[0].type) for index, pair in enumerate(equalities)]
+        left_keys, right_keys = ([pair[side] for pair in equalities] for side in (0, 1))
+        table = self._concatenate_branches(keys, [(left, left_keys), (right, right_keys)])
+        # An uncertain sort key makes the keys after it ineffective.
+        certain_keys = list_certain_keys(self.evaluator, keys, table)
+        keys.sort(key=lambda key: key not in certain_keys)
+        sort_keys = [SortKey(key) for key in keys]
+        order_bounds = OrderBounds(self.evaluator, sort_keys, table, breaks_ties=False)
+        return order_bounds.count_overlaps(slice(left.row_count, None))[: left.row_count]
 
     def _find_candidate_pairs(
         self, condition: Expression | None, left: Table, right: Table
@@ -280,9 +323,23 @@ class _Executor:
         return [tuple(key) for key in np.where(np.isnan(keys), math.inf, keys).tolist()]
 
 
-def _compute_share(mask: Flags) -> float:
-    """Return the share of the rows that may meet a condition whose estimates do."""
-    return max(int(mask[:, 0].sum()), 1) / max(int(mask.any(axis=1).sum()), 1)
+def _select_rows(table: Table, mask: Flags) -> Table:
+    """Return the rows of table that the estimates in mask select."""
+    if mask.all():
+        return table
+    return replace(
+        table.take_rows(np.flatnonzero(mask[:, 0])),
+        has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
+        selected_share=table.selected_share * _compute_share(mask),
+    )
+
+
+def _compute_share(mask: Flags, omitted_count: int = 0) -> float:
+    """Return the share of the rows that may meet a condition whose estimates do.
+
+    omitted_count more rows, which mask lacks, may meet the condition.
+    """
+    return max(int(mask[:, 0].sum()), 1) / max(int(mask.any(axis=1).sum()) + omitted_count, 1)
 
 
 def _combine_columns(left: Table, right: Table) -> Table:

@@ -1,0 +1,100 @@
+"""The bounds of a left join whose matches depend on noise."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from riverbend.aggregator.bounds import (
+    Bounds,
+    create_bounds,
+    create_unbounded,
+    merge_alternatives,
+    select_bounds,
+)
+from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.ranges import Flags
+from riverbend.aggregator.windows import execute_group
+from riverbend.model.expressions import Column
+from riverbend.model.relations import Group, Join, Window
+
+
+@dataclass(frozen=True)
+class JoinResult:
+    """A join's rows, and how the matches of its left rows may differ without noise."""
+
+    table: Table
+    # For each row of table: whether it certainly exists if its left row does.
+    is_certain: Flags
+    # For each left row: whether it may have a match that table lacks.
+    may_match_other: Flags
+
+
+def is_grouped_by_left_row(group: Group, join: Join) -> bool:
+    """Return whether group has one row per left row of its input, join, as for a subquery."""
+    match join.kind, join.left, group.keys:
+        case "left", Window(partition_by=(), order_by=(), functions=(function,)), (key,):
+            return function.function == "row_number" and key.expression == function.output
+    return False
+
+
+def find_copied_columns(group: Group, left: Table) -> dict[str, str]:
+    """Map each output of a group by left row that copies a column of left to that column."""
+    sources = [(key.output, key.expression) for key in group.keys] + [
+        (item.output, item.argument)
+        for item in group.aggregates
+        if item.function == "first" and item.condition is None
+    ]
+    return {
+        output.name: source.name
+        for output, source in sources
+        if isinstance(source, Column) and source.name in left.columns
+    }
+
+
+def aggregate_matches(evaluator: Evaluator, group: Group, left: Table, join: JoinResult) -> Table:
+    """Execute a group by left row. Uncertain matches widen only their own row's aggregates."""
+    copied_columns = find_copied_columns(group, left)
+    # Noise can change the row numbers, but not which rows share one.
+    key_name = copied_columns[group.keys[0].output.name]
+    input_bounds = {name: item for name, item in join.table.bounds.items() if name != key_name}
+    mask = np.ones_like(join.is_certain)
+    if not join.is_certain.all() or join.may_match_other.any():
+        mask = np.hstack([mask, join.is_certain, mask])
+    rows = Table(join.table.row_count, join.table.columns, input_bounds)
+    result = execute_group(evaluator, group, rows, mask)
+    count_names = {item.output.name for item in group.aggregates if item.function == "count"}
+    bounds = {
+        name: left.bounds[source]
+        for name, source in copied_columns.items()
+        if source in left.bounds
+    }
+    for name, item in result.bounds.items():
+        if name in count_names:
+            bounds[name] = item.replace_ranges(join.may_match_other, item.lows, math.inf)
+        elif name not in copied_columns:
+            unbounded = create_unbounded(left.row_count)
+            bounds[name] = select_bounds(join.may_match_other, unbounded, item)
+    return replace(left, columns=result.columns, bounds=bounds)
+
+
+def widen_matches(matches: Table, right: Table, may_be_null: Flags, may_be_other: Flags) -> Table:
+    """Return matches with bounds that, in the flagged rows, hold NULL and any row of right."""
+
+    def bound_columns(table: Table) -> dict[str, Bounds]:
+        columns = table.columns.items()
+        return {name: create_bounds(values, values) for name, values in columns} | table.bounds
+
+    right_bounds, bounds = bound_columns(right), {}
+    for name, own_bounds in bound_columns(matches).items():
+        other_bounds = create_unbounded(1)
+        if not right.has_uncertain_rows:
+            other_bounds = create_bounds(
+                np.fmin.reduce(right_bounds[name].lows[:, :1], initial=math.nan, keepdims=True),
+                np.fmax.reduce(right_bounds[name].highs[:, :1], initial=math.nan, keepdims=True),
+            )
+        merged = merge_alternatives(
+            [(np.ones_like(may_be_other), own_bounds), (may_be_other, other_bounds)]
+        )
+        bounds[name] = replace(merged, may_be_null=merged.may_be_null | may_be_null)
+    return replace(matches, bounds=bounds)
