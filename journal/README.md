@@ -150,3 +150,145 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Measuring on separate machines](deployment-at-scale.md)
 - [The waits of a run between sites](run-phases.md)
 - [Why the gains of Burst did not generalize](unseen-burst.md)
+
+## Bugs
+
+- [Changing all addresses stranded a learner](bug-address-change-strands-learner.md)
+- [The hub refused runs for a silent hospital, and counted open runs twice](bug-admission-refuses-runs-that-fit.md)
+- [On contended cores, answer time reveals a covered patient](bug-answer-time-contended-cores.md)
+- [Answer time reveals a patient whom an import admits](bug-answer-time-large-patient.md)
+- [A hub backup from during a removal turned `rejected` into `integrated`](bug-backup-during-removal-reverses-outcome.md)
+- [A hub backup could keep a refused envelope](bug-backup-keeps-refused-envelope.md)
+- [Empty cells and limits move a result beyond its interval (open)](bug-bias-outside-intervals.md)
+- [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)
+- [A bounded mean across patients was refused as an overflow](bug-bounded-mean-refused.md)
+- [A clock that jumped a year for seconds gave a second budget](bug-clock-jump-renews-budget.md)
+- [Concurrent backups to one path overwrote each other](bug-concurrent-backups-overwrite.md)
+- [1,650 connected researchers stopped the hub](bug-connections-exhaust-descriptors.md)
+- [The console charged again after Back, and stated untrue things](bug-console-repeated-charge-and-messages.md)
+- [After Back, ticks moved to other requests](bug-console-selection-after-back.md)
+- [A stale tab, Back or "Send it again" undid a newer policy](bug-console-stale-policy.md)
+- [Padding excluded an idle hospital from costly runs](bug-costly-runs-exclude-hospital.md)
+- [A count of the cells in a subquery was refused as too large](bug-count-of-cells-refused.md)
+- [Damaged copies of a blob counted as good, and were never repaired or dropped](bug-damaged-blob-copies.md)
+- [One running replica's damaged snapshot gave wrong, charged results](bug-damaged-snapshot.md)
+- [Damage in a running replica's database or WAL was read, and spread](bug-damaged-state-pages.md)
+- [Any exception that depended on the data was a free, exact bit](bug-data-dependent-errors.md)
+- [Reading a paid result raised RecursionError](bug-deep-output-plan.md)
+- [A paused replica undid a later `group add` or `group remove`](bug-delayed-group-change.md)
+- [A paused hub replica undid an acknowledged removal or admission](bug-delayed-membership-change.md)
+- [Keys with a step of 0.2 dropped whole bins](bug-double-key-step.md)
+- [An honest result export of 0.1 failed `audit verify`](bug-earlier-result-export-fails.md)
+- [`escrow_voided` overflowed, and no replica of the hospital started again](bug-escrow-voided-overflow.md)
+- [What restores and strict release can still lose](bug-exceptions-of-strict-release-and-restores.md)
+- [Accepted SQL hung the compiler or a worker](bug-exponential-sql.md)
+- [An honest ledger export failed verification if a strict debit was refunded meanwhile](bug-export-races-strict-refund.md)
+- [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
+- [Noise alone made results state that they were biased](bug-false-bias-notice.md)
+- [One follower's clock jump made its hospital decline valid runs](bug-follower-error-declines-runs.md)
+- [COALESCE of patient ids after two full joins lost patients](bug-full-join-coalesce.md)
+- [`group remove` shrank a group to two replicas](bug-group-shrinks-to-two.md)
+- [`group wait` passed while a replica's disk hung](bug-group-wait-ignores-hung-disk.md)
+- [A grown group re-formed from its earlier members, and lost data](bug-grown-group-refounds-itself.md)
+- [A hedge that timed out could reveal whether a scan had finished by its deadline](bug-hedge-at-deadline.md)
+- [After restarts of hub replicas, a run closed early or late](bug-hub-replicas-disagree-on-deadlines.md)
+- [After a hub restore, results, reasons, decisions and `max_runs` changed](bug-hub-restore-changes-results.md)
+- [A restored hub forgot hospital removals and certificate revocations](bug-hub-restore-forgets-removals.md)
+- [One hub restore suspended 11 checker rules for a whole history](bug-hub-restore-suspends-checker.md)
+- [A date in `null_values` missed the same date in a timestamp](bug-import-date-marker.md)
+- [Imported dates were a day, months or a century off](bug-import-dates.md)
+- [An import without --schema could switch to the default schema](bug-import-default-schema.md)
+- [Values depended on how rows were divided into files or chunks](bug-import-division-changes-values.md)
+- [An encrypted ZIP file ended an import with a traceback](bug-import-encrypted-zip.md)
+- [A CSV float that had lost digits became another code](bug-import-float-digits.md)
+- [A float with `,0` or `.000000` became another code](bug-import-float-fraction.md)
+- [Identifiers that two tables read differently split patients or emptied joins](bug-import-identifier-spellings.md)
+- [Rows were lost with exit code 0](bug-import-lost-rows.md)
+- [Mapping options were ignored or erased data](bug-import-mapping-options.md)
+- [One repeated timestamp moved the dates of other rows](bug-import-repeated-timestamp.md)
+- [An import stranded the runs that were still queued when the old snapshot was deleted](bug-import-strands-runs.md)
+- [The synthea schema refused Synthea's own exports](bug-import-synthea-amounts.md)
+- [An unclosed quote merged two patients' rows, and valid values of several lines were refused](bug-import-unclosed-quote.md)
+- [The date marker `00000000` made every number 0 NULL](bug-import-zero-marker.md)
+- [DATE 'infinity' was NULL, which emptied a cohort](bug-infinite-literal.md)
+- [One ordinary burst inflated a statistic's padding for the year](bug-inflated-padding.md)
+- [The interval of a row joined on a noised maximum missed its count](bug-join-on-maximum-interval.md)
+- [Reading an aggregate over a large join took over 3 GiB](bug-join-result-memory.md)
+- [`revoke --keep-newest-key` revoked the new key](bug-keep-newest-key.md)
+- [Keys of 17 or 18 digits came back as other numbers](bug-large-keys-rounded.md)
+- [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
+- ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
+- [Results were lost when only learners lost their disks](bug-learners-hold-only-copies.md)
+- [A ledger entry showed the author's aliases to the data owner](bug-ledger-entry-aliases.md)
+- [A left join treated a match that only noise selected as certain](bug-left-join-uncertain-match.md)
+- [`E11.9 I10` ran as one code, and was paid for](bug-list-parameter-separators.md)
+- [A command could ignore Ctrl-C or SIGTERM](bug-lost-signal.md)
+- [A replica's status stated what it did not know](bug-misleading-replica-status.md)
+- [One follower's missing snapshot file failed up to half of a hospital's runs](bug-missing-snapshot-file.md)
+- [A hospital that was down at New Year declined runs as `budget_exhausted`](bug-new-year-declines-queued-runs.md)
+- [Intervals ignored that noise chose the ranks, partitions and neighbors of cells](bug-noised-order-intervals.md)
+- [Intervals of extremes, deviations and clamped curves over cells almost never covered](bug-nonlinear-intervals.md)
+- [A NULL option of a regular expression failed a run exactly when a row matched](bug-null-regex-option.md)
+- [A NULL that inference had excluded skipped the clamp](bug-null-skips-clamp.md)
+- [One replica's clock jump refused callers as expired, without failover](bug-one-clock-refuses-callers.md)
+- [One row of one patient could make a run miss its deadline](bug-one-row-misses-deadline.md)
+- [Six kinds of ordering were dropped or misbound](bug-orderings.md)
+- [SQL that mixed patients through an outer or ASOF join was answered as other SQL](bug-outer-join-links.md)
+- [After a hub power loss, an absent hospital that was not in a run kept it open](bug-outside-witness-stalls-run.md)
+- [An overflow in BETWEEN and other implicit casts silently gave NULL](bug-overflow-in-implicit-casts.md)
+- [Overlapping `certificate revoke` commands lost confirmed revocations](bug-overlapping-certificate-revocations.md)
+- [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](bug-patient-mean-of-decimals.md)
+- [With the hub down, the revocation of a pending request recorded nothing](bug-pending-revocation-needs-hub.md)
+- [A query on a full disk rolled back the applied state](bug-query-rolls-back-state.md)
+- [A rank by a ratio was inverted](bug-rank-by-ratio.md)
+- [A ratio of two separately bounded counts is biased (open)](bug-ratio-of-separate-counts.md)
+- [Recovered policies and removals of data owners never reached a restored hub](bug-recovered-changes-not-resent.md)
+- [A recovery dropped half of a policy change, or left a budget below what was spent](bug-recovery-drops-half-of-a-change.md)
+- [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
+- [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
+- [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
+- [After a restore, a removed data owner could export the ledger](bug-removed-data-owner-exports-after-restore.md)
+- [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
+- [After a renewal, every run failed once the hub's old certificates expired](bug-renewed-hub-certificate-unused.md)
+- [A restore charged a refunded strict debit again, and refunded a settled one](bug-restore-changes-strict-debits.md)
+- [A restore kept amounts in the other accountant's units](bug-restore-mixes-accountant-units.md)
+- [A restore reused the terms of the history that it lost](bug-restore-reuses-term.md)
+- [A restore undid an import, and runs used the replaced rows and schema](bug-restore-undoes-import.md)
+- [A restored hospital kept the changes of a revoked certificate](bug-restored-hospital-accepts-revoked-certificate.md)
+- [Printing a paid result ended in a traceback](bug-result-output-tracebacks.md)
+- [Clock skew and a revocation made earlier results unreadable](bug-revocation-clock-skew.md)
+- [A list from a restored authority had no effect, or undid a revocation](bug-revocation-list-replaced.md)
+- [After a hub restore, a revocation failed with `NotFoundError` and had taken effect](bug-revocation-of-lost-request-not-found.md)
+- [Queued runs of a revoked request kept executing](bug-revoked-runs-execute.md)
+- [With the hub down, revoking several requests left some releasing](bug-revoking-several-without-hub.md)
+- [A rolling restart failed a lone costly run](bug-rolling-restart-long-job.md)
+- [A self-join under ROW_NUMBER() lost its later rows](bug-row-number-join-rewrite.md)
+- [One `list_runs` crashed every gateway in a loop](bug-run-list-crashes-gateways.md)
+- [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](bug-run-submit-advice.md)
+- [Fixes of the scheduler made other runs miss their deadlines](bug-scheduler-regressions.md)
+- [With many wide schemas, a hospital never answered after a change of leader](bug-schemas-block-hub-session.md)
+- [A second restore reset a dataset's budget to the default](bug-second-restore-resets-budget.md)
+- [The interval of the largest cell missed its count](bug-selected-row-intervals.md)
+- [Totals shared their simulated noise](bug-shared-replicates.md)
+- [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
+- [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
+- [On a slow link, pulls, reports and results were repeated without end](bug-slow-links-repeat-transfers.md)
+- [The difference of two small groups' means had the interval (0, 0)](bug-small-group-intervals.md)
+- [An import that was repeated after a failed fsync was acknowledged without its rows on disk](bug-snapshot-sync-failure.md)
+- [A snapshot's `verify` missed faults that give wrong results](bug-snapshot-verify-gaps.md)
+- [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
+- [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
+- [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
+- [Types and functions differed from DuckDB](bug-types-and-functions.md)
+- [One added or reordered column excluded a hospital from every request](bug-unread-column.md)
+- [One unreadable blob ended a hub node at every start](bug-unreadable-blob-stops-node.md)
+- [Results of requests from 0.1 claimed a precision that they lacked](bug-version-1-precision.md)
+- [A vouch discarded the newest backup, and overwrote the only copy of lost data](bug-vouch-discards-newer-data.md)
+- [Every replica refused a vouch that `group status` asked for](bug-vouch-refused-for-added-replica.md)
+- [Warnings used only the first hospital's schema](bug-warnings-of-one-schema.md)
+- [A request that was withdrawn after its hospitals' removal was integrated after a hub restore](bug-withdrawal-without-witness.md)
+- [A reboot left the sender's witness corrupt](bug-witness-not-truncated.md)
+- [Costly runs, large results or one approval took every worker](bug-workers-all-taken.md)
+- [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](bug-zcdp-budget-change-rescales-spending.md)
+- [After a move to zCDP, a refund and a lower budget admitted a loss of 3.6 under a budget of 2](bug-zcdp-refund-exceeds-lowered-budget.md)
+- [Version 3 of statistics](statistic-version-3.md)
