@@ -41,10 +41,13 @@ def snapshot(tmp_path_factory):
     return write_rows(generate_rows(0), tmp_path_factory.mktemp("snapshot"))
 
 
-@pytest.fixture
-def ignore_largest_patient(monkeypatch):
-    """Estimate the time of a patient with 4,096 rows alone."""
+@pytest.fixture(params=["real_estimate", "without_largest_patient"])
+def largest_patient_seconds(request, monkeypatch):
+    """Return the value to which a patient with over 4,096 rows may raise an estimate."""
+    if request.param == "real_estimate":
+        return 0.0006
     monkeypatch.setattr(patient_time, "_MAX_LARGEST_PATIENT_SECONDS", 0)
+    return 0
 
 
 def compile_count(source):
@@ -86,11 +89,11 @@ def test_a_new_generation_plans_a_statistic_again(snapshot, tmp_path):
     assert list(map(prepared.index, prepared)) == [0, 0, 2, 2, 2]
 
 
-@pytest.mark.usefixtures("ignore_largest_patient")
-def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
+def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot, largest_patient_seconds):
     for path in EXAMPLE_PATHS:
         plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
-        assert plan.patient_seconds == _CLASS_SECONDS[plan.cost_class], path
+        seconds = _CLASS_SECONDS[plan.cost_class]
+        assert seconds <= plan.patient_seconds <= max(seconds, largest_patient_seconds), path
 
 
 @pytest.mark.parametrize(
@@ -105,14 +108,13 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot):
         "age BETWEEN low AND high",
     ],
 )
-@pytest.mark.usefixtures("ignore_largest_patient")
-def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
+def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition, largest_patient_seconds):
     def compute_slot_ratio(entries):
         source = f"""(SELECT median(high * age) AS m FROM visits
             JOIN (VALUES {", ".join(map(str, entries))}) t(code, low, high) ON {condition}
             GROUP BY patient_id) WHERE m > 1"""
         plan = compile_count(source)
-        return plan.patient_seconds / _CLASS_SECONDS[plan.cost_class]
+        return plan.patient_seconds / max(_CLASS_SECONDS[plan.cost_class], largest_patient_seconds)
 
     assert compute_slot_ratio((f"E{100 + i}", i, i) for i in range(40)) == 1
     assert compute_slot_ratio((f"E{i // 39}", 0, i) for i in range(40)) > 2
