@@ -3,13 +3,12 @@
 import os
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.ledger import DataOwnerEntry, SaltedDatasetEntry
+from riverbend.protocol.ledger import DataOwnerEntry, Policy, SaltedDatasetEntry
 from riverbend.protocol.schema import load_default_schema
 from riverbend.transport.identity import RevocationList
 from tests.owner.restore_harness import RestoreHarness
@@ -17,20 +16,52 @@ from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, wrap_document
 from tests.owner.unsigned_audit import check_audit
 
 INTRUDER = ("intruder", b"intruder-key")
+REVOKED_IMPORT = SaltedDatasetEntry("op", DATASET, "other", load_default_schema(), bytes(16))
 
 
 def store_revocation(owner):
     owner.state.apply(0, encode(StoreRevocations(RevocationList(1, frozenset(["stolen"]), b"pem"))))
 
 
+def set_policy(owner, serial_number, changes, dataset=DATASET, data_owner=DATA_OWNER):
+    fields = (*data_owner, dataset, changes, True, None, serial_number)
+    assert owner.apply(commands.SetPolicy, owner.start_change(), *fields) is None
+
+
+def set_listing_as_revoked(owner, name, public_key):
+    entry = DataOwnerEntry("op", name, public_key, ())
+    assert owner.apply(commands.SetDataOwner, owner.start_change(), entry, "stolen") is None
+
+
+@pytest.fixture(params=["recovery", "reboot"])
+def harness(request):
+    """Return a hospital that has not reached the hub since it started from harness.backup."""
+    harness = RestoreHarness()
+    harness.backup = harness.owner.copy()
+    if request.param == "recovery":
+        harness.owner.set_data_owner("deputy", b"key")
+    harness.run_session()
+    harness.restore_hospital(harness.backup)
+    return harness
+
+
+def check_policy_after_undo(harness, expected, dataset=DATASET):
+    """Check the policy after the undo, and after a recovery from the undo's receipts."""
+    for _ in range(2):
+        store_revocation(harness.owner)
+        harness.run_session()
+        assert harness.owner.state.budgets.get_budget(dataset).policy == expected
+        check_audit(harness.owner)
+        harness.restore_hospital(harness.backup)
+
+
 def make_changes(owner):
-    fields = (*DATA_OWNER, DATASET, {"budget": 1000 * UNIT, "named_caps.rika": 1}, True, None)
-    dataset_entry = SaltedDatasetEntry("op", DATASET, "other", load_default_schema(), bytes(16))
+    fields = (*DATA_OWNER, DATASET, {"budget": 1000 * UNIT, "named_caps.rika": 0}, True, None)
     for command_type, *values in (
         (commands.SetPolicy, *fields),
         (commands.SetDataOwner, DataOwnerEntry("op", *INTRUDER, ())),
         (commands.SetDataOwner, DataOwnerEntry("op", "deputy", b"", ())),
-        (commands.PublishDataset, dataset_entry, UNIT),
+        (commands.PublishDataset, REVOKED_IMPORT, UNIT),
     ):
         assert owner.apply(command_type, owner.start_change(), *values, "stolen") is None
     assert owner.set_policy(data_owner=INTRUDER, escrow_allowance=50 * UNIT) is None
@@ -48,8 +79,9 @@ def test_changes_of_a_revoked_certificate_are_undone(needs_recovery):
     if needs_recovery:
         harness.owner.set_policy(researcher_cap=UNIT)
     harness.run_session()
-    caps = {"request_cap": UNIT, "named_caps": {"rika": 1}}
-    expected_policy = replace(harness.owner.get_budget().policy, **caps)
+    set_policy(harness.owner, "valid", {"request_cap": UNIT, "named_caps.rika": 0})
+    harness.owner.set_data_owner("deputy", b"")
+    expected = harness.read_facts()
     for is_first in (True, False):
         harness.restore_hospital(backup)
         if is_first:
@@ -57,10 +89,11 @@ def test_changes_of_a_revoked_certificate_are_undone(needs_recovery):
             harness.owner.set_policy(request_cap=UNIT)
         store_revocation(harness.owner)
         harness.run_session()
-        facts = harness.read_facts()
-        assert harness.owner.get_budget().policy == expected_policy
-        assert [entry.name for entry in facts["data_owners"]] == [DATA_OWNER[0]]
-        assert [row[0] for row in facts["requests"] if row[1]] == [harness.owner.request_id]
+        actual = harness.read_facts()
+        actual["requests"] = [row for row in actual["requests"] if any(row[1:])]
+        # The revoked import stays in the ledger that has it, but runs on it are declined.
+        datasets = {DATASET: REVOKED_IMPORT} if is_first else expected["datasets"]
+        assert actual == expected | {"datasets": datasets}
         assert harness.owner.hold("run") == "restored"
         check_audit(harness.owner)
 
@@ -75,6 +108,63 @@ def test_a_new_dataset_keeps_no_high_budget_from_a_revoked_key():
     harness.run_session()
     assert harness.owner.state.budgets.get_budget(dataset).policy.budget == 10 * UNIT
     check_audit(harness.owner)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_budget"),
+    [
+        ([("stolen", 999)], 10),
+        ([("stolen", 5)], 5),
+        ([("valid", 1000)], 1000),
+        ([("valid", 50), ("stolen", 40)], 40),
+    ],
+)
+def test_changes_of_a_revoked_first_budget_apply_to_the_default(harness, changes, expected_budget):
+    owner, dataset = harness.owner, "hospital-01/labs"
+    entry = SaltedDatasetEntry("op", dataset, "rows", load_default_schema(), bytes(16))
+    owner.apply(commands.PublishDataset, owner.start_change(), entry, 1000 * UNIT, "stolen")
+    set_policy(owner, "stolen", {"escrow_allowance": 99 * UNIT}, dataset)
+    set_policy(owner, "valid", {"request_cap": UNIT}, dataset)
+    for serial_number, budget in changes:
+        set_policy(owner, serial_number, {"budget": budget * UNIT}, dataset)
+    check_policy_after_undo(harness, Policy(expected_budget * UNIT, request_cap=UNIT), dataset)
+
+
+@pytest.mark.parametrize("field", ["named_caps.rika", "escrow_allowance"])
+@pytest.mark.parametrize(
+    ("previous", "value", "expected"), [(None, 5, None), (None, 0, 0), (7, 5, 5), (3, 5, 3)]
+)
+def test_a_revoked_certificate_leaves_no_override_of_a_later_limit(
+    harness, field, previous, value, expected
+):
+    set_policy(harness.owner, "valid", {field: previous})
+    set_policy(harness.owner, "stolen", {field: value})
+    check_policy_after_undo(harness, Policy().apply_changes({field: expected}))
+
+
+@pytest.mark.parametrize("data_owner", [DATA_OWNER, INTRUDER])
+def test_only_restrictions_stand_after_a_revoked_listing_of_their_author(harness, data_owner):
+    set_listing_as_revoked(harness.owner, *data_owner)
+    for changes in ({"budget": UNIT}, {"budget": 2 * UNIT, "named_caps.rika": 1000 * UNIT}):
+        set_policy(harness.owner, "valid", changes, data_owner=data_owner)
+    check_policy_after_undo(harness, Policy(UNIT))
+
+
+def test_a_restriction_stands_after_a_revoked_removal_of_its_author(harness):
+    set_policy(harness.owner, "valid", {"budget": UNIT})
+    set_listing_as_revoked(harness.owner, DATA_OWNER[0], b"")
+    check_policy_after_undo(harness, Policy(UNIT))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the undo does not distinguish a repeated listing from that of an intruder",
+)
+def test_a_valid_new_named_cap_stands_after_a_revoked_listing_of_its_author(harness):
+    set_listing_as_revoked(harness.owner, *DATA_OWNER)
+    set_policy(harness.owner, "valid", {"named_caps.rika": UNIT})
+    check_policy_after_undo(harness, Policy(named_caps={"rika": UNIT}))
 
 
 def test_a_later_revocation_undoes_nothing_without_a_reboot_or_restore():

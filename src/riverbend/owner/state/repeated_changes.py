@@ -18,12 +18,11 @@ ChangeList = list[tuple[entries.LedgerRecord, bytes]]
 
 
 def _is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
-    """Tell whether setting a field of policy to value lowers a limit, or keeps it."""
+    """Tell whether setting a field of policy to value raises no limit, now or later."""
     limit = policy.get_field(name)
-    if name == "escrow_allowance":
-        limit = policy.get_escrow_allowance()
-    elif name.startswith(entries.NAMED_CAP_PREFIX):
-        limit = policy.get_researcher_cap(name.removeprefix(entries.NAMED_CAP_PREFIX))
+    if limit is None and (name == "escrow_allowance" or name.startswith(entries.NAMED_CAP_PREFIX)):
+        # A positive value would override a later, lower budget or researcher_cap.
+        limit = 0
     return isinstance(value, int) and (not isinstance(limit, int) or value <= limit)
 
 
@@ -37,7 +36,8 @@ class ChangeRepeater:
     _changes: Changes
     # Whether a recovered record of a subject follows a position.
     _is_recovered_after: Callable[[str, int], bool]
-    # The changes of revoked certificates, which stand only as far as they restrict.
+    # The changes of revoked certificates, and of the data owners whose listings those changed.
+    # They stand only as far as they restrict.
     _revoked_positions: Container[int]
 
     def repeat_changes(self, valid_changes: ChangeList, stale_changes: ChangeList) -> None:
@@ -83,7 +83,10 @@ class ChangeRepeater:
         return subjects
 
     def limit_first_budgets(self, records: list[entries.LedgerRecord]) -> None:
-        """Lower to the default the budget that a revoked certificate gave a new dataset."""
+        """Reset the policy of a new dataset that a revoked certificate gave over DEFAULT_BUDGET.
+
+        Call this before repeat_changes, which applies the later changes to the default policy.
+        """
         imports = {
             (record.entry.dataset, record.recorded_at)
             for record in records
@@ -95,12 +98,14 @@ class ChangeRepeater:
             if (
                 isinstance(entry, entries.PolicyEntry)
                 and (entry.dataset, record.recorded_at) in imports
+                and not entry.changed_fields
+                and entry.policy.budget > entries.DEFAULT_BUDGET
             ):
-                budget = self._budgets.get_budget(entry.dataset).policy.budget
-                if budget == entry.policy.budget > entries.DEFAULT_BUDGET:
-                    entry = replace(entry, author="recovery", policy=entries.Policy())
-                    with self._ledger.append_as_recovered(self._ledger.recorded_at):
-                        self._budgets.repeat_change(replace(entry, changed_fields=("budget",)))
+                entry = entries.PolicyEntry(
+                    "recovery", entry.dataset, self._budgets.year, entries.Policy(), ("budget",)
+                )
+                with self._ledger.append_as_recovered(self._ledger.recorded_at):
+                    self._budgets.record_policy(entry)
 
     def _reinstate_policies(self, dataset: str, position: int) -> None:
         """Give each year the policy that it would have without the changes from position on."""

@@ -183,10 +183,17 @@ class Restoration:
             if self._ledger.is_reported(record.position) and not self._receipted.has_origin(record)
         ]
         repeater = self._create_repeater(positions)
-        for subject in repeater.withdraw_grants(records):
+        subjects = repeater.withdraw_grants(records)
+        for subject in subjects:
             self._mark_recovered(subject)
-        self._reconcile_records(records, positions)
         repeater.limit_first_budgets(records)
+        unlisted_positions = {
+            record.position
+            for record in records
+            if isinstance(record.entry, entries.PolicyEntry)
+            and f"data_owner/{record.entry.author}" in subjects
+        }
+        self._reconcile_records(records, positions | unlisted_positions)
 
     def _create_repeater(self, revoked_positions: Container[int]) -> ChangeRepeater:
         parts = (self._ledger, self._governance, self._budgets, self._changes)
@@ -231,6 +238,8 @@ class Restoration:
                 is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
                 if position in revoked_positions:
                     is_stale |= not isinstance(entry, entries.PolicyEntry)
+                elif isinstance(entry, entries.PolicyEntry):
+                    is_stale |= self._is_recovered_after(f"data_owner/{entry.author}", position)
                 (stale_changes if is_stale else valid_changes).append((record, nonce))
                 # Its policy has the backup's values in the fields that it did not set.
                 self._ledger.exclude_from_receipts(position)
@@ -244,7 +253,7 @@ class Restoration:
         self._create_repeater(revoked_positions).repeat_changes(valid_changes, stale_changes)
 
     def _is_stale(self, change: entries.LedgerRecord, started_after_receipts: bool) -> bool:
-        """Tell whether a recovered record changed the listing of its author, or followed its start.
+        """Tell whether change is receipted, or started before a recovered change of its subject.
 
         Receipts carry a prefix of the ledger. So a change whose start they lack started after all
         recovered changes, and any other may have timed out before one of them.
@@ -252,10 +261,6 @@ class Restoration:
         entry, position = change.entry, change.position
         assert isinstance(entry, CHANGE_TYPES)
         if self._receipted.has_origin(change):
-            return True
-        if isinstance(entry, entries.PolicyEntry) and self._is_recovered_after(
-            f"data_owner/{entry.author}", position
-        ):
             return True
         return not started_after_receipts and self._is_recovered_after(get_subject(entry), position)
 
