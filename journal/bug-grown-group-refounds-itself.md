@@ -19,10 +19,15 @@ founders that started together.
 Cost: a group that starts without witnesses elects 1.3 s later. A restore on rebooted machines needs a vouch unless a
 majority has backups from after the last membership change. The systemd unit makes the node's directory writable.
 
-**What remains.** Two founders return to whole-machine images from before the growth, the third missed it, and no new
-member is reachable. The three then have exactly the bytes of a power failure before the growth, after which they must
-resume by themselves. Only refusing every addition while a voter is down would prevent that, and then a dead machine
-could not be replaced. Refusing only a fifth voter would leave the same loss with four; it was not built.
+**What remains.** One founder missed the growth, a second has an old or empty disk, and no new member is reachable. The
+third has an old data disk and no record of the growth: its `NAME.membership` was restored too, with its home directory
+or a machine image, or had not been written yet. The three then elect a leader.
 
-**Tests.** `tests/simulation/test_lost_histories.py`, whose expected failure is the remainder, `test_growing_groups.py`,
-and `test_rebooted_disks_from_before_a_growth_do_not_refound_the_group`.
+This is avoidable, and was not fixed for lack of time. Once reached, the state looks like a power failure before the
+growth, but it need not be reached. The group could refuse to increase its voters while one is down, or until the others
+have stored the record. We first argued that a dead machine could then not be replaced. A model reviewer refuted that:
+a replacement can remove first, or swap the two voters atomically.
+
+**Tests.** `tests/simulation/test_lost_histories.py` and `tests/consensus/test_membership_witness.py`, with expected
+failures for the remainder, `test_growing_groups.py`, and
+`test_rebooted_disks_from_before_a_growth_do_not_refound_the_group`.

@@ -15,6 +15,7 @@ import msgspec
 import uvloop
 
 from riverbend.consensus import log_storage, snapshots
+from riverbend.consensus.records import Entry
 from riverbend.consensus.replica import Replica
 from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.errors import RiverbendError
@@ -37,6 +38,18 @@ class Commands:
 
     async def get_status(self):
         return msgspec.to_builtins(self.replica.get_status())
+
+    async def get_membership_problem(self):
+        return self.replica.get_membership_problem()
+
+    async def append_unsent_entries(self, count):
+        """Stop sending messages, and sync count entries that therefore cannot commit."""
+        self.replica._network.send_messages = lambda _: None
+        core = self.replica._node.core
+        for _ in range(count):
+            core.append_entry(Entry(core.log.last_index + 1, core.log.get_last_position().term))
+        while core.synced_index < core.log.last_index:
+            await asyncio.sleep(0.01)
 
     async def get_restore_count(self):
         return self.restore_count

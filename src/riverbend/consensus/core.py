@@ -51,6 +51,8 @@ class RaftCore(RaftState):
         self.contact_delay_seconds = 0.0
         # The voters with newer data that ran at the vouch. The operator did not give that data up.
         self._awaited_names: set[str] = set()
+        # The voters that have been unreachable since before the vouch, which gave their data up.
+        self._abandoned_names: set[str] = set()
         # The voters whose last granted vote named a committed entry that this log lacks.
         self.diverged_names: set[str] = set()
         # The peer from which the driver should fetch a snapshot. The driver clears it.
@@ -90,9 +92,21 @@ class RaftCore(RaftState):
 
     def vouch(self) -> None:
         """Become active on an operator's word that the disk is current."""
-        self._awaited_names = set(self._get_newer_candidates())
+        self._abandoned_names = set(filter(self.is_unreachable, self.voter_names))
+        self._awaited_names.clear()
+        self._awaited_names.update(self._get_newer_candidates())
         self._enter_epoch(self.draw_id(), follows_vouch=True)
         self._accept_vouch()
+
+    def is_unreachable(self, name: str) -> bool:
+        """Return whether name is a peer that has sent no message for UNREACHABLE_SECONDS."""
+        contact = self.contacts.get(name)
+        is_recent = contact and self.clock.is_recent(contact[1], timing.UNREACHABLE_SECONDS)
+        return name != self.name and not is_recent
+
+    def is_awaiting_unreachable_voter(self) -> bool:
+        """Return whether elections wait for a voter that has failed since the vouch."""
+        return not self.leader and any(map(self.is_unreachable, self.list_preferred_candidates()))
 
     def _accept_vouch(self) -> None:
         self.activate()
@@ -269,7 +283,9 @@ class RaftCore(RaftState):
     def _send_vote_request(self, name: str, election_id: int, is_pre_vote: bool) -> None:
         positions = self.log.get_last_position(), self.get_commit_position()
         is_voter = self.name in self.voter_names
-        self.send(name, messages.VoteRequest(election_id, is_pre_vote, *positions, is_voter))
+        request = messages.VoteRequest(election_id, is_pre_vote, *positions, is_voter)
+        request.abandoned_names = tuple(sorted(self._abandoned_names))
+        self.send(name, request)
 
     def _build_vote_response(
         self, request: messages.VoteRequest, is_granted: bool, is_removed: bool = False
@@ -304,6 +320,7 @@ class RaftCore(RaftState):
             return
         self.election = self._pre_vote = None
         self.leader = self.name
+        self._abandoned_names.clear()
         self.is_removed = False
         self.leadership = Leadership(self, {} if has_active_majority else election.get_nonces())
 
@@ -312,6 +329,7 @@ class RaftCore(RaftState):
         return other.compare_to(self.log.get_last_position())
 
     def _handle_pre_vote_request(self, sender: str, request: messages.VoteRequest) -> None:
+        self._awaited_names.difference_update(request.abandoned_names)
         if sender == self.leader:
             self.handle_peer_disconnected(sender)
         has_leader = bool(self.leadership) or (
@@ -374,6 +392,7 @@ class RaftCore(RaftState):
     def handle_message(self, sender: str, message: messages.Message) -> None:
         """Handle a message from another replica, or a request to this one as leader."""
         self.contacts[sender] = (message.disk_status, self.clock.now)
+        self._abandoned_names.discard(sender)
         if isinstance(message, messages.VoteRequest) and message.is_voter:
             self.candidacies[sender] = (message.last_position, self.clock.now)
             self._check_new_disk(message.last_position)
@@ -433,6 +452,7 @@ class RaftCore(RaftState):
         self._probe.record_contact()
         self.is_removed = False
         self.diverged_names.clear()
+        self._abandoned_names.clear()
         self._awaited_names.clear()
         self.leader_contact_time = self.clock.now
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS

@@ -1,30 +1,71 @@
-"""The index of the last committed membership change, kept outside the data directory.
+"""The position of the last committed membership change, kept outside the data directory.
 
 Disks from before a growth know only the earlier members, which could elect a leader by themselves.
 Unlike the witness, this file outlasts a reboot, and so shows that such a disk is old.
 """
 
+import asyncio
 import logging
+import struct
 from pathlib import Path
 
 from riverbend.consensus.files import DamagedStorageError, pack_header, unpack_header
+from riverbend.consensus.log import is_in_other_history
+from riverbend.consensus.raft_state import RaftState, StoredState
+from riverbend.consensus.records import DiskStatus, Position
 from riverbend.system.files import replace_file
 
 _MAGIC = b"RBMEMBER"
+_POSITION = struct.Struct("!QQ")
+_RETRY_SECONDS = 0.25
 _logger = logging.getLogger(__name__)
 
 
-def read_membership_index(path: Path) -> int:
-    """Return the recorded index, or 0 if there is no valid record."""
-    try:
-        return int.from_bytes(unpack_header(_MAGIC, path.read_bytes(), path))
-    except (FileNotFoundError, DamagedStorageError):
-        return 0
+class MembershipWitness:
+    """One replica's NAME.membership file."""
 
+    def __init__(self, path: Path) -> None:
+        # The error of the last write, or "" if it succeeded.
+        self.problem = ""
+        self._path = path
+        try:
+            body = unpack_header(_MAGIC, path.read_bytes(), path)
+            self._position = Position(*_POSITION.unpack(body))
+        except (FileNotFoundError, DamagedStorageError, struct.error):
+            self._position = Position()
 
-def write_membership_index(path: Path, index: int) -> None:
-    """Record index durably. A node whose directory is read-only runs without the record."""
-    try:
-        replace_file(path, pack_header(_MAGIC, index.to_bytes(8)))
-    except OSError as error:
-        _logger.warning("cannot store %s: %s", path, error.strerror)
+    def is_disk_stale(self, stored: StoredState) -> bool:
+        """Return whether stored lacks the recorded entry, even if it has another at that index."""
+        if self._position.index <= stored.snapshot.position.index:
+            return is_in_other_history(self._position, stored.snapshot.epoch_starts)
+        return stored.log.lacks_position(self._position)
+
+    def get_due_position(self, state: RaftState) -> Position | None:
+        """Return the position that must be written now, if any.
+
+        If the change's entry is compacted, its term is unknown, and the log's base is used.
+        """
+        log = state.log
+        index = log.memberships[-1].index
+        is_recorded = index <= self._position.index and not log.lacks_position(self._position)
+        if (is_recorded and not self.problem) or state.disk_status is not DiskStatus.ACTIVE:
+            return None
+        position = log.get_position(max(index, log.base.index)) if index else Position()
+        return position if position.index <= min(state.commit_index, state.synced_index) else None
+
+    async def write_position(self, position: Position) -> None:
+        """Record position durably. On an error, set problem and return when a retry is due."""
+        content = pack_header(_MAGIC, _POSITION.pack(position.index, position.term))
+        try:
+            await asyncio.to_thread(replace_file, self._path, content)
+        except OSError as error:
+            problem = (
+                f"cannot store {self._path} ({error.strerror}), so an old data disk would go "
+                "undetected after a reboot; its directory must be writable and have free space"
+            )
+            if problem != self.problem:
+                _logger.warning(problem)
+            self.problem = problem
+            await asyncio.sleep(_RETRY_SECONDS)
+        else:
+            self._position, self.problem = position, ""

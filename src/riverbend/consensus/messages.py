@@ -23,6 +23,8 @@ class VoteRequest(Message, tag=1):
     commit_position: Position
     # False for a learner, which asks only to learn whether it has been removed.
     is_voter: bool
+    # The unreachable voters whose data a vouch for the sender gave up.
+    abandoned_names: tuple[str, ...] = ()
 
 
 class VoteResponse(Message, tag=2):

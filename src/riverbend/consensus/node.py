@@ -167,7 +167,7 @@ class ConsensusNode:
     def check_vouch(self) -> None:
         """Raise ConflictError unless this replica depends on an operator to become active."""
         core = self.core
-        if core.disk_status is DiskStatus.ACTIVE:
+        if core.disk_status is DiskStatus.ACTIVE and not core.is_awaiting_unreachable_voter():
             raise ConflictError(f"{core.name} has already recovered")
         # A voter that was added to its group knows no members once it has lost its disk.
         if core.name not in core.voter_names and not core.candidacies:

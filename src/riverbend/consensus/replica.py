@@ -16,7 +16,7 @@ import apsw
 
 from riverbend.consensus import messages
 from riverbend.consensus.log_writer import LogWriter
-from riverbend.consensus.membership_witness import read_membership_index, write_membership_index
+from riverbend.consensus.membership_witness import MembershipWitness
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.peers import (
     CONTACT_DELAY_SECONDS,
@@ -78,8 +78,8 @@ class Replica:
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
         self._storage = Storage(config.consensus_directory, witness)
-        self._membership_path = Path(config.certificate).with_suffix(".membership")
-        self._recorded_membership_index = read_membership_index(self._membership_path)
+        membership_path = Path(config.certificate).with_suffix(".membership")
+        self._membership_witness = MembershipWitness(membership_path)
         handlers = PeerHandlers(
             self._handle_message,
             self._handle_peer_connected,
@@ -106,8 +106,7 @@ class Replica:
         config = self._config
         try:
             stored = await asyncio.to_thread(self._storage.load)
-            last_index = max(stored.log.last_index, stored.snapshot.position.index)
-            if stored.matches_witness is None and last_index < self._recorded_membership_index:
+            if stored.matches_witness is None and self._membership_witness.is_disk_stale(stored):
                 stored = dataclasses.replace(stored, matches_witness=False)
             self._node = ConsensusNode(
                 config.name,
@@ -194,6 +193,10 @@ class Replica:
         return build_status(
             self._node.core, self._config.group, self._node.applied_index, self.members
         )
+
+    def get_membership_problem(self) -> str:
+        """Return why NAME.membership cannot be written, or "" if its last write succeeded."""
+        return self._membership_witness.problem
 
     def propose(self, command: bytes, timeout_seconds: float = 5.0) -> "asyncio.Future[object]":
         """Replicate an idempotent command, and resolve with the result of applying it here.
@@ -429,16 +432,10 @@ class Replica:
             self._checkpoint_task = self._start_task(self._snapshots.write_checkpoint())
 
     def _record_membership_if_due(self) -> None:
-        core = self._node.core
-        index = core.log.memberships[-1].index
-        if index == self._recorded_membership_index or core.disk_status is not DiskStatus.ACTIVE:
-            return
+        witness = self._membership_witness
         is_idle = not self._membership_task or self._membership_task.done()
-        if is_idle and index <= min(core.commit_index, core.synced_index):
-            self._recorded_membership_index = index
-            self._membership_task = self._start_task(
-                asyncio.to_thread(write_membership_index, self._membership_path, index)
-            )
+        if is_idle and (position := witness.get_due_position(self._node.core)) is not None:
+            self._membership_task = self._start_task(witness.write_position(position))
 
     async def _fetch_snapshot(self, source: str) -> None:
         if await self._snapshots.fetch_snapshot(self._network, source):

@@ -5,7 +5,6 @@ from typing import Literal
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.records import DiskStatus
-from riverbend.consensus.timing import UNREACHABLE_SECONDS
 from riverbend.protocol.replica_status import (
     REPLACEMENT_ADVICE,
     MemberStatus,
@@ -29,10 +28,7 @@ def _get_member_state(core: RaftCore, name: str) -> _MemberState:
         return _STATES[core.disk_status]
     if core.leader and core.leader not in (core.name, name):
         return "unknown"
-    contact = core.contacts.get(name)
-    if contact and core.clock.is_recent(contact[1], UNREACHABLE_SECONDS):
-        return _STATES[contact[0]]
-    return "unreachable"
+    return "unreachable" if core.is_unreachable(name) else _STATES[core.contacts[name][0]]
 
 
 def get_role(core: RaftCore) -> ReplicaRole:
@@ -82,7 +78,8 @@ def describe_problem(core: RaftCore) -> str:
         if names := core.list_preferred_candidates():
             return (
                 f"It is waiting for the election of {' or '.join(names)}, which has newer data. "
-                f"{REPLACEMENT_ADVICE}"
+                f"{REPLACEMENT_ADVICE} To continue without an unreachable replica's data, run "
+                f"`riverbend node vouch {core.name}` again."
             )
         return "The group is electing a leader."
     if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:

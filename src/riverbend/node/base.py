@@ -123,6 +123,8 @@ class Node(abc.ABC):
             return [f"the replica is {status.role} and knows no leader"]
         if (lag_seconds := self.replica.measure_lag_seconds()) > _MAX_LAG_SECONDS:
             return [f"a log entry has waited {lag_seconds:.0f} s to be synced and applied"]
+        if problem := self.replica.get_membership_problem():
+            return [problem]
         return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
 
     def get_warnings(self) -> list[str]:

@@ -1,0 +1,93 @@
+"""NAME.membership on real processes: a group grows while one founder is down."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.consensus.process_group import wait_until
+from tests.consensus.test_replica_processes import check_agreement, group  # noqa: F401
+
+UNCOMMITTED_ENTRY_COUNT = 40
+
+
+def get_membership_path(replica):
+    return Path(replica.config.certificate).with_suffix(".membership")
+
+
+def block_membership_writes(replica):
+    """Create a directory at the temporary path, which fails writes also for root. Return it."""
+    path = get_membership_path(replica)
+    directory = path.with_name(f".{path.name}.tmp")
+    directory.mkdir()
+    return directory
+
+
+def grow_group(process_group, founders):
+    for replica in founders:
+        replica.start()
+    joiner, member = process_group.start_joining_replica()
+    assert joiner.get_role() == "joining"
+    founders[0].call("add_member", member)
+    founders[0].call("put_value", "key", 1)
+    return joiner
+
+
+def check_no_leader_after_rollback(process_group, founders, backup_directory):
+    """Reboot the founders with an old, an empty and an intact disk."""
+    process_group.stop()
+    founders[0].replace_disk(backup_directory)
+    founders[1].replace_disk()
+    for replica in founders:
+        replica.delete_witness()
+        replica.start()
+
+    def get_final_status():
+        status = founders[2].call("get_status")
+        return status if status["leader"] or "old, empty or damaged" in status["detail"] else None
+
+    assert wait_until(get_final_status)["leader"] is None
+
+
+def test_uncommitted_entries_do_not_hide_an_old_disk(group):  # noqa: F811
+    first, second, third = founders = group.sort_by_role()
+    first.call("append_unsent_entries", UNCOMMITTED_ENTRY_COUNT)
+    group.stop()
+    backup_directory = first.back_up_disk()
+    for replica in (second, third):
+        replica.start()
+    second.call("put_value", "earlier", 1)
+    group.stop()
+    joiner = grow_group(group, [first, second])
+    wait_until(get_membership_path(first).exists)
+    check_no_leader_after_rollback(group, founders, backup_directory)
+    joiner.start()
+    check_agreement(group, 2)
+
+
+@pytest.mark.parametrize(
+    "is_repaired",
+    [
+        pytest.param(True, id="repaired"),
+        pytest.param(
+            False,
+            id="unwritable",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a growth commits before the earlier voters have stored NAME.membership",
+            ),
+        ),
+    ],
+)
+def test_failed_membership_write_does_not_hide_an_old_disk(group, is_repaired):  # noqa: F811
+    first, second, _ = founders = group.sort_by_role()
+    group.stop()
+    backup_directory = first.back_up_disk()
+    blocking_directory = block_membership_writes(first)
+    grow_group(group, [first, second])
+    wait_until(lambda: "cannot store" in first.log_path.read_text())
+    if is_repaired:
+        assert str(get_membership_path(first)) in first.call("get_membership_problem")
+        blocking_directory.rmdir()
+        wait_until(lambda: not first.call("get_membership_problem"))
+    check_no_leader_after_rollback(group, founders, backup_directory)
