@@ -53,8 +53,10 @@ def execute_runs(cluster):
         yield execute
 
 
-def wait_until_repaired(cluster, node_name, directory):
+def wait_until_repaired(cluster, node_name, directory, execute_runs, expected):
     def is_repaired():
+        # A replica may detect damage only in a scan, and the others can take all of one burst.
+        assert execute_runs() == expected
         try:
             open_snapshot(directory).verify()
         except (OSError, SnapshotError):
@@ -80,7 +82,7 @@ def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execut
         for offset in offsets:
             mapping[offset : offset + 4096] = bytes(4096)
     assert execute_runs() == expected and {state for state, _ in expected} == {"complete"}
-    wait_until_repaired(cluster, leader, path.parent)
+    wait_until_repaired(cluster, leader, path.parent, execute_runs, expected)
 
 
 @pytest.mark.parametrize("damage", ["zeroed", "truncated", "deleted", "checksums"])
@@ -103,4 +105,4 @@ def test_other_replicas_answer_while_one_repairs_its_snapshot(cluster, execute_r
     assert execute_runs() == expected and {state for state, _ in expected} == {"complete"}
     if damage == "checksums":
         wait_until(lambda: execute_runs() and any(path.read_bytes()))
-    wait_until_repaired(cluster, leader, directory)
+    wait_until_repaired(cluster, leader, directory, execute_runs, expected)

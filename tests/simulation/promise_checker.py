@@ -69,7 +69,7 @@ class PromiseChecker:
         # (run id, owner) of each acceptance. A removal can still refuse its delivery.
         self._accepted_keys = set()
         self._unfinished_ids = {}
-        self.lost_run_ids, self._refused_keys = set(), set()
+        self.lost_run_ids, self._refused_keys, self._deferred_keys = set(), set(), set()
         self._receipted_hashes = set()
         self._sent_commitments = set()
         # By (owner, session, report number).
@@ -203,8 +203,11 @@ class PromiseChecker:
             self.lost_run_ids.add(run_id)
             del self._unfinished_ids[run_id]
         if outcome == hub_calls.Outcome.REFUSED:
-            # An inherited run records a decline only once its witnesses are synced.
             self._refused_keys.add((run_id, owner))
+            last_sequence = state.store.get_setting("last_inherited_sequence")
+            # An inherited run records a decline only once its witnesses are synced.
+            if answer.decline_reason and state.runs.find_entry(run_id).sequence <= last_sequence:
+                self._deferred_keys.add((run_id, owner))
         if is_charged:
             self._accepted_keys.add((run_id, owner))
         elif run_id in self.lost_run_ids and outcome == hub_calls.Outcome.REFUSED:
@@ -459,7 +462,7 @@ class PromiseChecker:
         for run_id in settlement.voided:
             answer = self.answers[run_id][owner]
             is_refused = answer not in _ACCEPTED_ANSWERS and (
-                answer != "pending" or (run_id, owner) in self._refused_keys
+                answer != "pending" or (run_id, owner) in self._deferred_keys
             )
             assert is_refused, "a debit was voided without the hub's refusal"
             mode = "escrow" if model.debits[run_id].hold.is_escrow else "strict"
