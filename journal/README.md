@@ -223,6 +223,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A left join treated a match that only noise selected as certain](bug-left-join-uncertain-match.md)
 - [`E11.9 I10` ran as one code, and was paid for](bug-list-parameter-separators.md)
 - [A command could ignore Ctrl-C or SIGTERM](bug-lost-signal.md)
+- [A failed write of `NAME.membership` was neither retried nor reported](bug-membership-write-not-retried.md)
 - [A replica's status stated what it did not know](bug-misleading-replica-status.md)
 - [One follower's missing snapshot file failed up to half of a hospital's runs](bug-missing-snapshot-file.md)
 - [A hospital that was down at New Year declined runs as `budget_exhausted`](bug-new-year-declines-queued-runs.md)
@@ -242,6 +243,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A query on a full disk rolled back the applied state](bug-query-rolls-back-state.md)
 - [A rank by a ratio was inverted](bug-rank-by-ratio.md)
 - [A ratio of two separately bounded counts is biased (open)](bug-ratio-of-separate-counts.md)
+- [A rebooted majority waits while one replica is down](bug-rebooted-majority-waits.md)
 - [Recovered policies and removals of data owners never reached a restored hub](bug-recovered-changes-not-resent.md)
 - [A recovery dropped half of a policy change, or left a budget below what was spent](bug-recovery-drops-half-of-a-change.md)
 - [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
@@ -280,9 +282,12 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
 - [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
 - [Types and functions differed from DuckDB](bug-types-and-functions.md)
+- [Uncommitted entries hid a disk from before a growth](bug-uncommitted-entries-hide-old-disk.md)
+- [The undo of a revoked certificate's changes left grants, and raised a budget](bug-undo-of-revoked-changes-grants.md)
 - [One added or reordered column excluded a hospital from every request](bug-unread-column.md)
 - [One unreadable blob ended a hub node at every start](bug-unreadable-blob-stops-node.md)
 - [Results of requests from 0.1 claimed a precision that they lacked](bug-version-1-precision.md)
+- [A vouched majority waited forever for a failed voter](bug-vouch-awaits-failed-voter.md)
 - [A vouch discarded the newest backup, and overwrote the only copy of lost data](bug-vouch-discards-newer-data.md)
 - [Every replica refused a vouch that `group status` asked for](bug-vouch-refused-for-added-replica.md)
 - [Warnings used only the first hospital's schema](bug-warnings-of-one-schema.md)
