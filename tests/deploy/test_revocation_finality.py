@@ -136,3 +136,14 @@ def test_an_ambiguous_record_of_release_0_2_has_no_newest_key(authority, tmp_pat
     path.write_bytes(path.read_bytes() + first_block)
     with pytest.raises(ConflictError, match="newest key"):
         authority.revoke_certificates("rika", keep_newest_key=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record of the key is left")
+def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(authority, tmp_path):
+    user = Credentials(authority.issue_identity("admin", "admin", "", tmp_path))
+    authority.sign_request(create_request(tmp_path / "old"))
+    lost = copy_authority(authority, tmp_path / "lost")
+    certificate = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    authority.revoke_certificates("rika")
+    revocations = user.verifier.load_revocation_list(authority.revocation_list_path.read_bytes())
+    assert revocations.is_revoked(read_identity(certificate))
