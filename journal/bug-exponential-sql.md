@@ -21,3 +21,7 @@ and compile as slowly as in 0.2 up to there.
 **Cost.** A nested connective is evaluated on all rows of its input, and not only under a mask.
 
 **Tests.** `tests/engine/test_repeated_subexpressions.py`.
+
+**Open.** On a cluster, the count over 150,000 partitions either completes in under a second or is refused, because its first
+run's padding has grown to about 29 s. The cause is not established. The scheduler multiplies one part's overrun by the part
+count, which would overstate a cost that every part pays. `tests/owner/test_many_partitions.py` is the expected failure.
