@@ -94,7 +94,7 @@ class HubState:
             store, self.runs, self.owners, self.notices, self.blobs, self.rules
         )
 
-    def begin_epoch(self) -> None:
+    def begin_epoch(self, is_history_lost: bool = False) -> None:
         """Distrust the log: a majority of the disks may have returned to a backup."""
         self.blobs.close_stores()
         self.owners.begin_epoch(self.runs.last_sequence)
