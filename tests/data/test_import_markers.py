@@ -1,7 +1,7 @@
 """Markers, default times and zero fractions change no other value of an import."""
 
-import contextlib
 import datetime
+import random
 
 import pyarrow as pa
 import pytest
@@ -128,43 +128,87 @@ def test_exact_decimals_keep_their_digits(tmp_path, declaration):
     assert import_values(tmp_path, declaration, content) == codes
 
 
+@pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
+@pytest.mark.parametrize(
+    "other_texts",
+    [
+        ["2020-05-05 09:12:00"] * 9,
+        ["2020-05-05 09:00:00"] * 4,
+        ["2020-05-05 09:12:00", "2030-12-31 23:59:59"] * 5 + ["2024-02-02 08:41:00"],
+    ],
+)
+def test_placeholders_do_not_hide_midnights(tmp_path, create_file, other_texts):
+    texts = MIDNIGHTS + other_texts
+    for seed in range(3):
+        random.Random(seed).shuffle(texts)
+        with pytest.raises(InvalidRequestError, match="set time_zone"):
+            import_values(tmp_path, DAY, create_file(*texts))
+
+
+@pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
+def test_varied_times_of_two_dates_are_no_placeholders(tmp_path, create_file):
+    texts = [f"2024-01-0{day} {time}:00" for day in (1, 2) for time in ("09:12", "10:07", "23:00")]
+    assert import_values(tmp_path, DAY, create_file(*texts)) == [text[:10] for text in texts]
+
+
+@pytest.mark.parametrize("create_file", ZONELESS_WRITERS)
+@pytest.mark.parametrize("hour", [22, 23])
+def test_constant_time_in_both_seasons_is_refused(tmp_path, create_file, hour):
+    content = create_file(*(f"2024-{month:02}-15 {hour}:00:00" for month in range(1, 13)))
+    with pytest.raises(InvalidRequestError, match="other rows do not settle"):
+        import_values(tmp_path, DAY, content, BERLIN)
+
+
+@pytest.mark.parametrize("source_type", [pa.int32(), pa.float64(), pa.decimal128(10, 2)])
+@pytest.mark.parametrize(("date_format", "number"), [("%d%m%Y", 10122012), ("%Y%d%m", 20121012)])
+def test_date_format_applies_to_numbers(tmp_path, source_type, date_format, number):
+    content = create_table([number], source_type)
+    assert import_values(tmp_path, DAY, content, f'date_format = "{date_format}"') == ["2012-12-10"]
+
+
+def test_date_format_with_separators_leaves_numbers(tmp_path):
+    content = create_table([20121012])
+    assert import_values(tmp_path, DAY, content, 'date_format = "%d.%m.%Y"') == ["2012-10-12"]
+
+
+def test_open_end_marker_does_not_prove_the_order(tmp_path):
+    with pytest.raises(InvalidRequestError, match="set date_format"):
+        import_values(tmp_path, DAY, create_csv("01/07/2024", "12/31/2099"))
+    content = create_csv("01/07/2024", "13/07/2024", "12/31/2099")
+    assert import_values(tmp_path, DAY, content) == ["2024-07-01", "2024-07-13", "2099-12-31"]
+
+
+def test_abbreviated_amount_requires_rounding(tmp_path):
+    with pytest.raises(InvalidRequestError, match="set round_decimals"):
+        import_values(tmp_path, COST, create_csv("1.23E+06"))
+    values = import_values(tmp_path, COST, create_csv("1.23E+06"), "round_decimals = true")
+    assert values == ["1230000.00"]
+
+
+def test_laboratory_results_in_open_text_are_accepted(tmp_path):
+    content = create_csv("1000.0", "100.0", "2.5")
+    assert import_values(tmp_path, TEXT, content) == ["100.0", "1000", "2.5"]
+
+
+@pytest.mark.parametrize("undotted_code", ["2500", "2500.0"])
+def test_code_without_its_dot_in_another_file_is_refused(tmp_path, undotted_code):
+    files = {"a.csv": create_csv("250.0", "38.93"), "b.csv": create_csv(undotted_code)}
+    with pytest.raises(InvalidRequestError, match="has the spellings"):
+        import_values(tmp_path, TEXT, files)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="without time_zone, these local midnights stored as UTC keep their UTC date",
+    reason="the file has the same bytes as a valid export of other dates",
 )
 @pytest.mark.parametrize(
-    "content",
+    ("content", "mapping"),
     [
-        pytest.param(create_utc_csv(*MIDNIGHTS, *["2020-05-05 09:12:00"] * 9), id="placeholder"),
-        pytest.param(create_csv("1/30/2024 3:00 PM", "1/31/2024 3:00 PM"), id="Tokyo"),
+        pytest.param(create_csv("1/30/2024 3:00 PM", "1/31/2024 3:00 PM"), "", id="Tokyo midnight"),
+        pytest.param(create_csv("2024-07-15 22:00"), BERLIN, id="local 22:00 in one season"),
     ],
 )
-def test_undetected_midnights_require_time_zone(tmp_path, content):
-    with pytest.raises(InvalidRequestError, match="set time_zone"):
-        import_values(tmp_path, DAY, content)
-
-
-MISREAD_EXPORTS = {
-    "constant local 22:00": (DAY, create_csv("2024-07-15 22:00"), BERLIN, "2024-07-16"),
-    "Parquet integer": (DAY, create_table([20121012]), 'date_format = "%d%m%Y"', "2012-10-12"),
-    "unlisted marker": (DAY, create_csv("01/07/2024", "12/31/2099"), "", "2024-01-07"),
-    "short exponent": (COST, create_csv("1.23E+06"), "", "1230000.00"),
-}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of two readings is stored")
-@pytest.mark.parametrize("name", MISREAD_EXPORTS)
-def test_unproven_reading_is_not_stored(tmp_path, name):
-    *arguments, unproven_value = MISREAD_EXPORTS[name]
-    with contextlib.suppress(InvalidRequestError):
-        assert unproven_value not in import_values(tmp_path, *arguments)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvalidRequestError,
-    reason="1000.0 is read as 1000, which then counts as a second spelling of the code 100.0",
-)
-def test_laboratory_results_in_open_text_are_accepted(tmp_path):
-    assert len(import_values(tmp_path, TEXT, create_csv("1000.0", "100.0", "2.5"))) == 3
+def test_time_with_another_meaning_than_documented_is_refused(tmp_path, content, mapping):
+    with pytest.raises(InvalidRequestError):
+        import_values(tmp_path, DAY, content, mapping)

@@ -4,6 +4,8 @@ import contextlib
 import datetime
 import re
 
+import pyarrow as pa
+
 from riverbend.importing.distinct_values import AmbiguousValueError
 from riverbend.model.expressions import EPOCH
 from riverbend.model.schema import Column
@@ -21,6 +23,12 @@ class DateFormat:
         self._first_year = first_year
         self._compact_formats = re.findall(_ADJACENT_NUMBERS_PATTERN, date_format)
         self.has_time = "%H" in date_format or "%I" in date_format
+
+    def applies_to_type(self, source_type: pa.DataType) -> bool:
+        """Return whether source_type is text, or a number while the format has only digits."""
+        if source_type == pa.string():
+            return True
+        return self._compact_formats == [self._format] and not pa.types.is_temporal(source_type)
 
     def convert_to_iso(self, text: str) -> str:
         """Return text in ISO 8601, with its time and zone if has_time, or raise ValueError."""

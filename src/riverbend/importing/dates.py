@@ -4,7 +4,6 @@ import contextlib
 import datetime
 import functools
 import re
-from collections import Counter
 
 import numpy as np
 import pyarrow as pa
@@ -22,13 +21,16 @@ from riverbend.importing.mapping import Mapping
 from riverbend.importing.times import (
     DAYTIME_PATTERN,
     MARKER_YEARS,
+    MAX_MARKER_COUNT,
     MIN_MIDNIGHT_SHARE,
     NO_ZONE_PATTERN,
     SECONDS_PER_DAY,
     TIME_PATTERN,
     UTC_PATTERN,
+    TimeCounts,
     convert_to_local_seconds,
     has_mostly_midnights,
+    has_mostly_quarter_hours,
     has_mostly_zone_midnights,
     list_midnight_minutes,
     parse_times,
@@ -47,8 +49,6 @@ _UNAMBIGUOUS_DATE_FORMATS = (
 _FIRST_EASTERN_MIDNIGHT = 600
 # In a file of fewer rows, one time of day may be a coincidence.
 _MIN_CONCLUSIVE_ROW_COUNT = 10
-# A column may have one marker for an unknown date, and one for an open end.
-_MAX_MARKER_COUNT = 2
 
 
 class DateParser:
@@ -84,8 +84,9 @@ class DateParser:
             times = seconds % SECONDS_PER_DAY
             years = seconds.view("datetime64[s]").astype("datetime64[Y]").view(np.int64)
             is_marker = np.isin(years + EPOCH.year, MARKER_YEARS) & (times % 900 > 0)
-            times = times[(local_seconds == seconds) & ~is_marker]
-            if times.any() and (times[times > 0] % 900 == 0).mean() >= MIN_MIDNIGHT_SHARE:
+            is_counted = (local_seconds == seconds) & ~is_marker & (times > 0)
+            other_days = seconds[is_counted & (times % 900 > 0)] // SECONDS_PER_DAY
+            if has_mostly_quarter_hours(int(is_counted.sum()) - len(other_days), other_days):
                 return source
         elif not source.type.tz:
             if ((local_seconds % SECONDS_PER_DAY == 0) & (local_seconds > seconds)).any():
@@ -102,14 +103,16 @@ class DateParser:
             return days
         if self._time_zone:
             return self._apply_time_zone(days, timestamps, self._time_zone, problems)
+        indexes = values.indexes.to_numpy()
+        date_codes = dates.dictionary_encode(null_encoding="encode").indices.to_numpy()[indexes]
         for pattern, count_times, first_minute in (
             (UTC_PATTERN, self._count_utc_times, 1),
             (NO_ZONE_PATTERN, self._count_zoneless_times, _FIRST_EASTERN_MIDNIGHT),
         ):
             times = parse_times(timestamps, pattern)
-            # If a file has mostly midnights, so has one of its chunks.
-            if has_mostly_midnights(
-                times.count_rows(values.indexes), first_minute
+            minutes = times.minutes[indexes]
+            if has_mostly_quarter_hours(
+                int((minutes > 0).sum()), date_codes[minutes < 0]
             ) and has_mostly_midnights(self._evidence.count_facts(count_times), first_minute):
                 days = problems.reject_texts(
                     days,
@@ -131,7 +134,9 @@ class DateParser:
     def _split_texts(self, values: DistinctValues, problems: Problems) -> tuple[pa.Array, pa.Array]:
         """Return the dates in forms that need no date_format, and texts that end with the times."""
         texts = values.texts
-        date_format = self._format if values.source_type == pa.string() else None
+        date_format = self._format
+        if date_format and not date_format.applies_to_type(values.source_type):
+            date_format = None
         if date_format and date_format.has_time:
             texts = problems.parse_texts(texts, date_format.convert_to_iso, pa.string())
         has_times = pc.match_substring(texts, ":").true_count
@@ -140,34 +145,40 @@ class DateParser:
             dates = problems.parse_texts(dates, date_format.convert_to_iso, pa.string())
         return dates, texts
 
-    def _count_utc_times(self, values: DistinctValues) -> Counter[int]:
-        _, timestamps = self._split_texts(values, Problems())
-        return parse_times(timestamps, UTC_PATTERN).count_rows(values.indexes)
+    def _count_utc_times(self, values: DistinctValues) -> TimeCounts:
+        dates, timestamps = self._split_texts(values, Problems())
+        return parse_times(timestamps, UTC_PATTERN).count_rows(dates, values.indexes)
 
-    def _count_zoneless_times(self, values: DistinctValues) -> Counter[int]:
-        _, timestamps = self._split_texts(values, Problems())
+    def _count_zoneless_times(self, values: DistinctValues) -> TimeCounts:
+        dates, timestamps = self._split_texts(values, Problems())
         times = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=bool(self._time_zone))
-        return times.count_rows(values.indexes)
+        return times.count_rows(dates, values.indexes)
 
     def _has_contrary_dates(self, is_utc: bool, time_zone: str) -> bool:
         """Return whether the distinct dates contradict is_utc, which a repeated value can skew."""
         midnight_minutes = list_midnight_minutes(time_zone)
 
-        def list_dates(values: DistinctValues) -> list[tuple[bool, str]]:
+        def list_dates(values: DistinctValues) -> list[tuple[int, str]]:
+            """Return the dates, each with its time if that is among midnight_minutes, or with 0."""
             dates, timestamps = self._split_texts(values, Problems())
             minutes = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=True).minutes
-            is_midnight = np.isin(minutes, midnight_minutes)
-            is_other = pc.and_not(match_texts(timestamps, NO_ZONE_PATTERN), is_midnight)
+            minutes[~np.isin(minutes, midnight_minutes)] = 0
+            has_time = match_texts(timestamps, NO_ZONE_PATTERN)
             return [
-                (has_midnight, date)
-                for has_midnight, mask in ((True, is_midnight & (minutes > 0)), (False, is_other))
-                for date in dates.filter(mask).unique().to_pylist()
+                (minute, date)
+                for minute in np.unique(minutes).tolist()
+                for date in dates.filter(pc.and_(has_time, minutes == minute)).unique().to_pylist()
             ]
 
-        counts = Counter(kind for kind, _ in self._evidence.table.count_facts(list_dates))
-        if is_utc:
-            return counts[False] > max(counts[True], _MAX_MARKER_COUNT)
-        return counts[True] >= MIN_MIDNIGHT_SHARE * counts.total()
+        entries = self._evidence.table.count_facts(list_dates)
+        midnights = [(minute, date) for minute, date in entries if minute]
+        midnight_count = len({date for _, date in midnights})
+        other_count = len(entries) - len(midnights)
+        if not is_utc:
+            return midnight_count >= MIN_MIDNIGHT_SHARE * (midnight_count + other_count)
+        # Midnights follow daylight saving time, and a constant local time does not.
+        contrary_count = sum(_is_in_other_season(*entry, time_zone) for entry in midnights)
+        return contrary_count > other_count or other_count > max(midnight_count, MAX_MARKER_COUNT)
 
     def _apply_time_zone(
         self, days: pa.Array, timestamps: pa.Array, time_zone: str, problems: Problems
@@ -220,7 +231,9 @@ class DateParser:
             return _parse_date(text, _list_date_formats(text))
         first, separator, second, year = match.groups()
         formats = list(_DAY_MONTH_FORMATS[:1])
-        if int(first) != int(second):
+        if _is_open_end_marker(match):
+            formats = [_DAY_MONTH_FORMATS[int(second) > 12]]
+        elif int(first) != int(second):
             proofs = self._evidence.count_facts(self._list_day_month_proofs)
             formats = [item for item in _DAY_MONTH_FORMATS if proofs[separator, item]]
         if len(formats) != 1:
@@ -235,7 +248,7 @@ class DateParser:
         """Return the separator and format of each date that has one reading, which is in range."""
         proofs = set()
         for text in self._split_texts(values, Problems())[0].unique().drop_null().to_pylist():
-            if match := _DAY_MONTH_PATTERN.fullmatch(text):
+            if (match := _DAY_MONTH_PATTERN.fullmatch(text)) and not _is_open_end_marker(match):
                 first, separator, second, year = match.groups()
                 date_format = _DAY_MONTH_FORMATS[int(second) > 12]
                 if max(int(first), int(second)) > 12 and (separator, date_format) not in proofs:
@@ -246,9 +259,28 @@ class DateParser:
         return proofs
 
 
+def _is_open_end_marker(match: re.Match[str]) -> bool:
+    """Return whether match is like 12/31/2099, which a program may write in its own style."""
+    return {int(match[1]), int(match[3])} == {12, 31} and int(match[4]) in MARKER_YEARS
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _is_in_other_season(utc_minute: int, date: str | None, time_zone: str) -> bool:
+    """Return whether date is valid, and utc_minute is no midnight on any reading of it."""
+    instants = np.array(list(_list_days(date or "")), np.int64) * SECONDS_PER_DAY + 60 * utc_minute
+    local_times = convert_to_local_seconds(instants, time_zone) % SECONDS_PER_DAY
+    return bool(len(local_times) and local_times.all())
+
+
 @functools.lru_cache(maxsize=1 << 16)
 def _normalize_date(text: str) -> str:
     """Return text in ISO 8601 if it has exactly one reading as a date, and otherwise unchanged."""
+    days = _list_days(text)
+    return (EPOCH + datetime.timedelta(days.pop())).isoformat() if len(days) == 1 else text
+
+
+def _list_days(text: str) -> set[int]:
+    """Return the stored value of each reading of text."""
     candidates: list[tuple[str, tuple[str, ...]]] = [(text, _list_date_formats(text))]
     if match := _DAY_MONTH_PATTERN.fullmatch(text):
         candidates = [(match.expand(r"\1/\3/\4"), (item,)) for item in _DAY_MONTH_FORMATS]
@@ -256,7 +288,7 @@ def _normalize_date(text: str) -> str:
     for spelling, formats in candidates:
         with contextlib.suppress(ValueError):
             days.add(_parse_date(spelling, formats))
-    return (EPOCH + datetime.timedelta(days.pop())).isoformat() if len(days) == 1 else text
+    return days
 
 
 def _list_date_formats(text: str) -> tuple[str, ...]:

@@ -148,7 +148,7 @@ class NumberParser:
         if abs(number) < _MIN_ABBREVIATED_NUMBER or (self._may_round and not is_integer):
             return False
         _, digits, exponent = number.as_tuple()
-        if int(exponent) > 0 and len(digits) >= (3 if is_integer else 6):
+        if int(exponent) > 0 and len(digits) >= 3:
             return True
         if math.ulp(float(number)) <= 10.0**-self._column.scale:
             return False

@@ -29,7 +29,7 @@ from riverbend.importing.sources import (
     list_unused_names,
     normalize_name,
 )
-from riverbend.importing.texts import group_spellings, is_code
+from riverbend.importing.texts import group_spellings, is_code, list_restored_numbers
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import escape_for_terminal
@@ -77,7 +77,7 @@ class TableReader:
         self, files: list[DataFile], schema: Schema, mapping: Mapping, may_skip: bool
     ) -> None:
         self._may_skip = may_skip
-        evidence = {
+        self._evidence = evidence = {
             column.name: TableEvidence(ColumnConverter(column, mapping).read_values)
             for column in schema.columns
         }
@@ -135,6 +135,8 @@ class TableReader:
         """Refuse one code in several spellings. In other text, case can matter, as in mm and mM."""
         for name, texts in self._texts.items():
             groups = group_spellings(texts)
+            if any(text.isdecimal() for group in groups for text in group):
+                groups = group_spellings(texts - list_restored_numbers(self._evidence[name]))
             if codes := next((group for group in groups if any(map(is_code, group))), None):
                 raise InvalidRequestError(
                     f"column {name} has the spellings {format_names(codes)}, of which a filter "

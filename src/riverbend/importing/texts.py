@@ -15,7 +15,7 @@ from riverbend.importing.distinct_values import (
     has_match,
     match_texts,
 )
-from riverbend.importing.evidence import Evidence
+from riverbend.importing.evidence import Evidence, TableEvidence
 from riverbend.importing.numbers import LARGE_INTEGER_PATTERN, has_exact_decimals
 from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, list_code_spellings
 from riverbend.model.schema import Column
@@ -181,6 +181,24 @@ def group_spellings(texts: Iterable[str]) -> list[list[str]]:
         key = fold_text(text.replace(".", "") if is_code(text) else text)
         groups.setdefault(key, []).append(text)
     return [group for group in groups.values() if len(group) > 1]
+
+
+def list_restored_numbers(table: TableEvidence) -> set[str]:
+    """Return the texts such as 1000 that the files write only as 1000.0, beside ones like 2.5."""
+    written, restored = set(), set()
+    for file in table.files:
+        has_fractions = file.count_facts(_list_code_facts)[_DOTTED_CODE]
+        for text in file.count_facts(_list_undotted_codes):
+            digits = re.split("[.,]", text)[0]
+            if has_fractions and digits != text:
+                restored.add(digits)
+            else:
+                written.add(digits)
+    return restored - written
+
+
+def _list_undotted_codes(values: DistinctValues) -> set[str]:
+    return set(values.texts.filter(match_texts(values.texts, r"\d{4,5}([.,]0+)?")).to_pylist())
 
 
 def is_code(text: str) -> bool:

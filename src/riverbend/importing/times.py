@@ -32,11 +32,16 @@ _MARKER_PATTERN = rf"([^:]*[^:\d])?({'|'.join(f'{y:04}' for y in MARKER_YEARS)})
 DAYTIME_PATTERN = r"(?i)[^:]*[ \x{202f}](1[01]:\d\d\W?AM|(12|0?[1-5]):\d\d\W?PM)"
 SECONDS_PER_DAY = 86_400
 MIN_MIDNIGHT_SHARE = 0.75
+# A column may have one marker for an unknown date, and one for an open end.
+MAX_MARKER_COUNT = 2
 # The key of the times that are no quarter hour.
 _OTHER_TIMES = -1
 # Arrow applies no daylight saving time from 2038 on.
 _END_OF_ARROW_RULES = int(datetime.datetime(2038, 1, 1, tzinfo=datetime.UTC).timestamp())
 _CALENDAR_CYCLE_SECONDS = 146_097 * SECONDS_PER_DAY
+
+# Row counts by time of day, as in Times.minutes, and written date.
+TimeCounts = Counter[tuple[int, str]]
 
 
 class Times(NamedTuple):
@@ -45,11 +50,14 @@ class Times(NamedTuple):
     # For each text, the minutes from 00:00, _OTHER_TIMES, or 0 for a marker or an unselected text.
     minutes: Array
 
-    def count_rows(self, indexes: pa.Array) -> Counter[int]:
-        """Return the row count of each time. 00:00, as in the marker 9999-12-31, proves nothing."""
-        counts = np.bincount(self.minutes.take(indexes.to_numpy()) - _OTHER_TIMES, minlength=2)
-        counts[-_OTHER_TIMES] = 0
-        return Counter({int(i) + _OTHER_TIMES: int(counts[i]) for i in np.flatnonzero(counts)})
+    def count_rows(self, dates: pa.Array, indexes: pa.Array) -> TimeCounts:
+        """Return the row counts, without 00:00. That proves nothing, as in 9999-12-31 00:00."""
+        row_counts = np.bincount(indexes.to_numpy(), minlength=len(dates))
+        table = pa.table({"minute": self.minutes, "date": dates, "rows": row_counts})
+        groups = table.filter(self.minutes != 0).group_by(["minute", "date"], use_threads=False)
+        sums = groups.aggregate([("rows", "sum")]).to_pydict()
+        keys = zip(sums["minute"], sums["date"], strict=True)
+        return Counter(dict(zip(keys, sums["rows_sum"], strict=True)))
 
 
 def parse_times(texts: pa.Array, pattern: str, *, has_time_zone: bool = False) -> Times:
@@ -69,10 +77,36 @@ def parse_times(texts: pa.Array, pattern: str, *, has_time_zone: bool = False) -
     return Times(minutes)
 
 
-def has_mostly_midnights(row_counts: Counter[int], first_minute: int = 1) -> bool:
-    """Return whether most rows have one time from first_minute on, or two an hour apart."""
-    counts = (row_counts[m] + row_counts[m + 60] for m in row_counts if m >= first_minute)
-    return max(counts, default=-1) >= MIN_MIDNIGHT_SHARE * row_counts.total()
+def has_mostly_midnights(time_counts: TimeCounts, first_minute: int) -> bool:
+    """Return whether most rows have one time from first_minute on, or two an hour apart.
+
+    The most frequent timestamps may be placeholders, if that time is on more dates than they are.
+    """
+    entries = sorted(time_counts.items(), key=lambda entry: (-entry[1], entry[0][0]))
+    for placeholder_count in range(MAX_MARKER_COUNT + 1):
+        row_counts: Counter[int] = Counter()
+        date_counts: Counter[int] = Counter()
+        for (minute, _), row_count in entries[placeholder_count:]:
+            row_counts[minute] += row_count
+            date_counts[minute] += 1
+        if any(
+            row_counts[m] + row_counts[m + 60] >= MIN_MIDNIGHT_SHARE * row_counts.total()
+            and (not placeholder_count or date_counts[m] + date_counts[m + 60] > MAX_MARKER_COUNT)
+            for m in row_counts
+            if m >= first_minute
+        ):
+            return True
+    return False
+
+
+def has_mostly_quarter_hours(quarter_hour_count: int, other_days: Array) -> bool:
+    """Return whether a chunk may be one of a file for which has_mostly_midnights holds.
+
+    Such a file has at least one such chunk. other_days has the date of each row of another time.
+    """
+    row_counts = np.sort(np.unique(other_days, return_counts=True)[1])
+    total_count = quarter_hour_count + int(row_counts[:-MAX_MARKER_COUNT].sum())
+    return quarter_hour_count >= max(1, MIN_MIDNIGHT_SHARE * total_count)
 
 
 @functools.cache
@@ -83,9 +117,10 @@ def list_midnight_minutes(time_zone: str) -> list[int]:
     return [-offset % SECONDS_PER_DAY // 60 for offset in offsets.tolist() if offset >= 0]
 
 
-def has_mostly_zone_midnights(row_counts: Counter[int], time_zone: str) -> bool:
+def has_mostly_zone_midnights(row_counts: TimeCounts, time_zone: str) -> bool:
     """Return whether most rows have a time that as UTC is a midnight in time_zone."""
-    midnight_count = sum(row_counts[minute] for minute in list_midnight_minutes(time_zone))
+    minutes = list_midnight_minutes(time_zone)
+    midnight_count = sum(count for (minute, _), count in row_counts.items() if minute in minutes)
     return midnight_count >= max(1, MIN_MIDNIGHT_SHARE * row_counts.total())
 
 
