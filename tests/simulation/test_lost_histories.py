@@ -60,12 +60,15 @@ def has_key(replica, key):
     return replica.state_machine.get_value(key) is not None
 
 
-def grow_and_restore_founders(empty_count, running_added_count=0):
+def grow_and_restore_founders(empty_count, running_added_count=0, is_removed=True):
     scenario = Scenario(3)
     first, second, third = scenario.replicas
     disks = copy_disks([first, second]) | dict.fromkeys(scenario.replicas[:empty_count])
     third.lose_power()
-    added = [add_voter(scenario), add_voter(scenario)]
+    added = [add_voter(scenario)]
+    if is_removed:
+        assert change_membership(scenario, third.name, None) is None
+        added += [add_voter(scenario), add_voter(scenario)]
     scenario.commit_write(first)
     for replica in added:
         replica.lose_power()
@@ -80,8 +83,9 @@ def grow_and_restore_founders(empty_count, running_added_count=0):
     scenario.finish()
 
 
-def test_empty_disks_do_not_refound_a_grown_group():
-    grow_and_restore_founders(empty_count=2)
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_empty_disks_do_not_refound_a_grown_group(is_removed):
+    grow_and_restore_founders(empty_count=2, is_removed=is_removed)
 
 
 @pytest.mark.parametrize("empty_count", [0, 1])
@@ -92,11 +96,12 @@ def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs(empty_co
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="no running replica has a record of the growth, so it looks like a power failure",
+    reason="no running replica has a record of the replacement, so it looks like a power failure",
 )
 @pytest.mark.parametrize("empty_count", [0, 1])
-def test_old_disks_and_a_voter_that_missed_the_growth_do_not_refound_a_group(empty_count):
-    grow_and_restore_founders(empty_count)
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_old_disks_and_a_replaced_voter_do_not_refound_a_group(empty_count, is_removed):
+    grow_and_restore_founders(empty_count, is_removed=is_removed)
 
 
 def test_empty_founders_found_no_group_while_later_voters_run():

@@ -69,7 +69,11 @@ def add_member(text: str, is_learner: bool, profile: Path) -> None:
     member = parse_member(text, is_learner)
     with connect(profile) as client, show_progress(f"Waiting for {member.name} to catch up"):
         client.add_member(member)
+        rows = describe_group(client.get_group_status())
     print_text(f"{member.name} is a member. Add {member.address} to the group's users' profiles.")
+    for row in rows:
+        for warning in row["warnings"]:
+            print_text(f"{row['name']}: {warning}")
 
 
 @command.command("remove")

@@ -73,7 +73,7 @@ class Leadership:
         self.keepalive_time = core.clock.now
         self._core = core
         self._unanimous_nonces = unanimous_nonces
-        self._start_time = core.clock.now
+        self._start_time = self._membership_time = core.clock.now
         # Followers learn of commits through this index, and of any that their requests wait for.
         self._announced_index = 0
         # When spare followers get the uncommitted entries too. None if there are none.
@@ -90,13 +90,19 @@ class Leadership:
         self._update_followers()
         self._append_entry()
 
-    def _append_entry(
-        self, command: bytes | None = None, proposal_id: int = 0, members: tuple[Member, ...] = ()
-    ) -> int:
+    def _append_entry(self, command: bytes | None = None, proposal_id: int = 0) -> int:
         core = self._core
         index = core.log.last_index + 1
-        core.append_entry(Entry(index, core.term, command, proposal_id, members))
+        core.append_entry(Entry(index, core.term, command, proposal_id))
         return index
+
+    def _append_membership(self, members: tuple[Member, ...], is_provisional: bool) -> None:
+        core = self._core
+        index = core.log.last_index + 1
+        core.append_entry(Entry(index, core.term, members=members, is_provisional=is_provisional))
+        self._membership_time = core.clock.now
+        for name in core.voter_names:
+            self._announce_commit(name, index)
 
     def _update_followers(self) -> None:
         core = self._core
@@ -230,6 +236,8 @@ class Leadership:
             core.activate()
         if core.commit_index < core.log.last_index:
             self._advance_commit_index()
+        if core.log.memberships[-1].is_provisional:
+            self._complete_growth()
         if self._membership_requests:
             self._advance_membership()
         is_heartbeat_due = core.clock.now >= self.heartbeat_time
@@ -271,10 +279,16 @@ class Leadership:
         previous_members = core.log.memberships[-2].members or core.founding_members
         if len(previous_members) > len(core.members) or core.members[-1].is_learner:
             return True
+        previous_count = len(core.voter_names) - 1
+        return previous_count - len(self.list_uninformed_voters()) >= get_majority(previous_count)
+
+    def list_uninformed_voters(self) -> list[str]:
+        """Return the voters, except the last added, that may not have stored the membership."""
+        core = self._core
         indexes = {name: progress.match_index for name, progress in self.followers.items()}
         indexes[core.name] = core.synced_index
-        names = core.voter_names[:-1]
-        return sum(indexes[name] >= membership.index for name in names) >= get_majority(len(names))
+        membership_index = core.log.memberships[-1].index
+        return [name for name in core.voter_names[:-1] if indexes[name] < membership_index]
 
     def _send_heartbeats(self, includes_learners: bool) -> None:
         core = self._core
@@ -464,6 +478,21 @@ class Leadership:
         core = self._core
         return self.has_committed() and core.log.memberships[-1].index <= core.commit_index
 
+    def _complete_growth(self) -> None:
+        """Record that all three earlier voters have stored the addition of a fourth.
+
+        Four voters may lose two disks. Until one more disk has the addition, those two and the
+        third voter could elect a leader as the earlier group.
+        """
+        if self._can_change_membership() and not self.list_uninformed_voters():
+            self._append_membership(self._core.members, is_provisional=False)
+
+    def _is_awaiting_growth(self) -> bool:
+        """Return whether a running voter may be about to complete a provisional membership."""
+        core = self._core
+        is_recent = core.clock.is_recent(self._membership_time, CONTACT_TIMEOUT_SECONDS)
+        return is_recent and core.log.memberships[-1].is_provisional
+
     def _advance_membership(self) -> None:
         core = self._core
         joiners: dict[str, Member] = {}
@@ -471,7 +500,7 @@ class Leadership:
             membership_index = core.log.memberships[-1].index
             if not core.clock.is_recent(receipt_time, _MEMBERSHIP_EXPIRY_SECONDS):
                 del self._membership_requests[key]
-            elif not self._can_change_membership():
+            elif not self._can_change_membership() or self._is_awaiting_growth():
                 continue
             elif (error := self._get_membership_outcome(request)) is not None:
                 del self._membership_requests[key]
@@ -481,7 +510,7 @@ class Leadership:
             elif request.new_member is None:
                 self._remove_member(request.name)
             elif self._has_joined(request.new_member):
-                self._append_entry(members=(*core.members, request.new_member))
+                self._change_members((*core.members, request.new_member))
             else:
                 joiners[request.name] = request.new_member
         self.joiners = tuple(joiners.values())
@@ -510,7 +539,21 @@ class Leadership:
             return f"a group has at most {MAX_MEMBER_COUNT} members"
         elif len(core.voter_names) >= MAX_VOTER_COUNT and not request.new_member.is_learner:
             return f"a group has at most {MAX_VOTER_COUNT} voting members"
+        elif not request.new_member.is_learner:
+            return self.describe_incomplete_growth() or None
         return None
+
+    def describe_incomplete_growth(self) -> str:
+        """Return why the membership is provisional and what an operator can do, or else ""."""
+        core = self._core
+        names = ", ".join(self.list_uninformed_voters())
+        if not names or not core.log.memberships[-1].is_provisional:
+            return ""
+        return (
+            f"the addition of {core.voter_names[-1]} is incomplete, since {names} has not stored "
+            f"it; start or remove {names}. Until then the group survives the loss of only one "
+            "disk, and accepts no further voter"
+        )
 
     def _keeps_majority_without(self, name: str) -> bool:
         core = self._core
@@ -525,7 +568,16 @@ class Leadership:
             # The next leader makes the change, so a leader is always a member.
             self.start_transfer()
         else:
-            self._append_entry(members=tuple(item for item in core.members if item.name != name))
+            self._change_members(tuple(item for item in core.members if item.name != name))
+
+    def _change_members(self, members: tuple[Member, ...]) -> None:
+        core = self._core
+        previous_count = len(core.voter_names)
+        voter_count = sum(not item.is_learner for item in members)
+        is_provisional = core.log.memberships[-1].is_provisional
+        if voter_count != previous_count:
+            is_provisional = previous_count == MIN_VOTER_COUNT < voter_count
+        self._append_membership(members, is_provisional)
 
     def _has_joined(self, member: Member) -> bool:
         """Return whether a joiner has become active, and so can be added.

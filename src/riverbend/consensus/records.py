@@ -48,6 +48,8 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Lets the proposing replica recognize its command.
     proposal_id: int = 0
     members: tuple[Member, ...] = ()
+    # See Membership.
+    is_provisional: bool = False
 
     def get_size(self) -> int:
         """Return the approximate number of bytes, for flow control and cache limits."""
@@ -84,6 +86,8 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
 
     index: int = 0
     members: tuple[Member, ...] = ()
+    # Whether the last voter was added to three, of which one may not have stored the addition.
+    is_provisional: bool = False
 
 
 class SnapshotInfo(msgspec.Struct, frozen=True, array_like=True):

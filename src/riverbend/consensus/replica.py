@@ -198,6 +198,12 @@ class Replica:
         """Return why NAME.membership cannot be written, or "" if its last write succeeded."""
         return self._membership_witness.problem
 
+    def get_warnings(self) -> list[str]:
+        """Return what needs an operator, although the group makes progress."""
+        leadership = self._node.core.leadership
+        warning = leadership.describe_incomplete_growth() if leadership else ""
+        return [warning] if warning else []
+
     def propose(self, command: bytes, timeout_seconds: float = 5.0) -> "asyncio.Future[object]":
         """Replicate an idempotent command, and resolve with the result of applying it here.
 

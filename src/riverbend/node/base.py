@@ -129,7 +129,7 @@ class Node(abc.ABC):
 
     def get_warnings(self) -> list[str]:
         """Return what needs attention, although this node makes progress."""
-        return []
+        return self.replica.get_warnings()
 
     async def _wait_until_caught_up(self) -> None:
         """Until then the state can lack what a health check needs, such as the datasets."""
