@@ -5,29 +5,40 @@ hub-1 and hub-2 then lost their disks and rebooted, and the three elected hub-3 
 
 **Cause.** An empty disk without a witness counted as possibly current, in whatever membership the candidate had.
 
-**Fix.** Four rules:
+**Fix.** Five rules:
 
 - A voter whose disk started empty is stale once any candidate has entries.
 - A voter's addition commits only on a majority of the previous voters too. Otherwise two of four could miss a fifth.
 - A file beside the certificate records the last membership change, so an older data disk is stale after a reboot too.
-- A unanimous election waits 1.3 s after the start, and yields to a running voter with a longer log that it does not
-  know.
+- A recovering voter votes only 1.3 s after its start, and not while a running voter that it does not know has a longer
+  log. At first only the candidate checked this, but the later voters do not contact a candidate that they have removed.
+- A fourth voter's addition is provisional until all three earlier voters have stored it, or one voter is removed. A
+  second log entry records that. No fifth voter is added meanwhile.
 
 The first rule alone was not enough: a model reviewer broke it with one old and one empty disk, and with three empty
-founders that started together.
+founders that started together. The first four failed with a restored home directory. With the fifth, three disks of each
+earlier membership know of its successor, so one is intact after any two losses, also of whole machines.
 
 Cost: a group that starts without witnesses elects 1.3 s later. A restore on rebooted machines needs a vouch unless a
-majority has backups from after the last membership change. The systemd unit makes the node's directory writable.
+majority has backups from after the last membership change. The systemd unit makes the node's directory writable. A
+group cannot grow from three to five while a voter stays down.
 
-**What remains.** One founder missed the growth, a second has an old or empty disk, and no new member is reachable. The
-third has an old data disk and no record of the growth: its `NAME.membership` was restored too, with its home directory
-or a machine image, or had not been written yet. The three then elect a leader.
+**What remains.** A dead machine of a group of three must be replaceable, and it never learns of its replacement. If it
+is started again, the other two have lost their disks, one also lacks its current `NAME.membership`, and no new member is
+reachable, the three elect a leader.
 
-This is avoidable, and was not fixed for lack of time. Once reached, the state looks like a power failure before the
-growth, but it need not be reached. The group could refuse to increase its voters while one is down, or until the others
-have stored the record. We first argued that a dead machine could then not be replaced. A model reviewer refuted that:
-a replacement can remove first, or swap the two voters atomically.
+No rule can prevent that loss. The two had to acknowledge writes while the third was down. The three then have the same
+bytes as after a power failure before the replacement, from which they must resume. That holds whether the replacement
+adds first, removes first or swaps atomically. Two other designs were considered and not built:
 
-**Tests.** `tests/simulation/test_lost_histories.py` and `tests/consensus/test_membership_witness.py`, with expected
-failures for the remainder, `test_growing_groups.py`, and
-`test_rebooted_disks_from_before_a_growth_do_not_refound_the_group`.
+- The fourth voter stays a learner until the dead one is removed. The same history loses the same data, and two empty
+  disks, which are survived now, would lose data too.
+- An empty disk votes only after a vouch. Two old disks still elect, and replacing one disk during a power failure would
+  need the command that gives up data.
+
+`NAME.membership` stays, since it covers this case whenever only the data disks are old.
+
+**Tests.** `tests/simulation/test_provisional_growth.py`, whose random histories return two machines to images of any age;
+`test_growing_groups.py`; `test_rebooted_disks_from_before_a_growth_do_not_refound_the_group`; and
+`tests/simulation/test_lost_histories.py` and `tests/consensus/test_membership_witness.py`, with expected failures for
+the remainder.

@@ -85,10 +85,10 @@ class NodeProcess(Process):
         if isinstance(self.node.state, WriteBackState):
             self.node.state.flush()
 
-    def begin_epoch(self):
+    def begin_epoch(self, is_history_lost):
         if self._group_name == HUB_GROUP:
             self.activate()
-            self.node.state.begin_epoch()
+            self.node.state.begin_epoch(is_history_lost)
 
     def accept_connection(self, connection, identity):
         """Return the end of connection at one of the gateways, or None if there are none."""
@@ -213,8 +213,11 @@ class Deployment:
             list(group.checker.committed),
         )
 
-    def restore_backup(self, owner, backup):
-        """Replace every machine of a group with one that has its disk from backup."""
+    def restore_backup(self, owner, backup, is_marked=True):
+        """Replace every machine of a group with one that has its disk from backup.
+
+        is_marked is False for machine images, which `node restore` has not marked as restored.
+        """
         old_group = self.groups[owner]
         for replica in old_group.replicas.values():
             replica.lose_power()
@@ -227,6 +230,8 @@ class Deployment:
         group.checker.committed = list(backup.committed)
         for name, replica in group.replicas.items():
             replica.disk = backup.disks[name].copy()
+            replica.disk.sync()
+            replica.disk.is_restored = is_marked
             replica.has_lost_disk = name in backup.lost_disk_names
             replica.has_lost_blobs = owner == HUB_GROUP
         group.start()

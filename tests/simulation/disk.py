@@ -18,6 +18,7 @@ class Disk:
     # The serialized SQLite database at snapshot.
     database_image: bytes = b""
     is_damaged: bool = False
+    is_restored: bool = False
     # A hub node's blob files, by id.
     blobs: dict[int, bytes] = dataclasses.field(default_factory=dict)
 
@@ -27,7 +28,7 @@ class Disk:
     def sync(self):
         if self.unsynced_batch:
             self.batches.append(self.unsynced_batch)
-            self.unsynced_batch = None
+            self.unsynced_batch, self.is_restored = None, False
 
     def read_entry(self, index):
         for batch in reversed(self.batches):
@@ -54,7 +55,9 @@ class Disk:
         hard_state = self.batches[-1].hard_state if self.batches else HardState()
         matches_witness = witness and any(batch is witness for batch in self.batches)
         is_damaged, self.is_damaged = self.is_damaged, False
-        return StoredState(hard_state, log, self.snapshot, matches_witness, is_damaged)
+        return StoredState(
+            hard_state, log, self.snapshot, matches_witness, is_damaged, self.is_restored
+        )
 
     def compact(self, max_index):
         """Delete the oldest batches that end by max_index, and return the last deleted index."""

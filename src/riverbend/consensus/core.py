@@ -14,7 +14,7 @@ from functools import partial
 
 from riverbend.consensus import messages, timing
 from riverbend.consensus.election import Election
-from riverbend.consensus.epochs import compute_first_term, get_epoch, is_vouched
+from riverbend.consensus.epochs import EpochCause, compute_first_term, get_epoch, is_vouched
 from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
 from riverbend.consensus.log import is_in_other_history
@@ -95,7 +95,7 @@ class RaftCore(RaftState):
         self._abandoned_names = set(filter(self.is_unreachable, self.voter_names))
         self._awaited_names.clear()
         self._awaited_names.update(self._get_newer_candidates())
-        self._enter_epoch(self.draw_id(), follows_vouch=True)
+        self._enter_epoch(self.draw_id(), EpochCause.VOUCH)
         self._accept_vouch()
 
     def is_unreachable(self, name: str) -> bool:
@@ -112,9 +112,9 @@ class RaftCore(RaftState):
         self.activate()
         self._run_after_sync(self._expedite_campaign)
 
-    def _enter_epoch(self, random_id: int, follows_vouch: bool) -> None:
+    def _enter_epoch(self, random_id: int, cause: EpochCause) -> None:
         unix_time = self._get_unix_time()
-        self._enter_term(compute_first_term(self.term, unix_time, follows_vouch, random_id))
+        self._enter_term(compute_first_term(self.term, unix_time, cause, random_id))
 
     def _precedes_vouch(self, position: Position) -> bool:
         """Return whether a vouch started the current epoch, and position is in an earlier one."""
@@ -141,10 +141,12 @@ class RaftCore(RaftState):
         """Return the running voters that were added after this log ends."""
         return [name for name in self._get_newer_candidates() if name not in self.voter_names]
 
-    def _may_have_unknown_voters(self) -> bool:
-        """Return whether the group may have grown since this disk, which unanimity cannot show."""
-        is_starting = self.clock.now < self.contact_delay_seconds
-        return is_starting or bool(self.list_unknown_voters())
+    def _may_have_unknown_voters(self, position: Position) -> bool:
+        """Return whether the group may have grown after position, which unanimity cannot show."""
+        return self.clock.now < self.contact_delay_seconds or any(
+            self.candidacies[name][0].compare_to(position) > 0
+            for name in self.list_unknown_voters()
+        )
 
     # Timers and hints
 
@@ -261,17 +263,22 @@ class RaftCore(RaftState):
             # A learner counts no responses. They only tell it whether it has been removed.
             self._request_votes(self.draw_id(), is_pre_vote=True)
 
-    def _start_election(self, prior_nonces: dict[str, int], starts_epoch: bool = False) -> None:
+    def _start_election(self, pre_vote: Election | None) -> None:
         election_id, position = self.draw_id(), self.log.get_last_position()
         # A term of an epoch without an entry here may have come from a disk of another history.
-        if starts_epoch or get_epoch(position.term) != self.epoch:
-            self._enter_epoch(election_id, self._precedes_vouch(position))
+        if (pre_vote and pre_vote.may_lack_entries()) or get_epoch(position.term) != self.epoch:
+            cause = EpochCause.RESTART
+            if self._precedes_vouch(position):
+                cause = EpochCause.VOUCH
+            elif pre_vote and pre_vote.has_lost_majority():
+                cause = EpochCause.RESTORE
+            self._enter_epoch(election_id, cause)
         else:
             self._enter_term(self.term + 1)
         self._cast_vote(self.name, position)
         # The requests need not wait for the disk, because no later process has this election id.
         election = self.election = self._request_votes(election_id, is_pre_vote=False)
-        election.prior_nonces = prior_nonces
+        election.prior_nonces = pre_vote.get_nonces() if pre_vote else {}
         self._run_after_sync(partial(self._count_own_vote, election))
 
     def _request_votes(self, election_id: int, is_pre_vote: bool) -> Election:
@@ -303,8 +310,8 @@ class RaftCore(RaftState):
     ) -> None:
         election.grants[name] = (nonce, disk_status)
         has_active_majority = election.has_active_majority()
+        position = self.log.get_last_position()
         if not has_active_majority and not election.is_unanimous():
-            position = self.log.get_last_position()
             # A vouch for a majority's logs covers a more complete one.
             if (
                 election.is_pre_vote
@@ -314,9 +321,9 @@ class RaftCore(RaftState):
                 self._accept_vouch()
             return
         if election.is_pre_vote:
-            is_unsafe = election.may_lack_entries() and self._may_have_unknown_voters()
+            is_unsafe = election.may_lack_entries() and self._may_have_unknown_voters(position)
             if not is_unsafe and not self.list_preferred_candidates():
-                self._start_election(election.get_nonces(), election.may_lack_entries())
+                self._start_election(election)
             return
         self.election = self._pre_vote = None
         self.leader = self.name
@@ -345,7 +352,10 @@ class RaftCore(RaftState):
             request.last_position.compare_to(self.candidacies[name][0]) >= 0
             for name in self.list_preferred_candidates()
         )
-        is_granted = is_election_due and comparison >= 0 and is_preferred
+        # The later voters do not contact a candidate that they have removed.
+        is_recovering = self.disk_status is not DiskStatus.ACTIVE
+        is_unsafe = is_recovering and self._may_have_unknown_voters(request.last_position)
+        is_granted = is_election_due and comparison >= 0 and is_preferred and not is_unsafe
         # Of two simultaneous pre-candidates one yields, which avoids a split vote.
         if is_granted and (comparison > 0 or sender < self.name):
             self._pre_vote = None
@@ -427,7 +437,7 @@ class RaftCore(RaftState):
             self.activate()
             self._send_after_sync(sender, messages.HeartbeatResponse(0))
         elif isinstance(message, messages.TimeoutNow) and self.name in self.voter_names:
-            self._start_election({})
+            self._start_election(None)
         elif isinstance(message, messages.Diverged):
             raise DivergedError
 

@@ -41,6 +41,11 @@ class Election:
         """Return whether too few voters are active to prove that no committed entry is lost."""
         return self._count_grants(DiskStatus.ACTIVE) < get_majority(len(self.voter_names))
 
+    def has_lost_majority(self) -> bool:
+        """Return whether the disks that are known to be old could have held a commit alone."""
+        lost_count = sum(map(self._count_grants, (DiskStatus.STALE, DiskStatus.RESTORED)))
+        return lost_count >= get_majority(len(self.voter_names))
+
     def is_unanimous(self) -> bool:
         """Return whether the candidate may lead although no majority is active.
 

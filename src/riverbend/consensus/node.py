@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore
-from riverbend.consensus.epochs import get_epoch
+from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
@@ -250,7 +250,7 @@ class ConsensusNode:
         result = None
         is_new_epoch = get_epoch(entry.term) != get_epoch(self._applied_term)
         if is_new_epoch and isinstance(self._state_machine, EpochObserver):
-            self._state_machine.begin_epoch()
+            self._state_machine.begin_epoch(is_history_lost(entry.term))
         if entry.command is not None:
             result = self._state_machine.apply(entry.index, entry.command)
         self.applied_index = entry.index

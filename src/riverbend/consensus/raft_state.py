@@ -42,6 +42,8 @@ class StoredState:
     # Whether the disk has the record that the witness names. None if there is no witness.
     matches_witness: bool | None
     is_damaged: bool = False
+    # Whether nothing has been written since the disk was restored from a backup.
+    is_restored: bool = False
 
 
 def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
@@ -55,6 +57,8 @@ def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
         or state.disk_status is DiskStatus.STALE
     )
     disk_status = DiskStatus.STALE if is_stale else DiskStatus.RECOVERING
+    if not is_stale and (stored.is_restored or state.disk_status is DiskStatus.RESTORED):
+        disk_status = DiskStatus.RESTORED
     is_new = state.is_new or not state.nonce
     return HardState(state.term, state.vote, new_nonce, disk_status, is_new, state.commit_position)
 

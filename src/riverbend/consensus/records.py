@@ -18,6 +18,8 @@ class DiskStatus(enum.IntEnum):
     RECOVERING = 1
     # The disk is known to have lost records.
     STALE = 2
+    # An operator has restored the disk from a backup. It votes as a recovering one does.
+    RESTORED = 3
 
 
 class Position(msgspec.Struct, frozen=True, array_like=True):

@@ -40,5 +40,9 @@ class WriteBackState(Protocol):
 class EpochObserver(Protocol):
     """A state machine that must know where its log may have lost committed entries."""
 
-    def begin_epoch(self) -> None:
-        """Called, like apply, before the first entry after a unanimous election or a vouch."""
+    def begin_epoch(self, is_history_lost: bool) -> None:
+        """Called, like apply, before the first entry after a unanimous election or a vouch.
+
+        is_history_lost is True after a vouch, or if most disks were restored, empty or damaged.
+        A rollback to machine images is not recognized.
+        """

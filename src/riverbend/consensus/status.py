@@ -18,6 +18,7 @@ _STATES: dict[DiskStatus, _MemberState] = {
     DiskStatus.ACTIVE: "active",
     DiskStatus.RECOVERING: "recovering",
     DiskStatus.STALE: "stale",
+    DiskStatus.RESTORED: "recovering",
 }
 # A replica that has just started or lost its leader hears from its running peers within this time.
 _CONTACT_SECONDS = 1.5

@@ -19,6 +19,8 @@ from riverbend.consensus.witness import Witness
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.files import replace_file, sync_path, try_lock_file
 
+# An empty file that marks a restored directory, until a log record has that fact.
+RESTORE_MARKER_NAME = "restored"
 _logger = logging.getLogger(__name__)
 
 
@@ -31,6 +33,7 @@ class Storage:
         self.state = StateStorage(directory)
         self._directory = directory
         self._lock_descriptor: int | None = None
+        self._is_restored = False
 
     def load(self) -> StoredState:
         """Lock, verify and read the directory. Damaged files are set aside, leaving it empty."""
@@ -68,7 +71,10 @@ class Storage:
             raise DamagedStorageError(f"entries before index {log.base.index} are missing")
         if hard_state is None and snapshot.position != Position():
             raise DamagedStorageError(f"the log in {self._directory} is missing")
-        return StoredState(hard_state or HardState(), log, snapshot, matches_witness, is_damaged)
+        self._is_restored = (self._directory / RESTORE_MARKER_NAME).exists()
+        return StoredState(
+            hard_state or HardState(), log, snapshot, matches_witness, is_damaged, self._is_restored
+        )
 
     def _set_files_aside(self) -> None:
         """Move the files into the subdirectory "damaged", replacing an earlier set."""
@@ -86,6 +92,10 @@ class Storage:
         """Sync a batch, and then record it in the witness."""
         location = self.log.write_batch(batch)
         self.witness.write_digest(location.digest)
+        if self._is_restored:
+            self._is_restored = False
+            (self._directory / RESTORE_MARKER_NAME).unlink()
+            sync_path(self._directory)
         return location
 
     def record_vouch(self, operator_name: str, last_position: Position) -> None:

@@ -17,9 +17,9 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from riverbend.consensus.epochs import get_epoch
+from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
-from riverbend.consensus.storage import Storage
+from riverbend.consensus.storage import RESTORE_MARKER_NAME, Storage
 from riverbend.consensus.witness import Witness
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import Extent, measure_intact_prefix
@@ -136,6 +136,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
             )
         if _hash_files(copy) != description.sha256:
             raise InvalidRequestError(f"{backup_path} is damaged")
+        (copy / RESTORE_MARKER_NAME).touch()
         for path in (*copy.iterdir(), copy):
             sync_path(path)
         target, replaced_path = config.consensus_directory, None
@@ -259,7 +260,7 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
             collect_blobs(is_required=False)
         entry = log.get_entry(index)
         if get_epoch(entry.term) != get_epoch(log.get_position(index - 1).term):
-            state.begin_epoch()
+            state.begin_epoch(is_history_lost(entry.term))
         if entry.command is not None:
             state.apply(index, entry.command)
     collect_blobs(is_required=True)
