@@ -14,11 +14,17 @@ long job waits for cores only while twice its duration remains. [Noise no longer
 If the default deadline is too short even at an idle hospital, a request's warnings state the one that it needs
 (`tests/privacy/test_needed_deadline.py`).
 
-**Cost.** A long scan's reply also carries its exact values.
+Runs with distinct parameters each held a worker for 12 s, on a quarter of the workers, so six workers answered 2 of 12. The scheduler
+now predicts which queued runs would be late. If nothing shorter is queued, they use the two thirds of the long jobs, and as short a
+margin as they need, down to 9 scales. The bound on answer time counts only overruns, so it holds for any margin. Six workers answer all 12.
 
-**What remains.** Runs with distinct parameters each hold a worker for 12 s, on a quarter of the workers. Six workers answer 2 of
-12 within 30 s. One patient can add her cost to each run, so a shared scan needs the sum of their margins. All 12 would need all
-six workers, and none would be left for short runs.
+**Cost.** A long scan's reply also carries its exact values. At the shortest margin, noise alone causes an overrun in 1 of 500 scans. On three
+workers, a job of up to 4 s that finds the two thirds taken uses the last worker, and short runs wait for it.
 
-**Tests.** `tests/owner/test_worker_shares.py`, with an expected failure for distinct runs, and one for requests from 0.1,
-which are padded to 86 s. The soak of seed 920007 ran once, unchanged, with no violation.
+**What remains.** One patient can add her cost to each run, so a shared scan needs the sum of the margins, and a hospital
+answers at most two distinct runs over sorted pairs per worker in 30 s. A request from 0.1 that sorts pairs needs 65 s even with the shortest
+margin. A deadline that a statistic needs because of one hospital's data is only in that hospital's log: the other hospitals have answered
+before its first scan ends, and a researcher who is told sooner would be told the same for a dataset on which the scan is short.
+
+**Tests.** `tests/owner/test_worker_shares.py`, with an expected failure for requests from 0.1, and
+`tests/owner/test_padding_recovery.py`. The soak of seed 920007 ran once, unchanged, with no violation.

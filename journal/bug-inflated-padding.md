@@ -26,10 +26,10 @@ of 7 scales, 1.5% overran.
 | The costly series for all plans | Real overruns on large datasets would widen margins 2.5 times as fast, and prevent batches |
 
 **Cost.** A costly plan's first real overrun now doubles its margin, where it added a quarter. An independent model tester
-found that sorted pairs therefore pass the default deadline after a first run of over 16 s, where it was 27 s. That is not fixed.
+found that sorted pairs therefore pass the default deadline after a first run of over 16 s, where it was 27 s. Such a run is now
+split over up to two thirds of the workers, with a margin that is [shortened to fit](bug-costly-runs-exclude-hospital.md).
 
 **What remains.** Any noise that hides a patient overruns with some probability. Sorted pairs pass 30 s at the second overrun, after about
-100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. A scan over
-sorted pairs that really takes over about 12 s, as on 30 million rows, also needs a longer deadline from then on.
+100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year.
 
 **Test.** `tests/owner/test_padding_growth.py`. `tests/simulation/test_answer_time.py` checks the bound.

@@ -92,7 +92,6 @@ def test_bursts_complete_with_a_cheap_slot_of_an_earlier_release():
         assert max(map(hospital.get_wait, works)) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin adds to the real time")
 def test_lone_runs_over_sorted_pairs_meet_the_default_deadline_on_an_average_dataset():
     hospital, slot = HospitalModel(), create_slot(11.6)
     for _ in range(3):

@@ -120,7 +120,6 @@ def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
     assert hospital.get_wait(work) < math.inf
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run holds a worker for 12 s")
 def test_idle_hospital_answers_twelve_distinct_runs_over_sorted_pairs():
     hospital, slot = HospitalModel(worker_count=2), create_slot(SORTED_PAIRS_SECONDS)
     works = [hospital.submit_run(slot, 0.01) for _ in range(12)]

@@ -31,6 +31,9 @@ TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 <<
 # follows the calls, so the size grows with further ones (journal/engine-scan-cost.md).
 TARGET_CALL_COUNT, MAX_CALL_COUNT = 50, 100
 FIRST_BLOCK_ROW_COUNT = 1 << 18
+# Each block needs up to this many bytes per selected partition of an index, however few its rows.
+# Partitions count in groups, so that one patient's values rarely change the size of a block.
+_PARTITION_BYTES, _PARTITION_GROUP_SIZE = 256, 1024
 
 
 class _Scan(NamedTuple):
@@ -39,6 +42,7 @@ class _Scan(NamedTuple):
     aggregations: Sequence[Aggregation]
     readers: Readers
     max_block_row_count: int
+    target_block_bytes: int
 
 
 class PreparedStatistic:
@@ -100,7 +104,7 @@ class PreparedStatistic:
                 cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
-                scan = _Scan(group, {}, self.plan.max_block_row_count)
+                scan = _Scan(group, {}, self.plan.max_block_row_count, self._get_target_bytes())
                 self._scan_ranges(scan, index, cost_class, ranges)
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
@@ -110,6 +114,11 @@ class PreparedStatistic:
             np.concatenate([*arrays, np.array(counts, np.int64)])
             for arrays, counts in zip(values, cutoff_counts, strict=True)
         ]
+
+    def _get_target_bytes(self) -> int:
+        tables = self._storage.tables or [self._storage]
+        count = sum(len(table.selected_partitions) for table in tables)
+        return TARGET_BLOCK_BYTES + (count - count % _PARTITION_GROUP_SIZE) * _PARTITION_BYTES
 
     def _scan_ranges(
         self,
@@ -203,7 +212,7 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
         byte_count = (2 * byte_count + stored_byte_count) // 4
     call_count = (kernels.get_call_count() - earlier_call_count) // len(scan.aggregations)
     call_count = min(max(call_count, TARGET_CALL_COUNT), MAX_CALL_COUNT)
-    return length * TARGET_BLOCK_BYTES * call_count // (TARGET_CALL_COUNT * max(byte_count, 1))
+    return length * scan.target_block_bytes * call_count // (TARGET_CALL_COUNT * max(byte_count, 1))
 
 
 def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:

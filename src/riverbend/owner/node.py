@@ -148,8 +148,8 @@ class OwnerNode(Node):
         return problems
 
     def get_warnings(self) -> list[str]:
-        """Name the datasets whose escrow allowance is low."""
-        return list_escrow_warnings(self._list_current_budgets())
+        """Add the datasets whose escrow allowance is low."""
+        return super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
 
     def _list_current_budgets(self) -> list[BudgetStatus]:
         is_current = self.state.restoration.are_budgets_current(self.replica.epoch)

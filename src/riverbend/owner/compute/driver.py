@@ -34,7 +34,7 @@ _IDLE_SECONDS = 1.0
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 # Under the code's digest alone, the log has the overruns of releases before 0.3.
-_SLOT_KEY_SUFFIX = b"/3"
+_SLOT_KEY_SUFFIX, _SETUP_KEY_SUFFIX = b"/3", b"/3/setup"
 
 
 class _SlotKey(NamedTuple):
@@ -213,6 +213,7 @@ class ComputeDriver:
             seconds, count = get_slot(key.code_digest + _SLOT_KEY_SUFFIX)
             slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
             _, slot.earlier_overrun_count = get_slot(key.code_digest)
+            slot.setup_seconds, _ = get_slot(key.code_digest + _SETUP_KEY_SUFFIX)
             self._slots[key], self._slot_keys[slot] = slot, key
 
     def _find_obsolescence(self, source: _RunSource) -> str | None:
@@ -259,16 +260,20 @@ class ComputeDriver:
             match effect:
                 case Attempt():
                     self._start_attempt(effect)
-                case StoreOverrun(slot) if key := self._slot_keys.get(slot):
-                    digest = key.code_digest + _SLOT_KEY_SUFFIX
-                    fields = key.dataset, digest, round(slot.seconds * 1e6)
-                    self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
+                case StoreOverrun(slot, has_raised_setup) if key := self._slot_keys.get(slot):
+                    self._store_seconds(key, _SLOT_KEY_SUFFIX, slot.seconds)
+                    if has_raised_setup:
+                        self._store_seconds(key, _SETUP_KEY_SUFFIX, slot.setup_seconds)
                 case Release(work, outcome) if work in self._futures:
                     error = outcome if isinstance(outcome, RiverbendError) else None
                     complete_future(self._futures[work], outcome, error)
         if (wake_time := self._scheduler.wake_time) < math.inf:
             # The loop's clock counts whole milliseconds.
             self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
+
+    def _store_seconds(self, key: _SlotKey, suffix: bytes, seconds: float) -> None:
+        fields = key.dataset, key.code_digest + suffix, round(seconds * 1e6)
+        self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
 
     def _start_attempt(self, attempt: Attempt) -> None:
         replica, worker_index = attempt.worker

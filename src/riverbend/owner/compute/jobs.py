@@ -14,7 +14,7 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.slots import Slot
 
 # A scan that one patient prolongs also changes its worker's waits for a core before and after it.
-_MIN_OVERHEAD_SHARE = 0.02
+MIN_OVERHEAD_SHARE = 0.02
 
 
 class WorkerId(NamedTuple):
@@ -58,7 +58,17 @@ class Batch:
     skipped_run_counts: tuple[int, int] = (0, 0)
     part_count: int = 1
     distinct_run_count: int = 1
+    # Whether it scans only a few rows, to measure the setup time. Its runs are then queued again.
+    is_calibration: bool = False
+    # Whether no scan of its slot had finished at its start.
+    is_unmeasured: bool = False
+    # Whether its parts have to run at the same time to meet the deadline.
+    is_parallel: bool = False
     scan_seconds: float = 0.0
+    setup_seconds: float = 0.0
+    # The time by which the margin is reduced, and the noise level to which alone that applies.
+    reduction_seconds: float = 0.0
+    reduced_level: int = 0
     # The duration of each part unless it overruns, and what it would be for a single run.
     job_seconds: float = 0.0
     single_job_seconds: float = 0.0
@@ -70,7 +80,7 @@ class Batch:
 
     def get_min_overhead_seconds(self) -> float:
         """Return the time to which a job's messages, waits and sealing are padded."""
-        return self.is_long * _MIN_OVERHEAD_SHARE * self.single_job_seconds
+        return self.is_long * MIN_OVERHEAD_SHARE * self.single_job_seconds
 
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""
@@ -121,6 +131,7 @@ class StoreOverrun(NamedTuple):
     """An effect: propose an overrun of slot to the log, ahead of the holds of later releases."""
 
     slot: Slot
+    has_raised_setup: bool = False
 
 
 Effect = Attempt | Release | StoreOverrun

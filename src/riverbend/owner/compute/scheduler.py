@@ -12,7 +12,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from riverbend.owner.compute import tasks
+from riverbend.owner.compute import deadlines, tasks
 from riverbend.owner.compute.contention import ContentionDetector
 from riverbend.owner.compute.jobs import (
     Attempt,
@@ -32,8 +32,12 @@ _PART_SECONDS, _CONTENDED_PART_SECONDS = 0.07, 0.3
 # The runs of a batch, one after another, would take at most this many times that duration.
 _BATCH_FACTOR = 12
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
-_LONG_JOB_SECONDS = 0.4
-_LONG_JOB_SHARES = {4.0: 1 / 4, _LONG_JOB_SECONDS: 2 / 3}
+_LONG_JOB_SECONDS, _VERY_LONG_JOB_SECONDS = 0.4, 4.0
+_LONG_JOB_SHARES = {_VERY_LONG_JOB_SECONDS: 1 / 4, _LONG_JOB_SECONDS: 2 / 3}
+# A calibration scans the first of this many parts.
+_CALIBRATION_PART_COUNT = 1024
+# With more parts than this, each one that overruns also adds half a margin to the slot.
+_MAX_FEW_PART_COUNT = 8
 # A long job first waits this long, in which contention can show.
 _LONG_JOB_DELAY_SECONDS = 0.25
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
@@ -220,8 +224,7 @@ class Scheduler:
             batch, start_time = job.batch, job.attempts[0].start_time
             slot, run_count = batch.slot, batch.distinct_run_count
             assert slot
-            margin_seconds = slot.get_margin_seconds(run_count, due_counts[slot])
-            seconds = batch.scan_seconds / batch.part_count + margin_seconds
+            seconds = _compute_due_seconds(batch, slot, due_counts[slot])
             if self._has_passed(start_time + seconds):
                 delay_seconds = self._now - start_time - batch.job_seconds
                 batch.noise_scale = slot.get_noise_scale(run_count, due_counts[slot])
@@ -303,13 +306,24 @@ class Scheduler:
         if seconds := job.padded_seconds - batch.job_seconds:
             # A patient is in only one part, so the parts of a batch count as one overrun.
             if not batch.overrun_seconds:
-                slot.overrun_count += 1
-                self._effects.append(StoreOverrun(slot))
+                slot.record_overrun(self._now)
+                self._effects.append(StoreOverrun(slot, batch.is_calibration))
             # Past the CPU limit the batch ends here, so this part stands for all of them.
             is_last_part = batch.works and not is_within_limit
             batch.overrun_seconds += seconds * (batch.part_count if is_last_part else 1)
-            slot.raise_seconds(batch.scan_seconds, batch.overrun_seconds, batch.distinct_run_count)
+            if batch.part_count > _MAX_FEW_PART_COUNT and not batch.is_parallel:
+                # Otherwise the sum of the margins would hide real time, and one part overrun often.
+                batch.overrun_seconds += slot.get_margin_seconds(batch.distinct_run_count) / 2
+            if batch.is_calibration:
+                slot.raise_setup_seconds(job.padded_seconds)
+            else:
+                run_count, slot.raised_part_count = batch.distinct_run_count, batch.part_count
+                slot.raise_seconds(batch.scan_seconds, batch.overrun_seconds, run_count)
             self._charge_researchers(job, seconds * len(job.attempts))
+        if batch.is_calibration:
+            slot.calibrated_seconds = slot.seconds * (not may_be_interrupted)
+        elif not batch.overrun_seconds and len(batch.parts) + 1 == batch.part_count:
+            slot.record_punctual_batch()
         if batch.single_job_seconds <= _LONG_JOB_SECONDS:
             times = outcome.core_wait_seconds, job.padded_seconds, self._now
             self._contention.record_job(worker.replica, *times)
@@ -318,7 +332,8 @@ class Scheduler:
         seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * delay_seconds
         self._hedge_seconds += _DELAY_SMOOTHING * (seconds - self._hedge_seconds)
         slot.is_measured = is_within_limit
-        return not may_be_interrupted and bool(outcome.candidates or outcome.exact_values)
+        has_values = bool(outcome.candidates or outcome.exact_values)
+        return not may_be_interrupted and has_values and not batch.is_calibration
 
     def _take_works(self, batch: Batch) -> list[Work]:
         """End a batch, so that none of its other parts starts or counts."""
@@ -424,7 +439,7 @@ class Scheduler:
             0 < job.batch.single_job_seconds <= _LONG_JOB_SECONDS for job in self._jobs
         )
         slots = [batch.slot for batch in self._queue if batch.slot]
-        durations = {slot: slot.seconds + slot.get_margin_seconds(1) for slot in set(slots)}
+        durations = {slot: slot.get_job_seconds(1, 1) for slot in set(slots)}
         queued = map(durations.__getitem__, slots)
         backlog_seconds = sum(seconds for seconds in queued if seconds <= _LONG_JOB_SECONDS)
         age_count = self.get_queue_age_seconds(self._now) / _AGE_SECONDS_PER_JOB
@@ -453,9 +468,12 @@ class Scheduler:
         if not (slot := batch.slot):
             return not batch.parts and not self._may_compile(batch.works[0])
         batches = [job.batch for job in self._jobs for _ in job.attempts]
-        if not slot.is_measured and any(item.slot is slot and item.is_needed() for item in batches):
+        seconds = _get_single_job_seconds(batch)
+        own_batches = (item for item in batches if item.slot is slot and item.is_needed())
+        is_urgent = seconds > _VERY_LONG_JOB_SECONDS and self._is_urgent(batch)
+        awaits_measurement = not slot.is_measured and not is_urgent
+        if any(awaits_measurement or item.is_calibration for item in own_batches):
             return True
-        seconds = batch.single_job_seconds or slot.split_scan(1, _PART_SECONDS, 1)[1]
         if seconds <= _LONG_JOB_SECONDS:
             return False
         if self.is_draining and not batch.started_part_count:
@@ -463,10 +481,8 @@ class Scheduler:
             end_times = (job.attempts[0].start_time + job.batch.job_seconds for job in jobs)
             if self._now + seconds > max(end_times, default=0.0):
                 return True
-        for min_seconds, share in _LONG_JOB_SHARES.items():
-            count = sum(item.single_job_seconds > min_seconds for item in batches)
-            if seconds > min_seconds and count >= self._count_workers(share):
-                return True
+        if not self._has_long_job_capacity(seconds, is_urgent):
+            return True
         # On contended cores it would slow the shorter jobs, so it waits up to its own duration,
         # while twice that remains.
         work = batch.works[0]
@@ -474,12 +490,115 @@ class Scheduler:
         start_time = max(work.arrival_time + _LONG_JOB_DELAY_SECONDS, start_time)
         return not self._has_passed(min(start_time, work.arrival_time + seconds))
 
-    def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
-        """Add queued runs to a batch of one, and split it. Refuse a run that cannot be in time."""
+    def _count_spare_workers(self, min_seconds: float) -> int:
+        """Return how many more jobs of over min_seconds fit their share. It can be negative."""
+        jobs = (job for job in self._jobs if job.batch.single_job_seconds > min_seconds)
+        count = sum(len(job.attempts) for job in jobs)
+        return self._count_workers(_LONG_JOB_SHARES[min_seconds]) - count
+
+    def _has_long_job_capacity(self, seconds: float, is_urgent: bool) -> bool:
+        spare_count = self._count_spare_workers(_LONG_JOB_SECONDS)
+        excess_count = -self._count_spare_workers(_VERY_LONG_JOB_SECONDS)
+        if seconds > _VERY_LONG_JOB_SECONDS:
+            return spare_count > 0 and (excess_count < 0 or is_urgent)
+        # In place of the workers that urgent jobs have taken, it gets one that no short job needs.
+        is_displaced = spare_count == 0 and excess_count > 0
+        return spare_count > 0 or (is_displaced and self._has_only_jobs_over(_LONG_JOB_SECONDS))
+
+    def _has_only_jobs_over(self, min_seconds: float) -> bool:
+        """Tell whether every queued run has jobs that are longer than min_seconds."""
+        return all(_get_single_job_seconds(item) > min_seconds for item in self._queue if item.slot)
+
+    def _list_very_long_backlog(self) -> tuple[list[Work], list[float]]:
+        """Return the queued runs that need a very long scan, and when each worker can start one."""
+        works: dict[tuple[Slot | None, bytes], Work] = {}
+        for item in self._queue:
+            if _get_single_job_seconds(item) > _VERY_LONG_JOB_SECONDS:
+                works.setdefault((item.slot, item.works[0].parameters), item.works[0])
+        end_times = [self._now] * len(self.workers)
+        for job in self._jobs:
+            if job.batch.single_job_seconds > _VERY_LONG_JOB_SECONDS:
+                works.pop((job.batch.slot, job.works[0].parameters), None)
+                seconds = job.batch.job_seconds + job.batch.get_min_overhead_seconds()
+                end_times += [max(item.start_time + seconds, self._now) for item in job.attempts]
+        return list(works.values()), end_times
+
+    def _is_urgent(self, batch: Batch) -> bool:
+        """Tell whether a very long batch may use the share of the long jobs, to meet deadlines."""
+        if batch.is_parallel:
+            return True
+        if not self._has_only_jobs_over(_VERY_LONG_JOB_SECONDS):
+            return False
+        works, end_times = self._list_very_long_backlog()
+        usual_count, max_count = map(self._count_workers, _LONG_JOB_SHARES.values())
+        usual_count = usual_count if batch.slot and batch.slot.is_measured else 1
+        late_count = deadlines.count_late_runs(works, end_times, usual_count, 0)
+        if not late_count or batch.works[0] not in works:
+            return False
+        return deadlines.count_late_runs(works, end_times, max_count, 1) < late_count
+
+    def _estimate_run_seconds(self, slot: Slot) -> float:
+        """Return how long one run takes on the usual share of an idle hospital's workers."""
         part_count, seconds = slot.split_scan(1, _PART_SECONDS, 1)
-        batch.single_job_seconds, batch.is_long = seconds, seconds > _LONG_JOB_SECONDS
         shares = (share for limit, share in _LONG_JOB_SHARES.items() if seconds > limit)
-        seconds *= math.ceil(part_count / self._count_workers(min(shares, default=1)))
+        return seconds * math.ceil(part_count / self._count_workers(min(shares, default=1)))
+
+    def _split_very_long_scan(
+        self, work: Work, slot: Slot, idle_count: int
+    ) -> tuple[int, float] | None:
+        """Return the part count and the margin's reduction that deadlines require, if any."""
+        may_borrow = self._has_only_jobs_over(_VERY_LONG_JOB_SECONDS)
+        min_seconds = _LONG_JOB_SECONDS if may_borrow else _VERY_LONG_JOB_SECONDS
+        if self._now + deadlines.add_overhead(self._estimate_run_seconds(slot)) > work.deadline:
+            max_count = min(idle_count, self._count_spare_workers(min_seconds))
+            return deadlines.find_parallel_split(work, self._now, max_count)
+        worker_count = self._count_workers(_LONG_JOB_SHARES[min_seconds])
+        reduction = deadlines.choose_reduction(*self._list_very_long_backlog(), worker_count)
+        return (1, reduction) if reduction and slot.split_scan(1, 0.0, 1)[0] == 1 else None
+
+    def _lower_slot(self, work: Work, slot: Slot) -> None:
+        """Try a shorter slot if this one would refuse work even on an idle hospital."""
+        seconds, remaining_seconds = self._estimate_run_seconds(slot), work.deadline - self._now
+        timeout_seconds = work.deadline - work.arrival_time
+        repeated_seconds = slot.setup_seconds + slot.get_margin_seconds(1)
+        if (
+            deadlines.add_overhead(seconds) > max(timeout_seconds, _VERY_LONG_JOB_SECONDS)
+            and remaining_seconds > max(timeout_seconds / 2, 4 * repeated_seconds)
+            and self._now >= slot.lowering_time
+        ):
+            slot.lower_seconds(slot.seconds / 2)
+            while self._estimate_run_seconds(slot) > remaining_seconds * 3 / 4:
+                slot.seconds /= 2
+
+    def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
+        """Decide the runs, parts and durations of a batch whose first job is about to start."""
+        work, split = batch.works[0], None
+        if slot.needs_calibration():
+            batch.is_calibration = True
+        elif _get_single_job_seconds(batch) > _VERY_LONG_JOB_SECONDS:
+            split = self._split_very_long_scan(work, slot, idle_count)
+        if not split and not batch.is_calibration:
+            self._lower_slot(work, slot)
+        batch.single_job_seconds = _get_single_job_seconds(batch)
+        if split:
+            batch.is_parallel, batch.part_count = True, split[0]
+            batch.reduction_seconds = split[1] * slot.get_optional_seconds()
+            batch.reduced_level = slot.overrun_count
+        elif not batch.is_calibration:
+            self._split_batch(batch, slot, idle_count)
+        run_count, batch.is_unmeasured = batch.distinct_run_count, not slot.is_measured
+        batch.scan_seconds = slot.get_scan_seconds(run_count) * (not batch.is_calibration)
+        batch.setup_seconds = slot.get_setup_seconds(run_count)
+        batch.job_seconds = _compute_due_seconds(batch, slot, 0)
+        if split or batch.is_calibration:
+            batch.single_job_seconds = batch.job_seconds
+        batch.is_long = batch.single_job_seconds > _LONG_JOB_SECONDS
+        seconds = _compute_due_seconds(batch, slot, self._count_due_batches()[slot])
+        batch.max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * seconds
+
+    def _split_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
+        """Add queued runs to a batch of one, and split it. Refuse a run that cannot be in time."""
+        seconds = self._estimate_run_seconds(slot)
         if (remaining_seconds := batch.works[0].deadline - self._now) < seconds:
             message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
             self._release_works(batch, [DeadlineError(message)])
@@ -492,11 +611,7 @@ class Scheduler:
             self._add_runs(batch, slot, min(max_count, part_seconds / slot.get_margin_seconds(1)))
         run_count = batch.distinct_run_count
         spare_count = (idle_count + 1) // (len(self._queue) + 1)
-        batch.scan_seconds = slot.get_scan_seconds(run_count)
-        batch.part_count, batch.job_seconds = slot.split_scan(run_count, part_seconds, spare_count)
-        seconds = batch.scan_seconds / batch.part_count
-        seconds += slot.get_margin_seconds(run_count, self._count_due_batches()[slot])
-        batch.max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * seconds
+        batch.part_count, _ = slot.split_scan(run_count, part_seconds, spare_count)
 
     def _add_runs(self, batch: Batch, slot: Slot, max_distinct_count: float) -> None:
         parameters = {batch.works[0].parameters}
@@ -532,6 +647,27 @@ class Scheduler:
             job.hedge_time = self._now + seconds + len(job.attempts) * self._hedge_seconds
 
 
+def _get_single_job_seconds(batch: Batch) -> float:
+    """Return the duration of each job of a single run of batch, or 0 if it scans nothing."""
+    if not batch.slot:
+        return 0.0
+    return batch.single_job_seconds or batch.slot.split_scan(1, _PART_SECONDS, 1)[1]
+
+
+def _compute_due_seconds(batch: Batch, slot: Slot, due_batch_count: int) -> float:
+    """Return the duration of each part of batch, if it took the next noise level now."""
+    run_count, scan_seconds = batch.distinct_run_count, batch.scan_seconds
+    is_very_long = batch.single_job_seconds > _VERY_LONG_JOB_SECONDS
+    if batch.is_unmeasured and is_very_long and not batch.is_calibration:
+        # Urgent first runs are concurrent. Each awaits and uses the measurement of an earlier one.
+        scan_seconds = slot.get_scan_seconds(run_count)
+        due_batch_count += bool(due_batch_count)
+    seconds = scan_seconds / batch.part_count + batch.setup_seconds
+    seconds += slot.get_margin_seconds(run_count, due_batch_count)
+    is_reduced = slot.overrun_count + due_batch_count == batch.reduced_level
+    return seconds - is_reduced * batch.reduction_seconds
+
+
 def _awaits_noise_scale(batch: Batch) -> bool:
     return bool(batch.slot) and not batch.noise_scale
 
@@ -546,7 +682,7 @@ def _build_task(batch: Batch) -> tasks.Task:
         run_tasks[0],
         runs=[task.runs[0] for task in run_tasks],
         part_index=batch.started_part_count,
-        part_count=batch.part_count,
+        part_count=_CALIBRATION_PART_COUNT if batch.is_calibration else batch.part_count,
         exact_parts=[part.exact_values for part in parts],
         skipped_run_counts=batch.skipped_run_counts,
         returns_exact_values=batch.is_long and not parts,

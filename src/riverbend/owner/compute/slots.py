@@ -27,6 +27,17 @@ _BATCH_EXPONENT, _MIN_RUN_SHARE = 0.65, 0.35
 _OVERRUN_WEIGHT = 0.5
 # A scan is split over idle workers down to this duration.
 _MIN_PART_SECONDS, _MAX_PART_COUNT = 0.005, 64
+# To meet a deadline, a margin may lose this many scales, down to this many. Noise alone then causes
+# an overrun in at most 1 of 500 scans.
+_MAX_OPTIONAL_SCALES, _MIN_REDUCED_SCALES = 3, 9
+# The setup time is measured once a scan takes this long and this many margins, and again whenever
+# the scan's time has grown by this factor.
+_MIN_CALIBRATED_SECONDS, _MIN_CALIBRATED_MARGINS, _CALIBRATION_FACTOR = 0.4, 8, 3
+# A slot of over this many margins is halved after this many batches without an overrun.
+_MIN_LOWERED_MARGINS, _LOWERING_BATCH_COUNT = 64, 4
+# An overrun of a lowered slot multiplies that count by this. No deadline then lowers the slot for
+# this long, which doubles each time.
+_LOWERING_BACKOFF_FACTOR, _LOWERING_BACKOFF_SECONDS = 4, 30.0
 
 
 def add_time_noise(cpu_seconds: float, noise_scale: float, generator: random.Random) -> float:
@@ -45,7 +56,7 @@ class Slot:
     # The CPU time that one patient can add to a run. It follows from the plan alone.
     patient_seconds: float
     max_run_count: int
-    # The duration of one run without its margin. It only rises, and only by overruns.
+    # The duration of one run without its setup time and margin. Only overruns raise it.
     seconds: float = 0.0
     overrun_count: int = 0
     # False until a scan has finished within its CPU limit.
@@ -57,6 +68,19 @@ class Slot:
     used_workers: set[tuple[str, int]] = field(default_factory=set)
     # The year's overruns under releases before 0.3, which had other noise levels.
     earlier_overrun_count: int = 0
+    # The time that each part of a run takes however few its rows, as for lookup tables.
+    setup_seconds: float = 0.0
+    # The value of seconds when setup_seconds was last measured.
+    calibrated_seconds: float = 0.0
+    # How many parts the batch had that last raised seconds, each with its setup time.
+    raised_part_count: int = 1
+    # The batches without an overrun since seconds last changed.
+    punctual_batch_count: int = 0
+    # The value of seconds before it was lowered, to which the next overrun restores it.
+    previous_seconds: float = 0.0
+    failed_lowering_count: int = 0
+    # No deadline lowers seconds before this time.
+    lowering_time: float = -math.inf
 
     def _get_level(self, due_batch_count: int) -> tuple[float, int]:
         """Return the scale and the margin of the next noise level."""
@@ -80,19 +104,71 @@ class Slot:
         _, scale_count = self._get_level(due_batch_count)
         return scale_count * self.get_noise_scale(run_count, due_batch_count)
 
+    def get_optional_seconds(self) -> float:
+        """Return the most by which a deadline may reduce the margin of one run."""
+        scale_count = min(self._get_level(0)[1] - _MIN_REDUCED_SCALES, _MAX_OPTIONAL_SCALES)
+        return max(scale_count, 0) * self.get_noise_scale(1)
+
+    def get_setup_seconds(self, run_count: int) -> float:
+        """Return the time that each part of a batch repeats, without its margin."""
+        return self.setup_seconds * _weigh_runs(run_count)
+
+    def get_job_seconds(self, run_count: int, part_count: int) -> float:
+        """Return the duration of each part of a batch, with its setup time and margin."""
+        seconds = self.get_scan_seconds(run_count) / part_count + self.get_setup_seconds(run_count)
+        return seconds + self.get_margin_seconds(run_count)
+
     def get_scan_seconds(self, run_count: int) -> float:
         """Return the time that the parts of a batch divide among them."""
         return self.seconds * _weigh_runs(run_count)
 
     def split_scan(self, run_count: int, max_seconds: float, idle_count: int) -> tuple[int, float]:
         """Return the part count of a batch, and the duration of each part with its margin."""
-        seconds, margin = self.get_scan_seconds(run_count), self.get_margin_seconds(run_count)
-        useful_count = min(idle_count, int(seconds / max(_MIN_PART_SECONDS, margin / 2)))
-        needed_count = math.ceil(seconds / max(max_seconds, 2 * margin))
+        seconds = self.get_scan_seconds(run_count)
+        repeated_seconds = self.get_setup_seconds(run_count) + self.get_margin_seconds(run_count)
+        useful_count = min(idle_count, int(seconds / max(_MIN_PART_SECONDS, repeated_seconds / 2)))
+        needed_count = math.ceil(seconds / max(max_seconds, 2 * repeated_seconds))
         part_count = min(max(useful_count, needed_count, 1), _MAX_PART_COUNT)
-        return part_count, seconds / part_count + margin
+        return part_count, self.get_job_seconds(run_count, part_count)
 
     def raise_seconds(self, scan_seconds: float, overrun_seconds: float, run_count: int) -> None:
         """Take the total overrun of a batch that started with scan_seconds."""
         scan_seconds += overrun_seconds * (_OVERRUN_WEIGHT if self.is_measured else 1)
         self.seconds = max(self.seconds, scan_seconds / _weigh_runs(run_count))
+
+    def needs_calibration(self) -> bool:
+        """Tell whether seconds may consist of setup time, which further parts would multiply."""
+        return self.seconds > max(
+            _MIN_CALIBRATED_SECONDS,
+            _MIN_CALIBRATED_MARGINS * self.get_margin_seconds(1),
+            _CALIBRATION_FACTOR * self.calibrated_seconds,
+        )
+
+    def raise_setup_seconds(self, padded_seconds: float) -> None:
+        """Take the time of a calibration that overran, which seconds then no longer includes."""
+        added_seconds = max(padded_seconds - self.setup_seconds, 0.0)
+        self.setup_seconds += added_seconds
+        self.seconds = max(self.seconds - added_seconds * self.raised_part_count, 0.0)
+
+    def record_overrun(self, now: float) -> None:
+        """Count a batch's first overrun, and undo the last lowering of seconds."""
+        self.overrun_count += 1
+        self.punctual_batch_count = 0
+        if self.previous_seconds:
+            self.seconds, self.previous_seconds = max(self.seconds, self.previous_seconds), 0.0
+            self.lowering_time = now + _LOWERING_BACKOFF_SECONDS * 2**self.failed_lowering_count
+            self.failed_lowering_count += 1
+
+    def record_punctual_batch(self) -> None:
+        """Count a batch without an overrun. Only a lower slot shows that this one is too long."""
+        self.punctual_batch_count += 1
+        min_count = _LOWERING_BATCH_COUNT * _LOWERING_BACKOFF_FACTOR**self.failed_lowering_count
+        is_long = self.seconds > _MIN_LOWERED_MARGINS * self.get_margin_seconds(1)
+        if is_long and self.punctual_batch_count >= min_count:
+            self.lower_seconds(self.seconds / 2)
+
+    def lower_seconds(self, seconds: float) -> None:
+        """Use a shorter duration until the next overrun."""
+        self.previous_seconds, self.seconds = self.seconds, seconds
+        self.calibrated_seconds = min(self.calibrated_seconds, seconds)
+        self.punctual_batch_count = 0

@@ -1,0 +1,56 @@
+"""Predicts which queued runs of very long jobs would miss their deadlines."""
+
+import heapq
+from collections.abc import Sequence
+
+from riverbend.owner.compute.jobs import MIN_OVERHEAD_SHARE, Work
+
+# The time that is kept for the messages of a job, and for adding its parts.
+_RESERVED_SECONDS = 0.05
+# The shares of Slot.get_optional_seconds by which a margin can be reduced.
+_REDUCTIONS = tuple(index / 6 for index in range(7))
+
+
+def count_late_runs(
+    works: Sequence[Work], end_times: Sequence[float], worker_count: int, reduction: float
+) -> int:
+    """Return how many of works would be late if they started in order on worker_count workers.
+
+    end_times has the time at which each worker of the hospital is free of such jobs.
+    """
+    times, late_count = sorted(end_times)[-worker_count:], 0
+    for work in works:
+        assert work.slot
+        part_count, seconds = work.slot.split_scan(1, 0.0, 1)
+        seconds = add_overhead(seconds - reduction * work.slot.get_optional_seconds())
+        new_times = times.copy()
+        for _ in range(part_count):
+            heapq.heapreplace(new_times, end_time := new_times[0] + seconds)
+        if end_time > work.deadline:
+            late_count += 1
+        else:
+            times = new_times
+    return late_count
+
+
+def choose_reduction(works: Sequence[Work], end_times: Sequence[float], worker_count: int) -> float:
+    """Return the least reduction of the margins with which the most of works are in time."""
+    return min(_REDUCTIONS, key=lambda item: count_late_runs(works, end_times, worker_count, item))
+
+
+def find_parallel_split(work: Work, now: float, max_part_count: int) -> tuple[int, float] | None:
+    """Return a number of simultaneous parts and a reduction with which work is in time, if any."""
+    slot = work.slot
+    assert slot
+    for reduction in _REDUCTIONS:
+        for part_count in range(1, max_part_count + 1):
+            seconds = slot.get_job_seconds(1, part_count) - reduction * slot.get_optional_seconds()
+            if now + add_overhead(seconds) <= work.deadline:
+                # Fewer parts would leave less of the margin above the real time.
+                return max_part_count if reduction and slot.seconds else part_count, reduction
+    return None
+
+
+def add_overhead(job_seconds: float) -> float:
+    """Return the time from the start of a long job until its worker and its result are free."""
+    return job_seconds * (1 + MIN_OVERHEAD_SHARE) + _RESERVED_SECONDS

@@ -1,0 +1,72 @@
+"""Setup time is not multiplied by parts, long padding recovers, and deadlines use idle workers."""
+
+import math
+
+import pytest
+
+from riverbend.owner.compute.slots import Slot
+from tests.owner.test_scheduler import list_count_waits
+from tests.simulation.hospital_model import HospitalModel, create_slot
+
+
+def measure_wait(hospital, slot, seconds, timeout_seconds=30):
+    work = hospital.submit_run(slot, seconds, timeout_seconds=timeout_seconds)
+    hospital.run_for(2 * timeout_seconds)
+    return hospital.get_wait(work)
+
+
+@pytest.mark.parametrize("worker_count", [1, 8])
+@pytest.mark.parametrize("scan_seconds", [0.01, 3])
+@pytest.mark.parametrize("setup_seconds", [0.15, 0.3, 0.7, 1, 2, 5])
+def test_parts_do_not_multiply_the_setup_time(setup_seconds, scan_seconds, worker_count):
+    hospital, slot = HospitalModel(worker_count=worker_count), Slot(0.0005, 64)
+    hospital.extra_seconds = dict.fromkeys(hospital.workers, setup_seconds)
+    waits = [measure_wait(hospital, slot, scan_seconds) for _ in range(30)]
+    assert max(waits) < 30
+    assert waits[-1] < 2 * (setup_seconds + scan_seconds) + 0.5
+
+
+@pytest.mark.parametrize("patient_seconds", [0.0005, 0.002])
+def test_padding_recovers_from_one_run_that_took_minutes(patient_seconds):
+    hospital, slot = HospitalModel(), Slot(patient_seconds, 64)
+    assert 60 < measure_wait(hospital, slot, 200, timeout_seconds=1000) < 1000
+    waits = [measure_wait(hospital, slot, 0.05) for _ in range(30)]
+    assert max(waits) < 30
+    assert slot.seconds <= 64 * slot.get_margin_seconds(1)
+
+
+@pytest.mark.parametrize(("seconds", "is_in_time"), [(20, True), (200, False)])
+def test_attempts_to_lower_a_correct_slot_keep_its_margin_short(seconds, is_in_time):
+    hospital, slot = HospitalModel(), Slot(0.0005, 64)
+    waits = [measure_wait(hospital, slot, seconds) for _ in range(300)]
+    assert {wait < 30 for wait in waits} == {is_in_time}
+    assert slot.get_margin_seconds(1) < 0.3
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 8])
+@pytest.mark.parametrize("seconds", [10, 14, 18, 22])
+@pytest.mark.parametrize("first_run_count", [1, 12])
+def test_sorted_pairs_stay_usable_after_long_first_runs(first_run_count, seconds, worker_count):
+    hospital, slot = HospitalModel(worker_count=worker_count), create_slot(11.6)
+    for _ in range(first_run_count):
+        hospital.submit_run(slot, seconds)
+    hospital.run_for(100)
+    assert max(measure_wait(hospital, slot, seconds) for _ in range(20)) < 30
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 8])
+def test_urgent_jobs_leave_workers_for_shorter_ones(worker_count):
+    hospital, slot = HospitalModel(worker_count=worker_count), create_slot(11.6)
+    for _ in range(100):
+        hospital.submit_run(slot, 0.01)
+    hospital.run_for(1)
+    works = [hospital.submit_run(create_slot(2.5), 0.01, f"other-{index}") for index in range(5)]
+    assert max(list_count_waits(hospital)) < (2.6 if worker_count == 1 else 0.02)
+    assert hospital.get_wait(works[0]) < 3 and max(map(hospital.get_wait, works)) < 15
+
+
+def test_very_long_jobs_keep_their_quarter_and_margin_if_their_deadlines_allow():
+    hospital, slot = HospitalModel(worker_count=2), create_slot(11.6)
+    works = [hospital.submit_run(slot, 0.01, timeout_seconds=200) for _ in range(12)]
+    hospital.run_for(200)
+    assert 12 * 11.6 < max(map(hospital.get_wait, works)) < math.inf
